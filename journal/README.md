@@ -204,7 +204,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md): the cipher, the planner, flags in arrangements, and the costs.
 
 ## One mechanism for each family of faults
-- [A bounded `min` still waits for its bound: the rewrite was withdrawn](a-bounded-min-waits-for-the-fact-that-it-found.md)
+- [A bounded `min` waits for the fact that it found](a-bounded-min-waits-for-the-fact-that-it-found.md)
 - [A change names the state that it means](a-change-names-the-state-that-it-means.md)
 - [A container's scan is a sighting of its contents](a-containers-scan-is-a-sighting-of-its-contents.md)
 - [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)

@@ -85,7 +85,7 @@ FAMILIES = dict(
     dwell=(
         "ssn",
         "out(p, d, m - t) :- $A, m = min u : { scan{parcel: p, depot: d, at: u}, t < u, u <= t + $W }.",
-        "SELECT p, d, m - t, t + $W FROM (SELECT p, d, t, (SELECT min(b.t) FROM scan b WHERE b.p = a.p AND b.d = a.d AND b.t > a.t AND b.t <= a.t + $W) m FROM scan a WHERE g < $G) WHERE m NOT NULL",
+        "SELECT p, d, m - t, m FROM (SELECT p, d, t, (SELECT min(b.t) FROM scan b WHERE b.p = a.p AND b.d = a.d AND b.t > a.t AND b.t <= a.t + $W) m FROM scan a WHERE g < $G) WHERE m NOT NULL",
         "W",
     ),
     previous=(

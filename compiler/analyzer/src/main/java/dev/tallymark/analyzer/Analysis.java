@@ -13,8 +13,13 @@ import java.util.stream.Stream;
  * A program whose every answer can become final, and what each of its points waits for.
  *
  * @param points in the order of the rules. A point inside a waiting point is part of that one.
+ * @param earlyMinima whether some minimum waits for less than its bound, as {@link MinWaits} says
  */
-public record Analysis(Program program, Needs needs, Strata strata, List<Verdict> points) {
+public record Analysis(
+    Program program, Needs needs, Strata strata, List<Verdict> points, boolean earlyMinima) {
+  Analysis withEarlyMinima() {
+    return new Analysis(program, needs, strata, points, true);
+  }
 
   /** What one point does. */
   public sealed interface Verdict {

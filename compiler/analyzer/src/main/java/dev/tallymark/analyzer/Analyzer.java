@@ -45,10 +45,27 @@ public final class Analyzer {
     points =
         program.rules().stream().flatMap(rule -> Literals.points(rule.body()).stream()).toList();
     beneathPoints = beneath(points);
-    feedingOutputs = feedingOutputs();
+    feedingOutputs = feedingOutputs(program, needs);
   }
 
   public static Result<Analysis> analyze(Program program) {
+    Result<Analysis> plain = analyzeWithBounds(program);
+    if (MinWaits.current() == MinWaits.FOR_BOUND) {
+      return plain;
+    }
+    return plain
+        .value()
+        .flatMap(
+            it ->
+                BoundedMinima.rewrite(
+                    it, name -> feedingOutputs(it.program(), it.needs()).contains(name)))
+        .flatMap(sooner -> new Analyzer(sooner).run(true).value())
+        .map(sooner -> Result.of(sooner.withEarlyMinima(), plain.diagnostics()))
+        .orElse(plain);
+  }
+
+  /** Each minimum that has a bound waits for it. */
+  private static Result<Analysis> analyzeWithBounds(Program program) {
     Result<Analysis> result = analyzeByEitherRangeEnds(program);
     if (result.value().isPresent() || !LateUnions.areIn(program)) {
       return result;
@@ -131,7 +148,8 @@ public final class Analyzer {
         .value()
         .map(
             order ->
-                Result.of(new Analysis(program, needs, order, List.copyOf(verdicts)), diagnostics))
+                Result.of(
+                    new Analysis(program, needs, order, List.copyOf(verdicts), false), diagnostics))
         .orElseGet(() -> Result.refused(diagnostics));
   }
 
@@ -158,7 +176,7 @@ public final class Analyzer {
   }
 
   /** The relations from which a tuple can reach a subscriber without passing a point that waits. */
-  private Set<String> feedingOutputs() {
+  private static Set<String> feedingOutputs(Program program, Needs needs) {
     var found = new HashSet<>(program.outputs());
     var queue = new ArrayDeque<>(program.outputs());
     while (!queue.isEmpty()) {

@@ -121,19 +121,18 @@ public final class Compiler {
         .then(run -> planToStore(run, layout, startPoint));
   }
 
-  /** The program's later runs are planned by what this plan says of its {@link RangeEnds}. */
+  /** The program's later runs are planned by what this plan says of its waits. */
   private static Result<Compiled> planToStore(Run run, Layout layout, StartPoint startPoint) {
     return plan(run, layout, startPoint)
         .then(
             made ->
                 Result.of(
-                    RangeEnds.mustBeStated(run.analysis.program())
-                        ? new Compiled(
-                            made.analysis,
-                            made.plan.withLastValues(),
-                            made.lookBack,
-                            made.mayWaitLonger)
-                        : made,
+                    new Compiled(
+                        made.analysis,
+                        made.plan.stating(
+                            RangeEnds.mustBeStated(run.analysis.program()), run.own.earlyMinima()),
+                        made.lookBack,
+                        made.mayWaitLonger),
                     List.of()));
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
@@ -10,6 +11,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -43,12 +45,12 @@ final class EarliestByNegation {
             program.directives());
   }
 
-  private static Rule rewrite(Rule rule, Set<Literal> unsettled) {
+  static Rule rewrite(Rule rule, Set<? extends Literal> unsettled) {
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Aggregate least && unsettled.contains(least)) {
         body.addAll(oneMember(least));
-        body.add(noneLess(least));
+        body.add(noneBelow(least, least.result()));
       } else {
         body.add(literal);
       }
@@ -69,13 +71,13 @@ final class EarliestByNegation {
     return member;
   }
 
-  private static Literal noneLess(Literal.Aggregate least) {
-    var outer = new ArrayList<>(least.outer());
-    outer.add(least.result());
+  static Literal.Negation noneBelow(Literal.Aggregate least, Term limit) {
+    var outer = new LinkedHashSet<>(least.outer());
+    outer.addAll(Variables.of(limit));
     var body = new ArrayList<>(least.body());
     body.add(
         new Literal.Comparison(
-            Literal.Operator.LESS, least.target().orElseThrow(), least.result(), least.span()));
+            Literal.Operator.LESS, least.target().orElseThrow(), limit, least.span()));
     return new Literal.Negation(List.copyOf(outer), List.copyOf(body), least.span());
   }
 }

@@ -198,6 +198,7 @@ public final class Planner {
             .toList(),
         ticks,
         dependsOnEmptyGroups(stages, ticks),
+        false,
         false);
   }
 

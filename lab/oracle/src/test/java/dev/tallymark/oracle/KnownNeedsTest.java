@@ -2,6 +2,7 @@ package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
@@ -29,7 +30,10 @@ class KnownNeedsTest {
       var known = new KnownNeed(seed);
       Case subject = RandomCases.around(known.program(), seed);
       try {
-        compared += compare(known, subject, layout, seed);
+        compared += MinWaits.FOR_BOUND.during(() -> compare(known, subject, layout, seed));
+        if (known.program().contains("min ")) {
+          compareWithEarlyMinima(known, subject, layout, seed);
+        }
       } catch (RuntimeException failure) {
         wrong.add("%n== seed %d: %s%n%s".formatted(seed, failure, known.program()));
       }
@@ -50,6 +54,19 @@ class KnownNeedsTest {
       }
     }
     return answers.size();
+  }
+
+  /** A minimum may need less than its bound. The judge checks that its answers are still final. */
+  private static void compareWithEarlyMinima(
+      KnownNeed known, Case subject, Layout layout, long seed) {
+    Plan plan = Judge.compile(subject, layout).orElseThrow();
+    var fleet = Cut.level(new Roster(subject.depots()), plan.schema().streams().size(), Time.NEVER);
+    for (Answer answer : Judge.check(subject, plan, layout, seed)) {
+      Need most = resolved(known.of(answer.row().values(), subject, plan.schema()), fleet);
+      if (!most.and(resolved(answer.need(), fleet)).equals(most)) {
+        throw new Violation(Violation.Promise.LEAST_NEED, answer + " needs more than " + most);
+      }
+    }
   }
 
   private static Need resolved(Need need, Cut fleet) {

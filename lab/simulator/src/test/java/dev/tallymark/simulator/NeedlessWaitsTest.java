@@ -43,7 +43,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("before its bound is closed")
   void aBoundedMinWaitsOnlyForTheFactThatItFound() {
     Deployment program =
         fleet.deploy(

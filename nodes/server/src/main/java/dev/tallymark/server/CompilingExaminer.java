@@ -1,12 +1,14 @@
 package dev.tallymark.server;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -32,8 +34,8 @@ import dev.tallymark.node.estimate.StoredRows;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.EnumMap;
@@ -274,12 +276,12 @@ public final class CompilingExaminer implements Examiner {
       LocalWork localWork,
       FleetProfile fleet,
       Runnable poll) {
-    RangeEnds ends =
+    PlanConventions conventions =
         earlierRun
-            .map(run -> ProgramRangeEnds.of(run, allRevisions))
-            .orElse(RangeEnds.AT_LAST_VALUE);
+            .map(run -> PlanConventions.of(run, allRevisions))
+            .orElse(PlanConventions.OF_NEW_PROGRAM);
     Verdict verdict =
-        verdict(ends.during(() -> compile(genesis, source, startPoint, localWork, poll)));
+        verdict(conventions.during(() -> compile(genesis, source, startPoint, localWork, poll)));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());
     }
@@ -333,7 +335,13 @@ public final class CompilingExaminer implements Examiner {
   private static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     try {
-      return acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
+      Supplier<Result<Accepted>> passes =
+          () -> acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
+      Result<Accepted> result = passes.get();
+      // Rules that settle a minimum sooner can take more planning, or more rows off site.
+      return result.value().isEmpty() && settlesAMinimumSooner(genesis.schema(), source, poll)
+          ? MinWaits.FOR_BOUND.during(passes)
+          : result;
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -366,6 +374,16 @@ public final class CompilingExaminer implements Examiner {
     return draft.value().isEmpty()
         ? draft
         : acceptWithin(percentFor(startPoint), genesis, source, startPoint, localWork, poll);
+  }
+
+  private static boolean settlesAMinimumSooner(Schema schema, Source source, Runnable poll) {
+    return MinWaits.current() == MinWaits.FOR_FIRST_FACT
+        && source.text().contains("min")
+        && new CompileBudget(CompileBudget.STEPS, poll)
+            .limit(source, () -> Language.check(schema, source).then(Analyzer::analyze))
+            .value()
+            .filter(Analysis::earlyMinima)
+            .isPresent();
   }
 
   /** The run of a version is resumed with the budget that its replacement had. */

@@ -2,6 +2,7 @@ package dev.tallymark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.SmallFleet;
@@ -11,7 +12,9 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.StreamProfile;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the work of one depot runs, in a fleet with a hub, d000, and a small depot, d001. */
@@ -130,6 +134,32 @@ class CompilingExaminerTest {
     assertThat(((Examiner.Refused) verdict(limited, source)).text()).contains("offsite-limit");
     assertThat(((Examiner.Accepted) verdict(limited.atRevision(0), source)).analysis().toString())
         .contains("without a bound");
+  }
+
+  /**
+   * With earlier stamps, a resumed run would take a row for given that still waits for its bound.
+   */
+  @ParameterizedTest
+  @EnumSource(MinWaits.class)
+  void aBoundedMinKeepsTheWaitOfTheRunBefore(MinWaits before) {
+    var source =
+        new Source(
+            "p",
+            OUT
+                + "out(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 30d }.");
+    CompiledProgram first =
+        before.during(
+            () -> CompiledProgram.compile(SCHEMA, 2, source, StartPoint.BEGINNING).orElseThrow());
+    Deployment run =
+        new Deployment(1, "p", source.text(), Time.NEVER)
+            .with(ProgramOptions.DEFAULT.withCompiled(first));
+
+    var resumed = (Examiner.Accepted) verdict(examiner.following(run), source);
+    var fresh = (Examiner.Accepted) verdict(examiner, source);
+
+    assertThat(resumed.compiled().plan()).isEqualTo(first.plan());
+    assertThat(fresh.compiled().plan().equals(first.plan()))
+        .isEqualTo(before == MinWaits.FOR_FIRST_FACT);
   }
 
   private static Examiner.Verdict verdict(Examiner chosen, Source source) {

@@ -98,7 +98,8 @@ final class MarkTokens {
         plan.streams(),
         plan.ticks(),
         plan.emptyGroups(),
-        plan.lastValues());
+        plan.lastValues(),
+        plan.earlyMinima());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
  * @param lastValues whether its program's waits go by the last value of each range with a step.
  *     Earlier builds do not run such a plan either, since their next run would have later stamps.
+ * @param earlyMinima whether a bounded minimum of its rules waits only for the fact that it found
  */
 public record Plan(
     Schema schema,
@@ -26,7 +27,8 @@ public record Plan(
     List<String> streams,
     boolean ticks,
     boolean emptyGroups,
-    boolean lastValues) {
+    boolean lastValues,
+    boolean earlyMinima) {
 
   public Plan(
       Schema schema,
@@ -34,12 +36,13 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false, false);
+    this(schema, stages, outputs, streams, ticks, false, false, false);
   }
 
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
-    return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues);
+    return new Plan(
+        schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues, earlyMinima);
   }
 
   /**
@@ -60,8 +63,10 @@ public record Plan(
         .toList();
   }
 
-  public Plan withLastValues() {
-    return new Plan(schema, stages, outputs, streams, ticks, emptyGroups, true);
+  /** With what the later runs of its program must know of its waits. */
+  public Plan stating(boolean byLastValues, boolean withEarlyMinima) {
+    return new Plan(
+        schema, stages, outputs, streams, ticks, emptyGroups, byLastValues, withEarlyMinima);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.place;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
@@ -140,8 +141,21 @@ class StoreReadsTest {
     String next =
         OUT
             + "out(p, l) :- dispatch{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 1d }, ";
-    assertThat(lookups(next + "l - t > 9h.")).singleElement().matches(ArrangedRead.Lookup::negated);
-    assertThat(lookups(next + "l - t < 9h.")).isEmpty();
+    assertThat(MinWaits.FOR_BOUND.during(() -> lookups(next + "l - t > 9h.")))
+        .singleElement()
+        .matches(ArrangedRead.Lookup::negated);
+    assertThat(MinWaits.FOR_BOUND.during(() -> lookups(next + "l - t < 9h."))).isEmpty();
+
+    // Found sooner, it has that search besides the one for an earlier member.
+    assertThat(lookups(next + "l - t > 9h."))
+        .filteredOn(ArrangedRead.Lookup::negated)
+        .hasSize(
+            2
+                * (int)
+                    lookups(next + "l - t < 9h.").stream()
+                        .filter(ArrangedRead.Lookup::negated)
+                        .count())
+        .isNotEmpty();
   }
 
   @ParameterizedTest

@@ -161,8 +161,8 @@ public final class Derivations {
         if (!turn.witnesses().isEmpty()) {
           return both(decided, ofMembers(turn, fold, rule, bindings));
         }
-        // If nothing bounds it, the least member is found by a join, as a witness is.
-        if (fold.fold() != Literal.Fold.MIN || wait.latest() != Event.FOR_EVER) {
+        // The least member may be found by a join, as a witness is.
+        if (fold.fold() != Literal.Fold.MIN) {
           return decided;
         }
       }

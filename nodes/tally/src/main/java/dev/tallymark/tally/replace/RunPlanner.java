@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.EmbeddedVersions;
@@ -27,8 +28,8 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
@@ -80,7 +81,7 @@ final class RunPlanner {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
-  private record Text(String source, int schemaRevision, RangeEnds ends) {}
+  private record Text(String source, int schemaRevision, RangeEnds ends, MinWaits minima) {}
 
   /** {@code reads} are the static relations that its answers depend on. */
   private record Traits(
@@ -297,7 +298,7 @@ final class RunPlanner {
 
   /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
   private <T> T asBefore(Deployment program, Supplier<T> passes) {
-    return ProgramRangeEnds.of(program, genesis).during(passes);
+    return PlanConventions.of(program, genesis).during(passes);
   }
 
   /** Why the program cannot have this next version, if that could give an expired answer again. */
@@ -542,7 +543,9 @@ final class RunPlanner {
   }
 
   private Optional<Traits> traitsOf(ProgramVersion version) {
-    var text = new Text(version.source(), version.schemaRevision(), RangeEnds.current());
+    var text =
+        new Text(
+            version.source(), version.schemaRevision(), RangeEnds.current(), MinWaits.current());
     if (traits.get(text) instanceof Optional<Traits> known) {
       return known;
     }

@@ -3,7 +3,6 @@ package dev.tallymark.tally.why;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
@@ -12,7 +11,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.ProgramRangeEnds;
+import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
@@ -33,7 +32,7 @@ import java.util.function.Supplier;
  * Runs the probes for one program on the fleet.
  *
  * @param facts the {@code since} and the static tables that the program sees
- * @param ends makes the probes stamp a row as the program does
+ * @param conventions makes the probes stamp a row as the program does
  */
 record Probes(
     Caller caller,
@@ -41,9 +40,9 @@ record Probes(
     Source source,
     StartPoint facts,
     HiddenValues hidden,
-    RangeEnds ends) {
+    PlanConventions conventions) {
   Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
-    this(caller, program, source, facts, hidden, ProgramRangeEnds.of(program, caller.genesis()));
+    this(caller, program, source, facts, hidden, PlanConventions.of(program, caller.genesis()));
   }
 
   /**
@@ -55,9 +54,9 @@ record Probes(
 
   /** All that the plan of a probe depends on, besides its rules. */
   private record Settings(
-      StartPoint facts, long expiredThrough, RangeEnds ends, boolean hasLooseTicks) {
+      StartPoint facts, long expiredThrough, PlanConventions conventions, boolean hasLooseTicks) {
     Result<QuestionPlan> plan(Program probe, Layout layout) {
-      return ends.during(
+      return conventions.during(
           () ->
               hasLooseTicks
                   ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
@@ -67,7 +66,7 @@ record Probes(
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
-    return caller.compute(source, () -> Result.of(ends.during(work), List.of()));
+    return caller.compute(source, () -> Result.of(conventions.during(work), List.of()));
   }
 
   /**
@@ -76,12 +75,12 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(probe, new Settings(facts, expiredThrough, ends, false), enough);
+    return run(probe, new Settings(facts, expiredThrough, conventions, false), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(probe, new Settings(facts, expiredThrough, ends, true), enough);
+    return run(probe, new Settings(facts, expiredThrough, conventions, true), enough);
   }
 
   private QuestionRun start(Program probe, Settings settings) {

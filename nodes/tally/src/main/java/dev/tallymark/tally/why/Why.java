@@ -277,7 +277,7 @@ public final class Why {
   private RunScope scopeOf(Timeline.Period period) {
     var divider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
     try {
-      return probes.ends().during(() -> divider.scopeOf(period, version.from(), List.of()));
+      return probes.conventions().during(() -> divider.scopeOf(period, version.from(), List.of()));
     } catch (VersionDivider.Refused refused) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,

@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,10 +83,20 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return compile(program.startPoint(), RangeEnds.AT_LAST_VALUE_AS_BEFORE)
-        .value()
+    return storedPlanWith(RangeEnds.AT_LAST_VALUE_AS_BEFORE);
+  }
+
+  /** The whole of the stored plan, if this build makes just that with these ends. */
+  Optional<StoredPlan> storedPlanWith(RangeEnds ends) {
+    return Stream.of(MinWaits.FOR_FIRST_FACT, MinWaits.FOR_BOUND)
+        .flatMap(
+            minima ->
+                compile(program.startPoint(), new PlanConventions(ends, minima, 0))
+                    .value()
+                    .stream())
         .map(CompiledProgram::plan)
-        .filter(this::isStored);
+        .filter(this::isStored)
+        .findFirst();
   }
 
   private boolean isRenamed(StoredPlan own, Plan old) {
@@ -102,16 +114,16 @@ final class PlanLoader {
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
-    return compile(startPoint, ProgramRangeEnds.of(program, allRevisions));
+    return compile(startPoint, PlanConventions.of(program, allRevisions));
   }
 
-  private Result<CompiledProgram> compile(StartPoint startPoint, RangeEnds ends) {
+  private Result<CompiledProgram> compile(StartPoint startPoint, PlanConventions conventions) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
-                  ends.during(
+                  conventions.during(
                       () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);

@@ -1,0 +1,104 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.MinWaits;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A program that an earlier build planned is planned again in that build's way. */
+class PlanConventionsTest {
+  private static final String NEXT_SCAN =
+      """
+      .decl next(parcel: symbol, at: time) .output next
+      next(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 10h }.
+      """;
+
+  @Test
+  void aResumedRunLosesNoMinimumThatWasWaitingForItsBound() {
+    for (MinWaits before : MinWaits.values()) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN));
+      fleet.scan("P", "d000", 1, "arrive");
+      fleet.scan("P", "d001", HOUR, "arrive");
+      fleet.close(2 * HOUR, "d000", "d001");
+      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_BOUND ? 0 : 1);
+
+      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
+      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
+      fleet.close(20 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program)).containsExactly(List.of("P", HOUR));
+      assertIsPlannedAlike(program, fleet.genesis());
+    }
+  }
+
+  @Test
+  void norDoesAReplacementThatChangesTheBound() {
+    for (String bound : List.of("5h", "20h")) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      Deployment program = ann.deploy("p", NEXT_SCAN);
+      var pairs = new ArrayList<List<Object>>();
+      for (long hour = 5; hour < 25; hour++) {
+        fleet.scan("P" + hour, "d000", hour * HOUR, "depart");
+        fleet.scan("P" + hour, "d001", (hour + 4) * HOUR + hour % 2, "arrive");
+        pairs.add(List.of("P" + hour, (hour + 4) * HOUR + hour % 2));
+      }
+      assertThat(ann.replace(program, NEXT_SCAN.replace("10h", bound), 19 * HOUR))
+          .isEqualTo(Reviser.done(19 * HOUR, "p"));
+      fleet.close(30 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program)).containsExactlyInAnyOrderElementsOf(pairs);
+    }
+  }
+
+  @Test
+  void factsAreNumberedUnderAnOlderSchemaOnlyIfTheyWereBefore() {
+    var source =
+        new Source(
+            "p",
+            """
+        .decl o(parcel: symbol, n: number) .output o
+        o(p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t <= u, u <= t + 5 }.
+        """);
+    Genesis genesis = SmallFleet.genesis(Revisions.schema(0), 1, 0, 2, 2);
+    var layout = new Layout.Fleet(2, LocalWork.ON_SHARDS);
+    Supplier<CompiledProgram> compile =
+        () ->
+            CompiledProgram.compile(Revisions.schema(0), layout, source, StartPoint.BEGINNING)
+                .orElseThrow();
+    List<CompiledProgram> plans = List.of(compile.get(), NumberFacts.fromRevision(1, compile));
+    genesis.schemas().learn(Revisions.changes(2));
+
+    assertThat(plans).doesNotHaveDuplicates();
+    for (CompiledProgram plan : plans) {
+      var options = ProgramOptions.DEFAULT.withLocalWork(LocalWork.ON_SHARDS).withCompiled(plan);
+      assertIsPlannedAlike(new Deployment(1, "p", source.text(), 0).with(options), genesis);
+    }
+  }
+
+  private static void assertIsPlannedAlike(Deployment program, Genesis genesis) {
+    for (Deployment stored : List.of(program, program.forDepots())) {
+      assertThat(
+              CompiledProgram.compile(stored, genesis, stored.startPoint())
+                  .map(CompiledProgram::plan))
+          .isEqualTo(program.options().plan());
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tallymark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bounded minimum of the clock is final once the depots have closed up to what it found. */
+class BoundedMinTest {
+  private static final String OUT = ".decl out(m: time) .output out\n";
+  private static final String FIRST_OF_DAY =
+      "out(m) :- scan(_, d, t), w = bucket(t, 1d), m = min u : { scan(_, d, u), bucket(u, 1d) = w, u > 1 }.";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(m) :- scan(p, _, t), t = 1, m = min u : { scan(p, _, u), t < u, u <= t + 30d }.",
+        "out(m) :- scan(_, d, t), t < 2, m = min u : { scan(_, d, u), t < u, u <= t + 30d }.",
+        "out(t + g) :- scan(p, _, t), t < 2, g = min u - t : { scan(p, _, u), t < u, u <= t + 30d }.",
+        "out(m) :- scan(p, _, _), m = min u : { scan(p, _, u), 1 < u, u < 30d }.",
+        "out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }, m - t > 48.",
+        FIRST_OF_DAY
+      })
+  void itWaitsForNoMoreAndNoLess(String rule) {
+    var rig = new Rig(OUT + rule);
+    rig.scan("P", "d0", 1);
+    rig.scan("P", "d0", 90);
+    rig.close(40);
+    rig.finish(1_000);
+    rig.scan("P", "d0", 50);
+    rig.close(48);
+    rig.finish(1_000);
+    assertThat(rig.answers()).isEmpty();
+
+    rig.close(49);
+    rig.finish(1_000);
+    assertThat(rig.answers()).containsExactly(List.of(50L));
+
+    rig.close(1L << 40);
+    rig.finish(1_000);
+    assertThat(rig.answers()).containsExactly(List.of(50L));
+  }
+
+  @Test
+  void theFirstScanOfADayDoesNotPairItsScans() {
+    var rig = new Rig(OUT + FIRST_OF_DAY);
+    for (int at = 5_000; at > 1; at--) {
+      rig.scan("P" + at, "d0", at);
+    }
+    rig.close(5_000);
+
+    assertThat(rig.finish(5_000)).as("steps a scan").isLessThan(50);
+    assertThat(rig.answers()).containsExactly(List.of(2L));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.MinWaits;
+import dev.tallymark.analyzer.need.RangeEnds;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * How the next runs of a program must be planned, to go on from those before them.
+ *
+ * @param ends and {@code minima} decide the stamps. With earlier ones than before, a run would take
+ *     rows for given that are not. So in doubt it gets the later ones.
+ * @param firstNumberedRevision under an earlier schema, places in a log do not tell facts apart.
+ *     Two that differ only in a later column are one fact there, and formats up to 5 did not mark
+ *     such repeats.
+ */
+public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumberedRevision) {
+  public static final PlanConventions OF_NEW_PROGRAM =
+      new PlanConventions(RangeEnds.AT_LAST_VALUE, MinWaits.FOR_FIRST_FACT, 0);
+
+  public static PlanConventions of(Deployment program, Genesis genesis) {
+    RangeEnds ends = ProgramRangeEnds.of(program, genesis);
+    MinWaits minima = MinWaits.FOR_FIRST_FACT;
+    int firstNumbered = genesis.schema().revision();
+    for (Deployment run : program.runs().filter(one -> one.options().plan().isPresent()).toList()) {
+      Schema schema = genesis.atRevision(run.schemaRevision()).schema();
+      // A catalog that was salvaged from the depots has only digests.
+      Supplier<Optional<Plan>> plan =
+          () ->
+              run.options()
+                  .plan()
+                  .flatMap(stored -> stored.decode(schema))
+                  .or(
+                      () ->
+                          new PlanLoader(run, genesis)
+                              .storedPlanWith(ends)
+                              .flatMap(made -> made.decode(schema)));
+      if (mayHaveEarlyMinima(run, schema) && plan.get().filter(Plan::earlyMinima).isEmpty()) {
+        minima = MinWaits.FOR_BOUND;
+      }
+      if (run.schemaRevision() < firstNumbered
+          && run.options().localWork().offloads()
+          && plan.get().filter(PlanConventions::numbersFacts).isPresent()) {
+        firstNumbered = run.schemaRevision();
+      }
+    }
+    return new PlanConventions(ends, minima, firstNumbered);
+  }
+
+  /** Runs passes of the compiler in this way. An analysis that they make must not outlive them. */
+  public <T> T during(Supplier<T> passes) {
+    return ends.during(
+        () -> minima.during(() -> NumberFacts.fromRevision(firstNumberedRevision, passes)));
+  }
+
+  private static boolean mayHaveEarlyMinima(Deployment run, Schema schema) {
+    var source = new Source("program", run.source());
+    return run.source().contains("min")
+        && new CompileBudget()
+            .limit(
+                source,
+                () ->
+                    MinWaits.FOR_FIRST_FACT.during(
+                        () -> Language.check(schema, source).then(Analyzer::analyze)))
+            .value()
+            .map(Analysis::earlyMinima)
+            .orElse(true);
+  }
+
+  /** A build that plans so has marked the repeats of every column that was added since. */
+  private static boolean numbersFacts(Plan plan) {
+    return plan.stages().getFirst().strata().stream()
+        .flatMap(List::stream)
+        .anyMatch(NumberFacts::isNumbering);
+  }
+}
