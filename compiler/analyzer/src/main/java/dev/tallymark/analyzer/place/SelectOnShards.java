@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.place;
 
-import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -12,6 +11,7 @@ import dev.tallymark.analyzer.rewrite.Narrowness;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

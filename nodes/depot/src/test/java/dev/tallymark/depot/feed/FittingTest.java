@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.analyzer.share.UnfoldedExtract;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.analyzer.share.UnfoldedExtract;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Engine;
