@@ -115,6 +115,23 @@ class HeldTest {
   }
 
   @Test
+  void aLongSilenceHoldsTensOfThousandsOfRowsAndAllAreShown() {
+    var fleet = new ScriptedFleet(3, 2, 1);
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    List<String> parcels = IntStream.range(0, 25_000).mapToObj(i -> "parcel " + i).toList();
+    fleet.scans(parcels, "d000", HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(
+            held(fleet, missing).stream()
+                .map(row -> Values.decode(row.values()).getFirst())
+                .sorted()
+                .toList())
+        .isEqualTo(parcels.stream().sorted().toList());
+  }
+
+  @Test
   void aHeldRowIsNoAnswerAndAScanAtTheSilentDepotCancelsIt() {
     var fleet = new ScriptedFleet(3, 2, 1);
     Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));

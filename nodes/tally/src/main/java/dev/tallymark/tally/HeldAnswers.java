@@ -4,12 +4,15 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
+import dev.tallymark.tally.replace.Workers;
 import dev.tallymark.tally.twin.Preview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +26,7 @@ import java.util.stream.IntStream;
 /**
  * Gathers what would be a program's answers if the depots that are behind had closed. It asks the
  * shards for a preview of each stage in turn, and carries the tuples between them itself, so that
- * no guess ever enters a flow.
+ * no guess ever enters a flow. There may be very many rows, so it goes through them on a worker.
  */
 final class HeldAnswers {
   /** Of tuples for one shard, so that a question always fits one message. */
@@ -37,6 +40,7 @@ final class HeldAnswers {
   private record Identity(int output, ByteBuffer values) {}
 
   private final Inquiries inquiries;
+  private final Workers workers;
   private final Planned planned;
   private final Tenure tenure;
   private final Disclosures disclosures;
@@ -52,6 +56,7 @@ final class HeldAnswers {
 
   HeldAnswers(
       Inquiries inquiries,
+      Workers workers,
       Planned planned,
       Tenure tenure,
       Disclosures disclosures,
@@ -60,6 +65,7 @@ final class HeldAnswers {
     this.disclosures = disclosures;
     this.asker = asker;
     this.inquiries = inquiries;
+    this.workers = workers;
     this.planned = planned;
     this.tenure = tenure;
     this.done = done;
@@ -90,8 +96,21 @@ final class HeldAnswers {
             replies.ifPresentOrElse(all -> take(stage, all), () -> done.accept(Optional.empty())));
   }
 
-  private void take(int stage, List<Preview> previews) {
-    previews.forEach(preview -> preview.sent().forEach(this::file));
+  private void take(int stage, Collection<In> replies) {
+    workers.map(List.of(replies), this::readAndFile, read -> goOn(stage, read.getFirst()));
+  }
+
+  private List<Preview> readAndFile(Collection<In> replies) {
+    try {
+      List<Preview> previews = replies.stream().map(Preview::read).toList();
+      previews.forEach(preview -> preview.sent().forEach(this::file));
+      return previews;
+    } catch (In.Malformed _) {
+      return List.of(new Preview(List.of(), List.of(), false));
+    }
+  }
+
+  private void goOn(int stage, List<Preview> previews) {
     boolean complete =
         previews.stream().allMatch(Preview::complete)
             && inputs.stream().allMatch(HeldAnswers::fits);
@@ -140,15 +159,18 @@ final class HeldAnswers {
         planned.program(),
         asker,
         held.stream().map(Tally.HeldRow::values).toList(),
-        result ->
-            done.accept(
-                switch (result) {
-                  case DisclosureResult.Disclosed(List<byte[]> values) ->
-                      Optional.of(new Tally.Held(withValues(held, values), complete));
-                  case DisclosureResult.Capped(String reason) ->
-                      Optional.of(Tally.Held.capped(reason));
-                  case DisclosureResult.Unavailable _ -> Optional.empty();
-                }));
+        result -> {
+          switch (result) {
+            case DisclosureResult.Disclosed(List<byte[]> values) ->
+                workers.map(
+                    List.of(values),
+                    all -> new Tally.Held(withValues(held, all), complete),
+                    made -> done.accept(Optional.of(made.getFirst())));
+            case DisclosureResult.Capped(String reason) ->
+                done.accept(Optional.of(Tally.Held.capped(reason)));
+            case DisclosureResult.Unavailable _ -> done.accept(Optional.empty());
+          }
+        });
   }
 
   private static List<Tally.HeldRow> withValues(List<Tally.HeldRow> held, List<byte[]> values) {

@@ -46,7 +46,7 @@ final class HeldVersions {
           } else if (held.get().capped().isPresent()) {
             done.accept(held);
           } else {
-            gather(runs, next + 1, union(soFar, held.get()), ofOne, done);
+            gather(runs, next + 1, next == 0 ? held.get() : union(soFar, held.get()), ofOne, done);
           }
         });
   }

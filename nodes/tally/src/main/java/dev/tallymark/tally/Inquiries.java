@@ -14,9 +14,11 @@ import dev.tallymark.tally.twin.Twin;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,10 +46,15 @@ final class Inquiries {
       long program,
       IntFunction<byte[]> details,
       Map<Integer, In> byShard,
+      Set<Integer> atWork,
       Consumer<Optional<Collection<In>>> done) {}
 
   private static final long RETRY_MILLIS = 250;
   private static final int TRIES = 12;
+
+  /** In place of a reply: the twin is working on it, so this try does not count. */
+  private static final byte[] AT_WORK = {};
+
   private static final Comparator<Tally.Waiting> FURTHEST_BEHIND_FIRST =
       Comparator.comparingLong(Tally.Waiting::through)
           .thenComparing(Tally.Waiting::depot)
@@ -124,17 +131,17 @@ final class Inquiries {
     }
   }
 
-  /** {@code questions} has one for each shard, and the replies are in the same order. */
+  /** {@code questions} has one for each shard, and the encoded replies are in the same order. */
   void preview(
       Deployment program,
       List<Preview.Question> questions,
-      Consumer<Optional<List<Preview>>> done) {
+      Consumer<Optional<Collection<In>>> done) {
     start(
         Kind.PREVIEW,
         program.priority(),
         program.id(),
         shard -> questions.get(shard).encode(),
-        replies -> done.accept(replies.map(all -> all.stream().map(Preview::read).toList())));
+        done);
   }
 
   private void start(Kind kind, Lane lane, long program, Consumer<Optional<Collection<In>>> done) {
@@ -148,7 +155,8 @@ final class Inquiries {
       IntFunction<byte[]> details,
       Consumer<Optional<Collection<In>>> done) {
     long name = host.random().nextLong();
-    open.put(name, new Inquiry(kind, lane, program, details, new TreeMap<>(), done));
+    open.put(
+        name, new Inquiry(kind, lane, program, details, new TreeMap<>(), new HashSet<>(), done));
     ask(name, TRIES);
   }
 
@@ -171,7 +179,8 @@ final class Inquiries {
         shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, question));
       }
     }
-    host.clock().after(RETRY_MILLIS, () -> ask(name, tries - 1));
+    inquiry.atWork.clear();
+    host.clock().after(RETRY_MILLIS, () -> ask(name, inquiry.atWork.isEmpty() ? tries - 1 : tries));
   }
 
   private void receive(String from, byte[] body) {
@@ -182,17 +191,21 @@ final class Inquiries {
       Kind kind = in.constant(Kind.values());
       var place = new LaneShard(Lane.read(in), shard);
       long program = in.natural();
-      twins.ask(
-          place,
-          twin -> answer(twin, name, kind, program, in),
-          reply ->
+      Consumer<byte[]> reply =
+          said ->
               host.network()
                   .send(
                       from,
                       Topic.WAITING,
-                      new Out().fixed(name).natural(shard).flag(false).raw(reply).toBytes()));
-    } else if (open.get(name) instanceof Inquiry inquiry) {
-      inquiry.byShard.putIfAbsent(shard, in);
+                      new Out().fixed(name).natural(shard).flag(false).followedBy(said, 0));
+      Consumer<byte[]> later = said -> host.clock().after(0, () -> reply.accept(said));
+      twins.ask(place, twin -> answer(twin, name, kind, program, in, later), reply);
+    } else if (open.get(name) instanceof Inquiry inquiry && !inquiry.byShard.containsKey(shard)) {
+      if (inquiry.kind == Kind.PREVIEW && !in.hasMore()) {
+        inquiry.atWork.add(shard);
+        return;
+      }
+      inquiry.byShard.put(shard, in);
       if (inquiry.byShard.size() == catalog.current().shards().size()) {
         open.remove(name);
         inquiry.done.accept(Optional.of(inquiry.byShard.values()));
@@ -201,10 +214,16 @@ final class Inquiries {
   }
 
   private static Optional<byte[]> answer(
-      Twin twin, long name, Kind kind, long program, In details) {
+      Twin twin, long name, Kind kind, long program, In details, Consumer<byte[]> later) {
     return switch (kind) {
       case PREVIEW ->
-          twin.preview(name, program, Preview.Question.read(details)).map(Preview::encode);
+          twin.preview(
+                  name,
+                  program,
+                  Preview.Question.read(details),
+                  made -> later.accept(made.encode()))
+              ? Optional.of(AT_WORK)
+              : Optional.empty();
       case WAITING -> twin.waiting(program).map(Inquiries::encode);
       case METERS ->
           twin.readings().isBehind(program, details.signed())

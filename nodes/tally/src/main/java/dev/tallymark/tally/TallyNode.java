@@ -37,6 +37,7 @@ import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.replace.Witnesses;
+import dev.tallymark.tally.replace.Workers;
 import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Lacks;
@@ -81,6 +82,7 @@ public final class TallyNode implements Tally {
   private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
+  private final Workers heldWorkers;
   private final Disclosures disclosures;
   private final ProgressPoll progressPoll;
   private final ProgramRestarts restarts;
@@ -173,6 +175,7 @@ public final class TallyNode implements Tally {
     isolation = new Isolation(host.clock(), host.name());
     isolation.follow(catalog.current());
     inquiries = new Inquiries(host, catalog, this::askTwin);
+    heldWorkers = new Workers(host, "held");
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
     witnesses = new Witnesses(host, catalog, wasMoved);
@@ -250,7 +253,8 @@ public final class TallyNode implements Tally {
       HeldVersions.gather(
           owing,
           (run, then) ->
-              new HeldAnswers(inquiries, planOf(run), run.tenure(), disclosures, asker, then)
+              new HeldAnswers(
+                      inquiries, heldWorkers, planOf(run), run.tenure(), disclosures, asker, then)
                   .gather(),
           done);
     }

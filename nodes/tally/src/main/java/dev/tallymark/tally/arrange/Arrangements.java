@@ -257,13 +257,18 @@ public final class Arrangements {
 
   /** Has all workers sift the next rows of a few programs, each of which can use only one core. */
   public void siftAhead(List<Long> programs) {
-    long mostRows = (long) ROWS_AHEAD_A_WORKER * workers().count() / programs.size();
-    var offers = new ArrayList<SiftAhead>();
+    var inputs = new ArrayList<ArrangedInput>();
     for (long program : programs) {
-      byProgram
-          .getOrDefault(program, List.of())
-          .forEach(reader -> reader.input.offerNextRows(mostRows, offers::add));
+      byProgram.getOrDefault(program, List.of()).forEach(reader -> inputs.add(reader.input));
     }
+    siftAhead(inputs, programs.size());
+  }
+
+  /** The same for the inputs of so many engines. */
+  public void siftAhead(List<ArrangedInput> inputs, int engines) {
+    long mostRows = (long) ROWS_AHEAD_A_WORKER * workers().count() / engines;
+    var offers = new ArrayList<SiftAhead>();
+    inputs.forEach(input -> input.offerNextRows(mostRows, offers::add));
     if (workers().tasksFor(offers.stream().mapToInt(SiftAhead::rows).sum(), ROWS_A_TASK) > 1) {
       long end = host.clock().steadyMillis() + SIFT_AHEAD_MILLIS;
       BooleanSupplier mustStop = () -> host.clock().steadyMillis() >= end;

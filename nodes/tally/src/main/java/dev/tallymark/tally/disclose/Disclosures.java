@@ -9,13 +9,21 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Discloses rows that a caller has asked a tally node for, on the node's own thread. */
 public final class Disclosures {
   private static final long DEADLINE_MILLIS = 5_000;
   private static final long MAX_OPEN_BYTES = 16 << 20;
+
+  /** A larger call counts as this, so that it does not shut out all others. */
+  private static final long MOST_COUNTED_BYTES = MAX_OPEN_BYTES / 2;
+
+  private static final int REQUESTS_PER_CALL = 4;
 
   private final Clock clock;
   private final Catalog catalog;
@@ -53,54 +61,61 @@ public final class Disclosures {
     client.receive(from, replies);
   }
 
-  /** One request at a time, so that a large call delays no answer at the depots. */
+  /** A few requests at a time, so that a large call delays no answer at the depots. */
   private final class Call {
     private final DisclosureAccount account;
     private final List<byte[]> rows;
     private final Consumer<DisclosureResult> done;
-    private final List<byte[]> disclosed = new ArrayList<>();
-    private final Alarm deadline = new Alarm(clock, this::giveUp);
+    private final Alarm deadline = new Alarm(clock, () -> end(new DisclosureResult.Unavailable()));
     private final long bytes;
-    private long request;
+
+    /** The ids of the open requests, by their first rows. */
+    private final Map<Integer, Long> requests = new TreeMap<>();
+
+    private int asked;
 
     Call(DisclosureAccount account, List<byte[]> rows, Consumer<DisclosureResult> done) {
       this.account = account;
-      this.rows = rows;
+      this.rows = new ArrayList<>(rows);
       this.done = done;
-      bytes = rows.stream().mapToLong(DisclosureQueue::weightOf).sum();
+      bytes =
+          Math.min(rows.stream().mapToLong(DisclosureQueue::weightOf).sum(), MOST_COUNTED_BYTES);
       openBytes += bytes;
     }
 
     void askForMore() {
-      int end = disclosed.size();
-      for (long weight = 0; end < rows.size() && weight < DisclosureQueue.BATCH_BYTES; end++) {
-        weight += DisclosureQueue.weightOf(rows.get(end));
-      }
       deadline.moveTo(clock.steadyMillis() + DEADLINE_MILLIS);
       client.follow(catalog.current());
-      request = client.disclose(account, rows.subList(disclosed.size(), end), this::take);
+      while (asked < rows.size() && requests.size() < REQUESTS_PER_CALL) {
+        int first = asked;
+        for (long weight = 0;
+            asked < rows.size() && weight < DisclosureQueue.BATCH_BYTES;
+            asked++) {
+          weight += DisclosureQueue.weightOf(rows.get(asked));
+        }
+        requests.put(
+            first,
+            client.disclose(account, rows.subList(first, asked), result -> take(first, result)));
+      }
       client.flush();
     }
 
-    private void take(DisclosureResult result) {
-      if (!(result instanceof DisclosureResult.Disclosed(List<byte[]> more))) {
+    private void take(int first, DisclosureResult result) {
+      requests.remove(first);
+      if (!(result instanceof DisclosureResult.Disclosed(List<byte[]> disclosed))) {
         end(result);
         return;
       }
-      disclosed.addAll(more);
-      if (disclosed.size() < rows.size()) {
+      Collections.copy(rows.subList(first, rows.size()), disclosed);
+      if (asked < rows.size() || !requests.isEmpty()) {
         askForMore();
       } else {
-        end(new DisclosureResult.Disclosed(disclosed));
+        end(new DisclosureResult.Disclosed(rows));
       }
     }
 
-    private void giveUp() {
-      client.cancel(request);
-      end(new DisclosureResult.Unavailable());
-    }
-
     private void end(DisclosureResult result) {
+      requests.values().forEach(client::cancel);
       deadline.cancel();
       openBytes -= bytes;
       done.accept(result);

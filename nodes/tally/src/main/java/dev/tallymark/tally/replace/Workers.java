@@ -11,21 +11,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** A few threads that compile, so that thousands of programs delay nothing else. */
-final class Workers {
+/**
+ * A few threads for long work, such as compiling thousands of programs, so that it delays nothing.
+ */
+public final class Workers {
   private static final int THREADS = 4;
 
   private final Host host;
   private final String purpose;
   private final List<Clock> threads = new ArrayList<>();
 
-  Workers(Host host, String purpose) {
+  public Workers(Host host, String purpose) {
     this.host = host;
     this.purpose = purpose;
   }
 
   /** Calls back on the node's thread, with the results in order. */
-  <T, R> void map(List<T> items, Function<T, R> work, Consumer<List<R>> done) {
+  public <T, R> void map(List<T> items, Function<T, R> work, Consumer<List<R>> done) {
     int wanted = Math.clamp(items.size(), 1, THREADS);
     while (threads.size() < wanted) {
       threads.add(host.threads().start(purpose + "-" + threads.size(), Lane.NORMAL).clock());

@@ -4,6 +4,7 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -49,8 +50,13 @@ public record Preview(List<Long> closes, List<Sent> sent, boolean complete) {
   }
 
   public static Preview read(In in) {
+    // Nearly all rows await the same depots, and share one list of them.
+    var awaits = new HashMap<List<String>, List<String>>();
     return new Preview(
-        in.list(In::signed), in.list(_ -> new Sent(readItem(in), in.list(In::text))), in.flag());
+        in.list(In::signed),
+        in.list(
+            _ -> new Sent(readItem(in), awaits.computeIfAbsent(in.list(In::text), first -> first))),
+        in.flag());
   }
 
   private static void write(Item.Derived item, Out out) {

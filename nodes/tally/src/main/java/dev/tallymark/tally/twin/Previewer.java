@@ -12,16 +12,14 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,15 +34,21 @@ import org.slf4j.LoggerFactory;
 final class Previewer {
   private static final Logger LOG = LoggerFactory.getLogger(Previewer.class);
   private static final long MAX_STATE_BYTES = 32 << 20;
-  private static final long MAX_SENT_BYTES = 1 << 20;
+  private static final long MAX_TUPLE_BYTES = 2 << 20;
+
+  // What one shard may send. The node that asked holds that of all shards, several times over.
+  private static final long LEAST_SENT_LIMIT = 1 << 20;
+  private static final long MOST_SENT_LIMIT = 24 << 20;
+  private static final int HEAP_BYTES_PER_SENT_BYTE = 64;
+
   private static final long BYTES_A_TUPLE = 48;
   private static final long SLICE_FUEL = 20_000;
   private static final int SLICES_PER_STEP = 500;
-  private static final long STEP_MILLIS = 20;
+  private static final long STEP_MILLIS = 2;
   private static final long MAX_SLICES = 6_000;
 
-  /** Its inquiry is given up after three seconds. */
-  private static final long MAX_MILLIS = 2_400;
+  /** Clients wait ten seconds for a reply. */
+  private static final long MAX_MILLIS = 6_000;
 
   /** An inquiry that has not been repeated for this long has had the other twin's reply. */
   private static final long ABANDONED_MILLIS = 1_000;
@@ -74,26 +78,26 @@ final class Previewer {
   }
 
   /**
-   * Empty if it cannot say just now. It goes on working, and a repeat of the inquiry gets the
-   * result. No program may be on its way into a checkpoint.
+   * Calls back when the preview is made, which may be at once, and says whether it is still being
+   * made. If neither, it cannot say just now. The inquiry must be repeated while it is wanted. No
+   * program may be on its way into a checkpoint.
    */
-  Optional<Preview> preview(long inquiry, long program, Preview.Question question) {
+  boolean preview(long inquiry, long program, Preview.Question question, Consumer<Preview> done) {
     long start = clock.steadyMillis();
-    if (job == null || job.inquiry != inquiry) {
-      if (start < restUntil || program > evaluations.version() || (job != null && job.isWanted())) {
-        return Optional.empty();
-      }
-      if (evaluations.get(program).isEmpty()) {
-        return Optional.of(new Preview(List.of(), List.of(), false));
-      }
-      dropJob();
-      job = evaluations.atRest(program).map(it -> begin(inquiry, it, question)).orElse(null);
-      charge(start);
-      step();
+    if (job != null && job.inquiry == inquiry) {
+      return job.askAgain();
     }
-    Optional<Preview> result = job == null ? Optional.empty() : job.askForResult();
-    result.ifPresent(_ -> dropJob());
-    return result;
+    if (start < restUntil || program > evaluations.version() || (job != null && job.isAtWork())) {
+      return false;
+    }
+    if (evaluations.get(program).isEmpty()) {
+      done.accept(new Preview(List.of(), List.of(), false));
+      return false;
+    }
+    job = evaluations.atRest(program).map(it -> begin(inquiry, it, question, done)).orElse(null);
+    charge(start);
+    step();
+    return job != null && job.isAtWork();
   }
 
   void stop() {
@@ -110,8 +114,11 @@ final class Previewer {
 
   private void step() {
     long start = clock.steadyMillis();
-    if (job != null && job.step()) {
-      nextStep.within(0);
+    if (job == null || !job.isWanted()) {
+      dropJob();
+    } else {
+      // A result is kept for a while, in case its reply is lost.
+      nextStep.within(job.step() ? 0 : ABANDONED_MILLIS);
     }
     charge(start);
   }
@@ -121,7 +128,8 @@ final class Previewer {
     restUntil = Math.max(restUntil, start - SAVING_MILLIS) + SHARE_OF_TIME * took;
   }
 
-  private Job begin(long inquiry, Evaluation evaluation, Preview.Question question) {
+  private Job begin(
+      long inquiry, Evaluation evaluation, Preview.Question question, Consumer<Preview> done) {
     Planned planned = evaluation.planned();
     Cut real = frontier.cuts().of(planned.id());
     List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
@@ -146,7 +154,8 @@ final class Previewer {
             engine,
             closes,
             wished,
-            new Collector(planned, question.stage(), real));
+            new Collector(planned, question.stage(), real),
+            done);
     begun.complete = wished.equals(real);
     if (!begun.complete && engine.stateBytes() <= MAX_STATE_BYTES) {
       begun.attempt(() -> begun.makeCopy(question));
@@ -181,9 +190,11 @@ final class Previewer {
     private final List<Long> closes;
     private final Cut wished;
     private final Collector sent;
+    private final Consumer<Preview> asker;
     private final long began = clock.steadyMillis();
     private long askedAt = began;
     private long slices;
+    private boolean hasReplied;
     private @Nullable Engine copy;
 
     Job(
@@ -192,7 +203,9 @@ final class Previewer {
         Engine original,
         List<Long> closes,
         Cut wished,
-        Collector sent) {
+        Collector sent,
+        Consumer<Preview> asker) {
+      this.asker = asker;
       this.inquiry = inquiry;
       this.evaluation = evaluation;
       this.original = original;
@@ -206,11 +219,21 @@ final class Previewer {
       return clock.steadyMillis() - askedAt < ABANDONED_MILLIS;
     }
 
-    Optional<Preview> askForResult() {
+    boolean isAtWork() {
+      return copy != null;
+    }
+
+    boolean askAgain() {
       askedAt = clock.steadyMillis();
-      return copy == null
-          ? Optional.of(new Preview(closes, sent.tuples, complete))
-          : Optional.empty();
+      if (!isAtWork()) {
+        reply();
+      }
+      return isAtWork();
+    }
+
+    private void reply() {
+      hasReplied = true;
+      asker.accept(new Preview(closes, sent.tuples, complete));
     }
 
     void makeCopy(Preview.Question question) throws IOException {
@@ -228,12 +251,15 @@ final class Previewer {
 
     /** Says whether there is more to do. */
     boolean step() {
-      if (copy instanceof Engine running && isWanted() && hasItsRows()) {
+      if (copy instanceof Engine running && hasItsRows()) {
         attempt(() -> run(running));
       } else {
         end();
       }
-      return copy != null;
+      if (!isAtWork() && !hasReplied) {
+        reply();
+      }
+      return isAtWork();
     }
 
     /** Only the program itself keeps the rows that the copy reads, and it may have gone on. */
@@ -247,10 +273,13 @@ final class Previewer {
     }
 
     private void run(Engine running) {
+      if (running instanceof ArrangedEngine arranged) {
+        evaluations.arrangements().siftAhead(arranged.inputs(), 1);
+      }
       long until = clock.steadyMillis() + STEP_MILLIS;
       do {
         boolean done = running.run(SLICE_FUEL);
-        boolean fits = sent.bytes <= MAX_SENT_BYTES;
+        boolean fits = !sent.hasLeftSomeOut;
         complete = done && fits && !lacksADepotsShare(sent.planned, sent.real, wished);
         if (done
             || !fits
@@ -309,48 +338,40 @@ final class Previewer {
 
   private static final class Collector implements Engine.Sink {
     final List<Preview.Sent> tuples = new ArrayList<>();
-    long bytes;
-
+    boolean hasLeftSomeOut;
     private final Planned planned;
     private final int stage;
     private final Cut real;
+    private final LaggingDepots awaited;
+    private long roomBytes;
 
     Collector(Planned planned, int stage, Cut real) {
       this.planned = planned;
       this.stage = stage;
       this.real = real;
+      awaited = new LaggingDepots(real);
+      int shards = planned.genesis().fleet().shards().size();
+      long share = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SENT_BYTE / shards;
+      roomBytes = Math.clamp(share, LEAST_SENT_LIMIT, MOST_SENT_LIMIT);
     }
 
     @Override
     public void accept(int send, Tuple tuple) {
       boolean isAnswer = planned.send(stage, send) instanceof Send.Answer;
-      if (bytes > MAX_SENT_BYTES || (isAnswer && real.covers(tuple.need()))) {
+      if (hasLeftSomeOut || (isAnswer && real.covers(tuple.need()))) {
         return;
       }
-      List<String> awaits = isAnswer ? behind(tuple.need()) : List.of();
-      bytes +=
+      List<String> awaits = isAnswer ? awaited.by(tuple.need()) : List.of();
+      long bytes =
           BYTES_A_TUPLE
               + tuple.values().length
               + tuple.need().nameBytes()
               + awaits.stream().mapToInt(String::length).sum();
-      // One that passes the limit by far is left out, and the preview is then incomplete.
-      if (bytes <= 2 * MAX_SENT_BYTES) {
+      hasLeftSomeOut = roomBytes < 0 || bytes > MAX_TUPLE_BYTES;
+      roomBytes -= bytes;
+      if (!hasLeftSomeOut) {
         tuples.add(new Preview.Sent(new Item.Derived(planned.id(), stage, send, tuple), awaits));
       }
-    }
-
-    private List<String> behind(Need need) {
-      var depots = new TreeSet<String>();
-      for (Need.Part part : need.parts()) {
-        List<String> needed =
-            real.resolve(part.depots()) instanceof Depots.Named(var names)
-                ? names
-                : real.roster().names();
-        needed.stream()
-            .filter(depot -> real.through(part.stream(), depot) < part.through())
-            .forEach(depots::add);
-      }
-      return List.copyOf(depots);
     }
   }
 }

@@ -50,6 +50,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -416,11 +417,10 @@ public final class Twin {
     return savings.durablyFenced();
   }
 
-  /** Empty if it cannot say just now. */
-  public Optional<Preview> preview(long inquiry, long program, Preview.Question question) {
-    return checkpoints.isSaving(program)
-        ? Optional.empty()
-        : previewer.preview(inquiry, program, question);
+  /** See {@link Previewer#preview}. */
+  public boolean preview(
+      long inquiry, long program, Preview.Question question, Consumer<Preview> done) {
+    return !checkpoints.isSaving(program) && previewer.preview(inquiry, program, question, done);
   }
 
   /** Who holds the program back. Empty if it cannot say just now. */
