@@ -138,7 +138,7 @@ public interface Depot {
   Health health();
 
   /** The longest that a hand-over takes. */
-  long HAND_OVER_MILLIS = 3000;
+  long HAND_OVER_MILLIS = HandOver.LONGEST_MILLIS;
 
   /**
    * Prepares for the end of this process: a spare takes its place, if there is one, and the calls

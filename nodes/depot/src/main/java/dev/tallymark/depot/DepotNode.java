@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class DepotNode implements Depot {
   private static final String NOT_LISTED = "the catalog does not list this node in any site yet";
 
-  private static final long HAND_OVER_LOOK_MILLIS = 20;
-
   private final Host host;
   private final Genesis genesis;
   private final Catalog catalog;
@@ -221,22 +219,7 @@ public final class DepotNode implements Depot {
       done.run();
       return;
     }
-    site.member.leave();
-    awaitHandOver(site.member, host.clock().steadyMillis() + HAND_OVER_MILLIS, done);
-  }
-
-  private void awaitHandOver(Member member, long deadline, Runnable done) {
-    host.clock()
-        .after(
-            HAND_OVER_LOOK_MILLIS,
-            () -> {
-              boolean isNeeded = member.canBeReplaced() || (member.isSpare() && !calls.isEmpty());
-              if (isNeeded && host.clock().steadyMillis() < deadline) {
-                awaitHandOver(member, deadline, done);
-              } else {
-                done.run();
-              }
-            });
+    new HandOver(host.clock(), site.member, calls, done).begin(catalog.current(), site.depot);
   }
 
   @Override

@@ -138,6 +138,21 @@ class QuickFailoverTest {
   }
 
   @Test
+  void theSitesOfALargeFleetHandOverInTurns() {
+    var rig = new Rig(1, 48, 1, true);
+    rig.world.run(10_000 + Math.floorMod(600 - rig.world.wallMillis(), 1000));
+    List<String> depots = List.copyOf(rig.genesis.fleet().sites().keySet());
+    List<AtomicBoolean> stopped =
+        depots.stream().map(depot -> stop(rig.machine(rig.listed(depot).owner()))).toList();
+    rig.world.run(390);
+    for (int turn = 0; turn <= 3; turn++) {
+      assertThat(stopped).filteredOn(AtomicBoolean::get).hasSize(16 * turn);
+      assertThat(depots).filteredOn(depot -> rig.listed(depot).epoch() == 1).hasSize(16 * turn);
+      rig.world.run(1000);
+    }
+  }
+
+  @Test
   void aNodeThatNobodyCanReplaceStopsAtOnce() {
     Rig pair = Rig.wall(0);
     AtomicBoolean stopped = stop(pair.a);

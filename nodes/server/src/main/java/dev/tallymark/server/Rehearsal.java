@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
@@ -43,7 +44,7 @@ public final class Rehearsal {
 
   private static final String SCHEMA =
       """
-      .stream scan(parcel: symbol, depot: symbol owner, at: time clock, signer: symbol private)
+      .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, signer: symbol private)
       .static region(depot: symbol, name: symbol)
       """;
 
@@ -86,12 +87,16 @@ public final class Rehearsal {
     var here = List.of(Address.LOOPBACK);
     var blueprint = new Blueprint(1, 1, 1, 1, OptionalLong.empty(), false, here, here);
     Iterator<Integer> ports = freePorts(blueprint.ports()).iterator();
-    FleetDir.writeJson(dir.fleetFile(), blueprint.place(tokens, _ -> ports.next()));
+    var blinding = new BlindingKeys(dir);
+    FleetDir.writeJson(
+        dir.fleetFile(),
+        blueprint.place(tokens, _ -> ports.next()).withBlindingKey(blinding.create()));
     FleetDir.write(dir.schemaFile(), SCHEMA.getBytes(UTF_8));
     FleetDir.write(dir.statics().resolve("region.facts"), "d000\tnorth\n".getBytes(UTF_8));
     new Presence(dir, "rehearsal").claim();
     Files.createDirectories(requireNonNull(dir.log("t0").getParent()));
     FleetConfig config = dir.config();
+    blinding.distribute(config.nodes());
     PermitFile.grantAtFounding(dir, config, config.nodes());
     var servers = new ArrayList<NodeServer>();
     for (Endpoint node : config.nodes()) {
@@ -111,6 +116,7 @@ public final class Rehearsal {
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(config.process("d000-a"), "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
+    call(depot, "PUT /v1/clock", "{\"mode\": \"wall\", \"allowance_ms\": 5000}", "\"wall\"");
   }
 
   private static SocketFactory trusting(String authority) throws IOException {

@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Runs `tallymark bench` with spares, makes one fault at a time, and prints how long `missing` waited after each.
+
+A wait runs from when a close was due to its `progress`, at the first of the tally nodes. The benchmark checks the facts and answers.
+A fault is `waves`, or KIND-ROLE. KIND is pause (for 2 s), kill or stop (by SIGTERM), and the process is then started again.
+ROLE is owner, replica or spare, of the hub; or tally, of which each takes its turn. Faults come at random moments of the second.
+
+Usage: lab/bench/waits_under_faults.py FAULT,... OPTION_OF_BENCH ...
+"""
+import contextlib
+import datetime
+import json
+import os
+import pathlib
+import random
+import re
+import select
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from typing import Any
+
+HOME = pathlib.Path(os.environ.get("TALLYMARK_HOME", pathlib.Path(__file__).resolve().parents[2]))
+TALLYMARK = str(HOME / "bin/tallymark")
+ALLOWANCE_SECONDS = 5
+CALM_SECONDS = 12
+PAUSE_SECONDS = 2
+SECONDS_AFTER_FAULT = 3
+REPORTED = ("close to progress: missing", "ack ", "facts:", "NOT LIVE", "BEHIND")
+
+
+class Fleet:
+    def __init__(self, folder: pathlib.Path) -> None:
+        self.folder = folder
+        self.cluster = json.loads((folder / "cluster.json").read_text())
+        self.nodes = {node["name"]: node for node in self.cluster["nodes"]}
+        self.tallies = [name for name, node in self.nodes.items() if node["role"] == "tally"]
+        self.waits: dict[int, int] = {}  # in ms, by the second at which the close was due
+        for name in self.tallies:
+            threading.Thread(target=self.subscribe, args=[name], daemon=True).start()
+
+    def get(self, name: str, path: str) -> Any:
+        headers = {"Authorization": "Bearer " + self.cluster["token"]}
+        return urllib.request.urlopen(urllib.request.Request(self.nodes[name]["url"] + path, headers=headers))
+
+    def subscribe(self, name: str) -> None:
+        unheard = int(time.time()) + 1
+        while True:
+            with contextlib.suppress(Exception), self.get(name, "/v1/programs/missing/answers") as lines:
+                for line in lines:
+                    if line.startswith(b'data: {"through"'):
+                        while unheard <= min(time.time(), json.loads(line[6:])["through"] / 1000 + ALLOWANCE_SECONDS):
+                            self.waits.setdefault(unheard, round(1000 * (time.time() - unheard)))
+                            unheard += 1
+            time.sleep(0.1)
+
+    def node_in(self, role: str) -> Any:
+        if role == "tally":
+            self.tallies.append(self.tallies.pop(0))
+            return self.nodes[self.tallies[-1]]
+        with self.get(self.tallies[0], "/v1/fleet") as reply:
+            hub = json.load(reply)["depots"][0]
+        return self.nodes[hub["spares"][0] if role == "spare" else hub[role]]
+
+    def suffer(self, fault: str) -> None:
+        if fault == "waves":
+            subprocess.run([HOME / "lab/checks/campaigns/restart_in_waves.py", self.folder], check=True)
+            return
+        kind, role = fault.split("-")
+        node = self.node_in(role)
+        process = os.pidfd_open(int(pathlib.Path(node["pid_file"]).read_text()))
+        signal.pidfd_send_signal(process, {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}[kind])
+        time.sleep(PAUSE_SECONDS)
+        if kind == "pause":
+            signal.pidfd_send_signal(process, signal.SIGCONT)
+        else:
+            select.select([process], [], [])
+            subprocess.run([TALLYMARK, "up", "--dir", self.folder], check=True, stdout=subprocess.DEVNULL)
+        os.close(process)
+
+    def waits_since(self, began: float) -> dict[int, int]:
+        closes = range(int(began) + 1, int(time.time()) + 1)
+        deadline = time.time() + 30
+        while closes[-1] not in self.waits and time.time() < deadline:
+            time.sleep(0.05)
+        return {close: self.waits[close] for close in closes}
+
+
+def measure(fleet: Fleet, faults: list[str]) -> None:
+    began = time.time() + 1
+    time.sleep(CALM_SECONDS)
+    calm = fleet.waits_since(began).values()
+    print(f"calm: median {statistics.median(calm):.0f}, worst {max(calm)} ms", flush=True)
+    for fault in faults:
+        time.sleep(random.random())
+        began = time.time()
+        fleet.suffer(fault)
+        time.sleep(SECONDS_AFTER_FAULT)
+        waits = fleet.waits_since(began)
+        worst = sorted(sorted(waits, key=lambda close: waits[close])[-8:])
+        print(f"{fault}:", *(f"{waits[close]}@{close - began:.1f}s" for close in worst), flush=True)
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        log = pathlib.Path(scratch, "log")
+        environment = {**os.environ, "TALLYMARK_JAVA_OPTIONS": "-Djava.io.tmpdir=" + scratch}
+        command = [TALLYMARK, "bench", "--up=--spares=1", "--attach=2", *sys.argv[2:]]
+        with log.open("w") as out, subprocess.Popen(command, env=environment, stdout=out, stderr=out) as bench:
+            while not (start := re.search("measuring from (.*)Z", log.read_text())):
+                assert bench.poll() is None, log.read_text()
+                time.sleep(0.5)
+            time.sleep(max(0, datetime.datetime.fromisoformat(start[1] + "+00:00").timestamp() - time.time()))
+            measure(Fleet(next(pathlib.Path(scratch).glob("*/fleet"))), sys.argv[1].split(","))
+        print(*(" ".join(line.split()) for line in log.read_text().splitlines() if line.startswith(REPORTED) or "answers checked" in line), sep="\n")
+        sys.exit(bench.returncode)
+
+
+if __name__ == "__main__":
+    main()
