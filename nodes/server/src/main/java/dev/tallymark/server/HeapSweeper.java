@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class HeapSweeper {
   private static final long SECOND = 1_000;
-  private static final long PERIOD_MILLIS = 10 * SECOND;
+  private static final int PERIOD_SECONDS = 10;
   private static final long LEAST_GROWTH = 2 << 20;
 
   /** A heap that is still growing fast would be back at its size soon after a collection. */
@@ -25,34 +25,47 @@ final class HeapSweeper {
 
   private static final long MAX_HEAP_AFTER_BURST = 256 << 20;
 
+  private long swept;
+  private long calmPeriods;
+  private long lastSeen = Long.MAX_VALUE;
+
   private HeapSweeper() {}
 
   static void start() {
-    Thread.ofPlatform().name("sweeper").daemon().start(HeapSweeper::run);
+    Thread.ofPlatform().name("sweeper").daemon().start(new HeapSweeper()::run);
   }
 
-  private static void run() {
-    long swept = 0;
-    long calmPeriods = 0;
-    long lastSeen = Long.MAX_VALUE;
+  private void run() {
+    YoungCollections young = YoungCollections.ofThisProcess();
+    // Closes are due on the second, and every fleet-wide answer waits for the slowest.
+    long phase = ThreadLocalRandom.current().nextLong(SECOND / 4, SECOND / 2);
+    int seconds = PERIOD_SECONDS;
+    int secondsToSweep = PERIOD_SECONDS;
     try {
       while (true) {
-        // Closes are due on the second, and every fleet-wide answer waits for the slowest.
-        long phase = ThreadLocalRandom.current().nextLong(SECOND / 4, 3 * SECOND / 4);
-        Thread.sleep(PERIOD_MILLIS + phase - System.currentTimeMillis() % SECOND);
-        long heap = Runtime.getRuntime().totalMemory();
-        boolean busy = heap - lastSeen > LEAST_GROWTH;
-        calmPeriods = busy ? 0 : calmPeriods + 1;
-        boolean burstIsOver = calmPeriods == PERIODS_AFTER_BURST && heap < MAX_HEAP_AFTER_BURST;
-        if (burstIsOver || heap > nextSweepAt(swept) + (busy ? BUSY_GROWTH : 0)) {
-          System.gc();
-          swept = Runtime.getRuntime().totalMemory();
+        Thread.sleep(seconds * SECOND + phase - System.currentTimeMillis() % SECOND);
+        secondsToSweep -= seconds;
+        if (secondsToSweep == 0) {
+          sweepIfGrown();
+          secondsToSweep = PERIOD_SECONDS;
         }
-        lastSeen = Runtime.getRuntime().totalMemory();
+        seconds = Math.min(young.look(seconds), secondsToSweep);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void sweepIfGrown() {
+    long heap = Runtime.getRuntime().totalMemory();
+    boolean busy = heap - lastSeen > LEAST_GROWTH;
+    calmPeriods = busy ? 0 : calmPeriods + 1;
+    boolean burstIsOver = calmPeriods == PERIODS_AFTER_BURST && heap < MAX_HEAP_AFTER_BURST;
+    if (burstIsOver || heap > nextSweepAt(swept) + (busy ? BUSY_GROWTH : 0)) {
+      System.gc();
+      swept = Runtime.getRuntime().totalMemory();
+    }
+    lastSeen = Runtime.getRuntime().totalMemory();
   }
 
   private static long nextSweepAt(long swept) {

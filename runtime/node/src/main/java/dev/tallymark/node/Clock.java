@@ -30,4 +30,9 @@ public interface Clock {
   default long millisToMidSecond() {
     return 1000 - Math.floorMod(wallMillis() + 500, 1000);
   }
+
+  /** Until the last such moment in a period of a second or more. */
+  default long millisToMidSecondWithin(long millis) {
+    return millis - Math.floorMod(wallMillis() + millis + 500, 1000);
+  }
 }

@@ -27,6 +27,7 @@ final class TrafficCollector {
   /** Each program that has had traffic costs a write on both members. */
   private static final long PERIOD_MILLIS_PER_PROGRAM = 20;
 
+  private final Clock clock;
   private final Genesis genesis;
   private final Ledger ledger;
   private final Alarm alarm;
@@ -43,6 +44,7 @@ final class TrafficCollector {
   private Fleet fleet;
 
   TrafficCollector(Clock clock, Genesis genesis, Fleet fleet, Ledger ledger) {
+    this.clock = clock;
     this.genesis = genesis;
     this.fleet = fleet;
     this.ledger = ledger;
@@ -125,9 +127,10 @@ final class TrafficCollector {
   }
 
   private void schedule() {
-    alarm.within(
+    long period =
         Math.min(
             LEAST_PERIOD_MILLIS + PERIOD_MILLIS_PER_PROGRAM * fleet.programs().size(),
-            MOST_PERIOD_MILLIS));
+            MOST_PERIOD_MILLIS);
+    alarm.within(clock.millisToMidSecondWithin(period));
   }
 }

@@ -535,11 +535,12 @@ public final class Member {
     open();
     failover.tick();
 
-    // On the same instants as the closes, so that an idle process wakes once for both.
+    // An owner wakes once for this and for its close. The others keep out of the closes' way.
     boolean watchful =
         !orientation.done() || (self.isMember() && (watch.isDoubted() || !streaming()));
     long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
-    long wall = self.host.clock().wallMillis();
+    long wall =
+        self.host.clock().wallMillis() + (watchful || session instanceof Lead ? 0 : period / 2);
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     long due = self.host.clock().steadyMillis() + delay;
     self.host

@@ -348,8 +348,8 @@ final class RocksStore implements Store {
   /** Nothing checks a write-ahead log, so what only that holds is first moved into a table file. */
   @Override
   public void scrub() {
-    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
-      db.flush(waiting);
+    try {
+      flush();
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -394,8 +394,29 @@ final class RocksStore implements Store {
       if (purges.isDue()) {
         purge();
       }
+      if (writtenWhenTidied - before <= BUSY_BYTES / 4) {
+        flushIfNearlyFull();
+      }
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  /**
+   * A full memtable gives way to a new write-ahead log, and the next sync then has two files and
+   * their directory. Left to RocksDB, that would befall some depot of a large fleet at each close.
+   */
+  private void flushIfNearlyFull() throws RocksDBException {
+    if (db.getLongProperty("rocksdb.cur-size-active-mem-table")
+        > settings.memtableBytes() * 3 / 4) {
+      flush();
+      db.syncWal();
+    }
+  }
+
+  private void flush() throws RocksDBException {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(waiting);
     }
   }
 

@@ -247,7 +247,7 @@ public final class Supervisor<R> {
 
   private static void tidyLater(Store store, SideThread scrubber) {
     scrubber.after(
-        TIDY_MILLIS,
+        scrubber.millisToMidSecondWithin(TIDY_MILLIS),
         () -> {
           store.tidy();
           tidyLater(store, scrubber);

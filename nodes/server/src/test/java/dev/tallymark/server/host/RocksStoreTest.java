@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -173,6 +174,31 @@ class RocksStoreTest {
       store.tidy();
       assertThat(store.bytes()).isBetween(500_000L, 550_000L);
     }
+  }
+
+  @Test
+  void aQuietStoreBeginsNewLogsOnlyWhenItIsTidied() throws IOException {
+    var logs = new HashSet<String>();
+    try (Store store = new RocksPlace(data, RocksSettings.DEPOT).open()) {
+      // Each takes much more of the memtable than of a batch, so the store never counts as busy.
+      for (int round = 0; round < 14; round++) {
+        String before = newestLog();
+        for (int write = 0; write < 1_000; write++) {
+          store.write(new Batch().put(bytes(1), bytes(1)));
+        }
+        assertThat(newestLog()).isEqualTo(before);
+        logs.add(before);
+        store.tidy();
+      }
+    }
+    assertThat(logs).hasSizeGreaterThan(1);
+  }
+
+  private String newestLog() throws IOException {
+    return RocksPlace.namesIn(data.resolve("store")).stream()
+        .filter(name -> name.endsWith(".log"))
+        .max(String::compareTo)
+        .orElseThrow();
   }
 
   @Test

@@ -43,6 +43,8 @@ public final class Jvm {
           // piece by piece during closes, at every depot at once.
           "-XX:CompileThresholdScaling=0.02",
           "-XX:CompileCommand=quiet",
+          // As a nice value: a close or a takeover goes before compiling it.
+          "-XX:CompilerThreadPriority=5",
           // Else the growth of the code brings a full collection, also during a close.
           "-XX:SweeperThreshold=100",
           "-XX:MinHeapFreeRatio=10",
@@ -73,6 +75,20 @@ public final class Jvm {
           "java/lang/reflect",
           "jdk/internal/classfile",
           "jdk/internal/constant",
+          "jdk/internal/loader",
+          "java/math",
+          "java/util/jar",
+          "sun/reflect",
+          "sun/security/ec",
+          "sun/security/jca",
+          "sun/security/rsa",
+          "sun/security/ssl",
+          "sun/security/util",
+          "sun/security/x509",
+          "sun/util",
+          "tools/jackson/databind/deser",
+          "tools/jackson/databind/introspect",
+          "tools/jackson/databind/type",
           "sun/invoke");
 
   private static final long LEAST_TALLY_MIB = 512;

@@ -1,0 +1,84 @@
+package dev.tallymark.server;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+
+/**
+ * Has a quiet node's young collections happen between closes. Left alone, they come wherever the
+ * young generation fills up, so in a large fleet every close would wait for some depot's.
+ *
+ * <p>Java has no call for one. So it fills what is left, once that would not last a few seconds.
+ */
+final class YoungCollections {
+  /** The space in which new objects are made. */
+  interface Eden {
+    long freeBytes();
+
+    long capacityBytes();
+
+    void allocate(int bytes);
+  }
+
+  static final int MOST_SECONDS_BETWEEN_LOOKS = 10;
+
+  private static final int RESERVE_SECONDS = 2;
+  private static final int FILLER_BYTES = 64 << 10;
+
+  private final Eden eden;
+  private long lastFreeBytes;
+  private long bytesPerSecond;
+
+  YoungCollections(Eden eden) {
+    this.eden = eden;
+  }
+
+  /** Only under the serial collector. */
+  static YoungCollections ofThisProcess() {
+    MemoryPoolMXBean pool =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(one -> one.getName().endsWith("Eden Space"))
+            .findFirst()
+            .orElseThrow();
+    return new YoungCollections(
+        new Eden() {
+          @SuppressWarnings("unused") // It keeps a compiler from dropping the allocation.
+          private volatile byte[] filler = {};
+
+          @Override
+          public long freeBytes() {
+            MemoryUsage usage = pool.getUsage();
+            return usage.getCommitted() - usage.getUsed();
+          }
+
+          @Override
+          public long capacityBytes() {
+            return pool.getUsage().getCommitted();
+          }
+
+          @Override
+          public void allocate(int bytes) {
+            filler = new byte[bytes];
+          }
+        });
+  }
+
+  /** To be called between two closes. Returns in how many seconds it wants the next call. */
+  int look(int secondsSinceLast) {
+    long free = eden.freeBytes();
+    if (free < lastFreeBytes) {
+      bytesPerSecond = (lastFreeBytes - free) / secondsSinceLast;
+    }
+    long reserve = RESERVE_SECONDS * bytesPerSecond + FILLER_BYTES;
+    boolean isBusy = reserve > eden.capacityBytes() / 2;
+    if (free < reserve && !isBusy) {
+      for (long left = free; left >= 0 && eden.freeBytes() <= free; left -= FILLER_BYTES / 2) {
+        eden.allocate(FILLER_BYTES);
+      }
+    }
+    lastFreeBytes = eden.freeBytes();
+    return isBusy || bytesPerSecond == 0
+        ? 1
+        : Math.clamp(lastFreeBytes / reserve, 1, MOST_SECONDS_BETWEEN_LOOKS);
+  }
+}
