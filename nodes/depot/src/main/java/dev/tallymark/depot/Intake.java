@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Decides what a call adds to the log, and what its reply is. It goes by the whole log, committed
@@ -150,23 +149,30 @@ final class Intake {
                 .formatted(LoggedSources.MAX_WEIGHT >> 20)));
   }
 
+  /** It runs cold once a second, and answers wait for it, so it uses no streams. */
   Decision close(long through, List<Integer> named) {
-    List<Integer> closing = named.equals(Depot.ALL_STREAMS) ? streams.all() : named;
-    List<Mark> before = Mark.ofStreams(log.marks(), streams.count());
-    var marks = new ArrayList<>(before);
-    Stream<Integer> companions =
-        closing.stream()
-            .filter(stream -> streams.lateness(stream).isPresent())
-            .map(Streams::companionOf);
-    for (int stream : Stream.concat(closing.stream(), companions).toList()) {
-      if (through > marks.get(stream).through()) {
-        marks.set(stream, log.index().advance(stream, marks.get(stream), through));
+    boolean closesAll = named.equals(Depot.ALL_STREAMS);
+    Mark[] marks = Mark.ofStreams(log.marks(), streams.count()).toArray(new Mark[0]);
+    int count = closesAll ? streams.count() : named.size();
+    long standing = count == 0 ? through : Time.FOR_EVER;
+    boolean moved = false;
+    for (int i = 0; i < count; i++) {
+      int stream = closesAll ? i : named.get(i);
+      moved |= advance(marks, stream, through);
+      if (!closesAll && streams.lateness(stream).isPresent()) {
+        moved |= advance(marks, Streams.companionOf(stream), through);
       }
+      standing = Math.min(standing, marks[stream].through());
     }
-    List<Entry> entries =
-        marks.equals(before) ? List.of() : List.of(new Entry.Close(List.copyOf(marks)));
-    long standing =
-        closing.stream().mapToLong(stream -> marks.get(stream).through()).min().orElse(through);
+    List<Entry> entries = moved ? List.of(new Entry.Close(List.of(marks))) : List.of();
     return new Decision(entries, new Depot.Closed(through, standing));
+  }
+
+  private boolean advance(Mark[] marks, int stream, long through) {
+    boolean moves = through > marks[stream].through();
+    if (moves) {
+      marks[stream] = log.index().advance(stream, marks[stream], through);
+    }
+    return moves;
   }
 }

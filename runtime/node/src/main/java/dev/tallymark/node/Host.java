@@ -52,6 +52,10 @@ public record Host(
     return new Host(name, other, random, network, disk, threads, watchdog, trace);
   }
 
+  public Host withNetwork(Network other) {
+    return new Host(name, clock, random, other, disk, threads, watchdog, trace);
+  }
+
   /** The same host, whose listeners get no message from a node that fails the test just then. */
   public Host hearingOnly(Predicate<String> senders) {
     var filtered =
@@ -72,7 +76,7 @@ public record Host(
                 });
           }
         };
-    return new Host(name, clock, random, filtered, disk, threads, watchdog, trace);
+    return withNetwork(filtered);
   }
 
   /** The same host, and the same further threads, noting the steps of closes there. */

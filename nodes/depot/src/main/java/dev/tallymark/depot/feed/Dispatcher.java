@@ -85,6 +85,9 @@ final class Dispatcher implements LaggingParts.Owner {
 
   /** What the candidates that are pending here wait for. */
   List<DepotClaim.Holding> holding() {
+    if (begun.isEmpty()) {
+      return List.of();
+    }
     if (holding == null) {
       List<Mark> marks = log.prefix(passed).marks();
       holding =
@@ -227,11 +230,8 @@ final class Dispatcher implements LaggingParts.Owner {
       case Entry.Facts facts when !all.isEmpty() ->
           index.findAll(facts, works.added().get(facts.stream()), this::offer, fuel);
       case Entry.Close(var marks) -> {
-        Cut cut = works.cut(marks);
-        for (StatefulPart part : begun) {
-          if (part.awaits(cut)) {
-            wake(part);
-          }
+        if (!begun.isEmpty()) {
+          wakeAwaiting(works.cut(marks));
         }
         savings.closed();
 
@@ -240,6 +240,14 @@ final class Dispatcher implements LaggingParts.Owner {
         holding = null;
       }
       default -> {}
+    }
+  }
+
+  private void wakeAwaiting(Cut cut) {
+    for (StatefulPart part : begun) {
+      if (part.awaits(cut)) {
+        wake(part);
+      }
     }
   }
 

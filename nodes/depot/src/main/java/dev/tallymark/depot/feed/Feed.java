@@ -64,6 +64,7 @@ final class Feed {
   private static final long FILL_MILLIS = 1;
 
   private final Host host;
+  private final GatheringNetwork network;
 
   private final List<Host> historyThreads;
   private final String depot;
@@ -122,7 +123,8 @@ final class Feed {
   private boolean flowsAreBusy;
 
   Feed(Host host, List<Host> historyThreads, Setup setup, Fleet catalog, CommittedLog log) {
-    this.host = host;
+    network = new GatheringNetwork(host.network());
+    this.host = host.withNetwork(network);
     this.historyThreads = historyThreads;
     this.catalog = catalog;
     this.log = log;
@@ -257,7 +259,7 @@ final class Feed {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::restart);
-    boolean linksHaveMore = fillLinks();
+    boolean linksHaveMore = network.gather(this::fillLinks);
     if (backfills.fill() || linksHaveMore) {
       fillAgain(0);
     }

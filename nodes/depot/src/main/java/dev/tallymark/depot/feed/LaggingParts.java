@@ -101,6 +101,9 @@ final class LaggingParts {
 
   /** Whether a call of {@link #work} could bring any nearer to the end. */
   boolean hasWork(long end) {
+    if (all.isEmpty()) {
+      return false;
+    }
     boolean awaitWorkers =
         hindmost.awaitsWorkers && (foremost.awaitsWorkers || !isAnyFarAhead(end));
     return (!waiting.isEmpty() && !awaitWorkers)

@@ -34,6 +34,9 @@ final class PackSummary {
 
   Coverage coverage() {
     long usual = pack.position();
+    if (pack.strayCount() == 0) {
+      return Coverage.level(Sealer.reach(log, usual));
+    }
     var key = new PlacesKey(pack.revision(), pack.strays().containsKey(usual) ? usual : -1);
     if (!key.equals(placesKey)) {
       placesKey = key;
@@ -53,7 +56,7 @@ final class PackSummary {
 
   /** The strays that run here, and are before {@code recent}. */
   ProgramSet backfilling(long recent) {
-    long groups = pack.straysBefore(recent).count();
+    long groups = pack.strayCount() == 0 ? 0 : pack.straysBefore(recent).count();
     if (groups == 0) {
       return ProgramSet.NONE;
     }

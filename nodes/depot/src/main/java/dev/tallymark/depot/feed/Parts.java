@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -205,7 +205,10 @@ final class Parts {
   }
 
   /** By program, for those where a functor has had no value. */
-  SortedMap<Long, Long> undefinedResults() {
+  List<DepotClaim.Undefined> undefinedResults() {
+    if (extracts.withUndefined().isEmpty() && leashed.isEmpty()) {
+      return List.of();
+    }
     var counts = new TreeMap<Long, Long>();
     for (SharedExtract extract : extracts.withUndefined()) {
       extract
@@ -217,7 +220,9 @@ final class Parts {
         counts.merge(program.id(), program.undefinedResults(), Long::sum);
       }
     }
-    return counts;
+    return counts.entrySet().stream()
+        .map(count -> new DepotClaim.Undefined(count.getKey(), count.getValue()))
+        .toList();
   }
 
   /** Those of a twin's programs that do not run here. Every twin asks the same. */

@@ -8,8 +8,10 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.flow.Outflow;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,8 +126,7 @@ final class Sealer {
     current =
         current
             || (!rows.isBefore(log.length()) && awaitedBefore(log.length()).findAny().isEmpty());
-    List<Suspended> suspended =
-        parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
+    List<Suspended> suspended = ordered(parts.suspended(), Suspended::program);
     if (sealed == null
         || passedPromise
         || isConfirmationDue(now)
@@ -208,19 +209,21 @@ final class Sealer {
     long others = Math.max(0, parts.dispatcher().begun().size() - 1);
     remarksDue = now + Math.min(others * HOLDING_MILLIS_A_PART, MAX_HOLDING_MILLIS);
     changesSeen = parts.dispatcher().changes();
-    holding =
-        parts.dispatcher().holding().stream().filter(one -> pack.isOrdered(one.program())).toList();
+    holding = ordered(parts.dispatcher().holding(), DepotClaim.Holding::program);
     countUndefined();
   }
 
   /** A seal must not cover a result that its count leaves out: a question may end with it. */
   private void countUndefined() {
     undefinedSeen = parts.works().undefinedChanges().number();
-    undefined =
-        parts.undefinedResults().entrySet().stream()
-            .filter(count -> pack.isOrdered(count.getKey()))
-            .map(count -> new DepotClaim.Undefined(count.getKey(), count.getValue()))
-            .toList();
+    undefined = ordered(parts.undefinedResults(), DepotClaim.Undefined::program);
+  }
+
+  /** There are mostly none, and a stream is dear in code that runs cold at each close. */
+  private <T> List<T> ordered(Collection<T> remarks, ToLongFunction<T> program) {
+    return remarks.isEmpty()
+        ? List.of()
+        : remarks.stream().filter(one -> pack.isOrdered(program.applyAsLong(one))).toList();
   }
 
   private Stream<Long> awaitedBefore(long position) {
@@ -232,7 +235,10 @@ final class Sealer {
 
   static Reach reach(CommittedLog log, long position) {
     CommittedLog.Prefix prefix = log.prefix(position);
-    List<String> joined = prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
+    List<String> joined =
+        prefix.joins().isEmpty()
+            ? List.of()
+            : prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
     return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);
   }
 }

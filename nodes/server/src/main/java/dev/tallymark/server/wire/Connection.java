@@ -1,17 +1,19 @@
 package dev.tallymark.server.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.Format;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.server.Halt;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Frames in both directions over one socket, once each end has proved that it knows the fleet's
@@ -56,6 +58,8 @@ public final class Connection {
 
   private final Switchboard board;
   private final NetSocket socket;
+  private final ChannelHandlerContext channel;
+  private final Runnable flush = this::flush;
   private final boolean dialed;
   private final Listener listener;
   private final byte[] hello;
@@ -66,7 +70,7 @@ public final class Connection {
   private String peer = "";
   private OptionalLong certifiedAt = OptionalLong.empty();
   private Format format = Format.WIRE;
-  private @Nullable Buffer gathered;
+  private List<byte[]> gathered = new ArrayList<>();
   private long unsentBytes;
   private boolean owesReply;
   private int owedTicks;
@@ -76,6 +80,7 @@ public final class Connection {
   Connection(Switchboard board, NetSocket socket, boolean dialed, Listener listener) {
     this.board = board;
     this.socket = socket;
+    channel = ((NetSocketInternal) socket).channelHandlerContext();
     this.dialed = dialed;
     this.listener = listener;
     hello = board.credentials().hello(board.moves().own());
@@ -143,11 +148,10 @@ public final class Connection {
   // All that one turn of the loop sends leaves in one write.
   private synchronized void gather(byte[] frame) {
     int bytes = Frames.HEADER_BYTES + frame.length;
-    if (gathered == null) {
-      gathered = Buffer.buffer(bytes);
-      board.loop().execute(this::flush);
+    if (gathered.isEmpty()) {
+      board.loop().execute(flush);
     }
-    gathered.appendInt(frame.length).appendBytes(frame);
+    gathered.add(frame);
     unsentBytes += bytes;
     board.unsent().take(bytes);
     owesReply = false;
@@ -155,15 +159,15 @@ public final class Connection {
   }
 
   private void flush() {
-    Buffer out = takeGathered();
-    int bytes = out.length();
-    socket.write(out).onComplete(_ -> written(bytes));
+    ByteBuf out = Frames.join(takeGathered(), channel.alloc());
+    int bytes = out.readableBytes();
+    channel.writeAndFlush(out).addListener(_ -> written(bytes));
   }
 
-  private synchronized Buffer takeGathered() {
-    Buffer out = requireNonNull(gathered);
-    gathered = null;
-    return out;
+  private synchronized List<byte[]> takeGathered() {
+    List<byte[]> taken = gathered;
+    gathered = new ArrayList<>();
+    return taken;
   }
 
   private synchronized void written(int bytes) {

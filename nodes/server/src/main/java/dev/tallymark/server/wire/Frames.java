@@ -1,7 +1,10 @@
 package dev.tallymark.server.wire;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.vertx.core.buffer.Buffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,19 @@ final class Frames {
   Frames(int maxBytes, Consumer<byte[]> receiver) {
     this.maxBytes = maxBytes;
     this.receiver = receiver;
+  }
+
+  /** The bytes that carry some frames, in memory that TLS and the socket need not copy again. */
+  static ByteBuf join(List<byte[]> frames, ByteBufAllocator allocator) {
+    int bytes = 0;
+    for (byte[] frame : frames) {
+      bytes += HEADER_BYTES + frame.length;
+    }
+    ByteBuf joined = allocator.ioBuffer(bytes);
+    for (byte[] frame : frames) {
+      joined.writeInt(frame.length).writeBytes(frame);
+    }
+    return joined;
   }
 
   /** Applies from the next frame on. */

@@ -77,6 +77,11 @@ final class FurthestPoints {
     urgentHeard++;
   }
 
+  /** The answers to a close are about to be made, so their sync may as well begin now. */
+  void syncAhead() {
+    whenDurable(() -> {});
+  }
+
   /**
    * The same host, whose messages leave in order, each once the points of the closes and tuples
    * that were heard before it are durable. So after any power cut, a site that lacks a close or a
@@ -95,15 +100,7 @@ final class FurthestPoints {
             host.network().listen(topic, listener);
           }
         };
-    return new Host(
-        host.name(),
-        host.clock(),
-        host.random(),
-        network,
-        host.disk(),
-        host.threads(),
-        host.watchdog(),
-        host.trace());
+    return host.withNetwork(network);
   }
 
   private void whenDurable(Runnable task) {

@@ -194,6 +194,9 @@ final class ProgramCuts {
       historyDue.within(
           Math.max(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI, historyRestMillis));
     } else {
+      if (hasLastClose) {
+        context.furthest().syncAhead();
+      }
       context.receiver().moved(hasLastClose);
     }
     hasLastClose = false;
