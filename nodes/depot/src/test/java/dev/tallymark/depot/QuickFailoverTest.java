@@ -141,7 +141,7 @@ class QuickFailoverTest {
   void theSitesOfALargeFleetHandOverInTurns() {
     var rig = new Rig(1, 48, 1, true);
     rig.world.run(10_000 + Math.floorMod(600 - rig.world.wallMillis(), 1000));
-    List<String> depots = List.copyOf(rig.genesis.fleet().sites().keySet());
+    List<String> depots = List.copyOf(rig.catalog.fleet().sites().keySet());
     List<AtomicBoolean> stopped =
         depots.stream().map(depot -> stop(rig.machine(rig.listed(depot).owner()))).toList();
     rig.world.run(390);

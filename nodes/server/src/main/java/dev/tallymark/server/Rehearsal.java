@@ -114,7 +114,7 @@ public final class Rehearsal {
     call(config.process("d000-c"), "POST /v1/facts/scan", FACT, "acked");
     servers.getFirst().handOver();
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
-    call(config.process("d000-a"), "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
+    call(depot, "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
     call(depot, "PUT /v1/clock", "{\"mode\": \"wall\", \"allowance_ms\": 5000}", "\"wall\"");
   }
