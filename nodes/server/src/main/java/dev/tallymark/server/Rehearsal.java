@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,8 +35,8 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 
 /**
- * The smallest fleet doing the main job inside one process, so that the JVM can record which
- * classes a node needs and keep them in a cache that all nodes share.
+ * The smallest fleet doing the main job, so that the JVM can record which classes a node needs and keep them in a cache.
+ * This process is the tally node and the client, and its output is for a {@link DepotRehearsal}.
  */
 public final class Rehearsal {
   public static final List<String> NODES = List.of("d000-a", "d000-b", "d000-c", "t0");
@@ -98,25 +99,30 @@ public final class Rehearsal {
     FleetConfig config = dir.config();
     blinding.distribute(config.nodes());
     PermitFile.grantAtFounding(dir, config, config.nodes());
-    var servers = new ArrayList<NodeServer>();
-    for (Endpoint node : config.nodes()) {
-      servers.add(new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())));
-      servers.getLast().start();
-    }
+    System.out.println(DepotRehearsal.START);
+Endpoint tally = config.process("t0");
+start(dir, tally);
     if (new Keys(dir).authority().orElse(null) instanceof String pem) {
       sockets = trusting(pem);
     }
-    Endpoint tally = config.process("t0");
-    Endpoint depot = config.process("d000-b");
+ Endpoint depot = config.process("d000-b");
     call(depot, "GET /v1/health", "", "serving");
     call(tally, "PUT /v1/programs/p", PROGRAM, "since");
     call(depot, "POST /v1/facts/scan", FACT, "acked");
     call(config.process("d000-c"), "POST /v1/facts/scan", FACT, "acked");
-    servers.getFirst().handOver();
+    System.out.println(DepotRehearsal.HAND_OVER);
+call(tally, "GET /v1/depots", "", "\"owner\":\"d000-b\"");
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(depot, "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
     call(depot, "PUT /v1/clock", "{\"mode\": \"wall\", \"allowance_ms\": 5000}", "\"wall\"");
+    System.out.println(DepotRehearsal.END);
+  }
+
+  static NodeServer start(FleetDir dir, Endpoint node) throws IOException {
+    var server = new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name()));
+    server.start();
+    return server;
   }
 
   private static SocketFactory trusting(String authority) throws IOException {
@@ -156,9 +162,7 @@ public final class Rehearsal {
           if (next.contains(expected) && !next.contains("\"detail\"")) {
             return;
           }
-          last = next;
-        }
-      }
+          last = next; } } catch (ConnectException notYet) { last = notYet.toString(); }
       Thread.sleep(50);
     }
     throw new IOException(line + " did not succeed: " + last);

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.DepotRehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -38,7 +39,7 @@ import org.rocksdb.util.Environment;
  * once for each build, and linked from there.
  */
 record Image(Path directory) {
-  private static final String AOT_CACHE = "classes.aot";
+  
 
   /** Not called a jar, and so not on the class path: only a tally node opens it, when asked. */
   private static final String CONSOLE = "console.zip";
@@ -49,7 +50,7 @@ record Image(Path directory) {
           "(duckdb|picocli|org.eclipse.lsp4j|gson|"
               + "bc(pkix|prov|util)|tallymark-(workbench|bench|client|oracle|simulator|fakes)).*");
 
-  /** They read tables. They come last on the class path, so that the class cache still fits it. */
+  /** They read tables. */
   private static final Pattern TALLY_ONLY = Pattern.compile("commons-(csv|io|codec).*");
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {
@@ -96,8 +97,8 @@ record Image(Path directory) {
     var options = new ArrayList<>(locations(isTally));
     options.add("-D" + Build.PROPERTY + "=" + buildName());
     options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
-    if (Files.exists(directory.resolve(AOT_CACHE))) {
-      options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
+    Path cache = cacheIn(directory, isTally);
+if (Files.exists(cache)) { options.add("-XX:AOTCache=" + cache);
       // At the address that it was made for, its pages are shared and not patched by each process.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
       // A cache that does not fit is only slower.
@@ -120,11 +121,10 @@ record Image(Path directory) {
   }
 
   private List<String> locations(boolean isTally) throws IOException {
-    Predicate<Path> tallyOnly = jar -> TALLY_ONLY.matcher(name(jar)).matches();
+    
     String classPath =
         Folders.list(directory).stream()
-            .filter(jar -> isTally || !tallyOnly.test(jar))
-            .sorted(Comparator.comparing(tallyOnly::test))
+            .filter(jar -> isTally || !TALLY_ONLY.matcher(name(jar)).matches())
             .map(Path::toString)
             .filter(file -> file.endsWith(".jar"))
             .collect(Collectors.joining(":"));
@@ -200,25 +200,42 @@ record Image(Path directory) {
         authority.certify(Address.LOOPBACK, node);
       }
     }
-    Path cache = stage.resolve(AOT_CACHE);
-    var command = new ArrayList<>(List.of(Jvm.java(), "-XX:AOTCacheOutput=" + cache));
-    command.addAll(Jvm.depot(Jvm.DEPOT_HEAP));
-    command.addAll(locations(false));
-    command.addAll(List.of(Rehearsal.class.getName(), stage.toString()));
-    Process process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("rehearsal.log").toFile())
-            .start();
+    var log = ProcessBuilder.Redirect.appendTo(directory.resolve("rehearsal.log").toFile());
+    List<Process> processes =
+        ProcessBuilder.startPipeline(
+            List.of(
+                rehearsal(stage, true).redirectError(log),
+                rehearsal(stage, false).redirectError(log).redirectOutput(log)));
     try {
-      if (process.waitFor(REHEARSAL_SECONDS, TimeUnit.SECONDS) && Files.exists(cache)) {
-        Files.move(cache, directory.resolve(AOT_CACHE));
-      }
+      keepCache(processes.getFirst(), cacheIn(stage, true));
+      keepCache(processes.getLast(), cacheIn(stage, false));
     } finally {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly().waitFor();
+      for (Process process : processes) {
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        process.destroyForcibly().waitFor();
+      }
       Folders.delete(stage);
     }
+  }
+
+  private ProcessBuilder rehearsal(Path stage, boolean isTally) throws IOException {
+    var command =
+        new ArrayList<>(List.of(Jvm.java(), "-XX:AOTCacheOutput=" + cacheIn(stage, isTally)));
+    command.addAll(Jvm.depot(Jvm.DEPOT_HEAP));
+    command.addAll(locations(isTally));
+    command.add((isTally ? Rehearsal.class : DepotRehearsal.class).getName());
+    command.add(stage.toString());
+    return new ProcessBuilder(command);
+  }
+
+  private void keepCache(Process maker, Path cache) throws IOException, InterruptedException {
+    if (maker.waitFor(REHEARSAL_SECONDS, TimeUnit.SECONDS) && Files.exists(cache)) {
+      Files.move(cache, directory.resolve(name(cache)));
+    }
+  }
+
+  private static Path cacheIn(Path folder, boolean isTally) {
+    return folder.resolve(isTally ? "tally.aot" : "depot.aot");
   }
 
   private static Path draftOf(Path directory) throws IOException {
