@@ -41,6 +41,17 @@ class QuickFailoverTest {
   }
 
   @Test
+  void anOwnerThatStopsEarlyInASecondIsReplacedBeforeItsEnd() {
+    for (int phase = 50; phase < 500; phase += 100) {
+      Rig rig = settledAt(phase);
+      long closed = rig.history.closedThrough();
+      rig.a.pause();
+      rig.world.runUntil(() -> rig.history.closedThrough() > closed, 5000);
+      assertThat(rig.world.wallMillis() - (closed + 1000 + ALLOWANCE)).isLessThan(15);
+    }
+  }
+
+  @Test
   void aSpareWhoseCallIsOverdueWarnsTheReplica() {
     Rig rig = settledAt(100);
     long began = rig.world.now();

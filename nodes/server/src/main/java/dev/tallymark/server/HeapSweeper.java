@@ -38,7 +38,7 @@ final class HeapSweeper {
   private void run() {
     YoungCollections young = YoungCollections.ofThisProcess();
     // Closes are due on the second, and every fleet-wide answer waits for the slowest.
-    long phase = ThreadLocalRandom.current().nextLong(SECOND / 4, SECOND / 2);
+    long phase = ThreadLocalRandom.current().nextLong(SECOND / 5, SECOND / 3);
     int seconds = PERIOD_SECONDS;
     int secondsToSweep = PERIOD_SECONDS;
     try {

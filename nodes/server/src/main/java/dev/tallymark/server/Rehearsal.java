@@ -1,6 +1,5 @@
 package dev.tallymark.server;
 
-import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,11 +20,11 @@ import io.vertx.core.net.PemTrustOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,8 +34,9 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 
 /**
- * The smallest fleet doing the main job, so that the JVM can record which classes a node needs and keep them in a cache.
- * This process is the tally node and the client, and its output is for a {@link DepotRehearsal}.
+ * The smallest fleet doing the main job, so that the JVM can record which classes a node needs and
+ * keep them in a cache. This process is the tally node and the client, and its output is for a
+ * {@link DepotRehearsal}.
  */
 public final class Rehearsal {
   public static final List<String> NODES = List.of("d000-a", "d000-b", "d000-c", "t0");
@@ -100,18 +100,18 @@ public final class Rehearsal {
     blinding.distribute(config.nodes());
     PermitFile.grantAtFounding(dir, config, config.nodes());
     System.out.println(DepotRehearsal.START);
-Endpoint tally = config.process("t0");
-start(dir, tally);
+    Endpoint tally = config.process("t0");
+    start(dir, tally);
     if (new Keys(dir).authority().orElse(null) instanceof String pem) {
       sockets = trusting(pem);
     }
- Endpoint depot = config.process("d000-b");
+    Endpoint depot = config.process("d000-b");
     call(depot, "GET /v1/health", "", "serving");
     call(tally, "PUT /v1/programs/p", PROGRAM, "since");
     call(depot, "POST /v1/facts/scan", FACT, "acked");
     call(config.process("d000-c"), "POST /v1/facts/scan", FACT, "acked");
     System.out.println(DepotRehearsal.HAND_OVER);
-call(tally, "GET /v1/depots", "", "\"owner\":\"d000-b\"");
+    call(tally, "GET /v1/depots", "", "\"owner\":\"d000-b\"");
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(depot, "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
@@ -162,7 +162,11 @@ call(tally, "GET /v1/depots", "", "\"owner\":\"d000-b\"");
           if (next.contains(expected) && !next.contains("\"detail\"")) {
             return;
           }
-          last = next; } } catch (ConnectException notYet) { last = notYet.toString(); }
+          last = next;
+        }
+      } catch (ConnectException notYet) {
+        last = notYet.toString();
+      }
       Thread.sleep(50);
     }
     throw new IOException(line + " did not succeed: " + last);

@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
@@ -17,6 +18,9 @@ final class YoungCollections {
 
     long capacityBytes();
 
+    /** How often it has filled up. */
+    long collections();
+
     void allocate(int bytes);
   }
 
@@ -27,6 +31,7 @@ final class YoungCollections {
 
   private final Eden eden;
   private long lastFreeBytes;
+  private long lastCollections;
   private long bytesPerSecond;
 
   YoungCollections(Eden eden) {
@@ -40,6 +45,7 @@ final class YoungCollections {
             .filter(one -> one.getName().endsWith("Eden Space"))
             .findFirst()
             .orElseThrow();
+    GarbageCollectorMXBean young = ManagementFactory.getGarbageCollectorMXBeans().getFirst();
     return new YoungCollections(
         new Eden() {
           @SuppressWarnings("unused") // It keeps a compiler from dropping the allocation.
@@ -57,6 +63,11 @@ final class YoungCollections {
           }
 
           @Override
+          public long collections() {
+            return young.getCollectionCount();
+          }
+
+          @Override
           public void allocate(int bytes) {
             filler = new byte[bytes];
           }
@@ -66,8 +77,10 @@ final class YoungCollections {
   /** To be called between two closes. Returns in how many seconds it wants the next call. */
   int look(int secondsSinceLast) {
     long free = eden.freeBytes();
-    if (free < lastFreeBytes) {
-      bytesPerSecond = (lastFreeBytes - free) / secondsSinceLast;
+    long allocated =
+        (eden.collections() - lastCollections) * eden.capacityBytes() + lastFreeBytes - free;
+    if (allocated > 0) {
+      bytesPerSecond = allocated / secondsSinceLast;
     }
     long reserve = RESERVE_SECONDS * bytesPerSecond + FILLER_BYTES;
     boolean isBusy = reserve > eden.capacityBytes() / 2;
@@ -77,6 +90,7 @@ final class YoungCollections {
       }
     }
     lastFreeBytes = eden.freeBytes();
+    lastCollections = eden.collections();
     return isBusy || bytesPerSecond == 0
         ? 1
         : Math.clamp(lastFreeBytes / reserve, 1, MOST_SECONDS_BETWEEN_LOOKS);

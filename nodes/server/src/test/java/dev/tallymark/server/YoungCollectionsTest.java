@@ -25,6 +25,11 @@ class YoungCollectionsTest {
         }
 
         @Override
+        public long collections() {
+          return collections;
+        }
+
+        @Override
         public void allocate(int bytes) {
           if (used + bytes > CAPACITY) {
             used = 0;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * without waiting for earlier ones, and they are committed when both disks have them.
  */
 public final class Lead extends Session {
+  private static final long SECOND = 1000;
   private static final long MIN_RESEND_MILLIS = 100;
   private static final long MAX_RESEND_MILLIS = 800;
 
@@ -146,12 +147,22 @@ public final class Lead extends Session {
     return Math.max(clock.steadyMillis() - lastAckAt, stalledMillis()) < Member.IN_STEP_MILLIS;
   }
 
-  /** Asks whether the replica is there, unless something else has been sent since the last time. */
-  void heartbeat() {
+  void start() {
+    probe();
+    after(SECOND - Math.floorMod(clock.wallMillis(), SECOND), this::heartbeat);
+  }
+
+  /**
+   * Asks whether the replica is there, unless something else has been sent since the last time. It
+   * runs on each second, so that an idle process wakes once for this and for its close.
+   */
+  private void heartbeat() {
     if (!spoke) {
       probe();
     }
     spoke = false;
+    long late = Math.floorMod(clock.wallMillis() + SECOND / 2, SECOND) - SECOND / 2;
+    after(SECOND - late, this::heartbeat);
   }
 
   boolean awaitsReply() {

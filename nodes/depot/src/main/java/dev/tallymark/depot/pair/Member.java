@@ -290,6 +290,10 @@ public final class Member {
       expectWordIn(0);
     } else if (session instanceof Follow follow && follow.streaming()) {
       expectWordIn(follow.millisToNextWord());
+    } else if (!self.isMember() && peers.get(owner()).serving) {
+      // So an owner that stops early in a second has been replaced by its end.
+      long sinceBeat = self.host.clock().steadyMillis() - peers.get(owner()).beatAt;
+      expectWordIn(SLOW_TICK_MILLIS - sinceBeat % SLOW_TICK_MILLIS);
     }
   }
 
@@ -359,6 +363,7 @@ public final class Member {
     boolean strangers = beat.incarnation() != from.incarnation || beat.echo() != self.incarnation;
     boolean beginsToServe = beat.serving() && !(from.serving && beat.pair().equals(from.pair));
     peers.heard(from, beat, self.incarnation);
+    from.beatAt = from.heardAt;
     learn(beat.pair());
     if (strangers) {
       beat(from);
@@ -519,7 +524,7 @@ public final class Member {
       expectWordIn(FAST_TICK_MILLIS);
     }
     if (session instanceof Lead lead) {
-      lead.heartbeat();
+
       lostChanges.mendCatalog();
       self.oldCopies.clear();
     }
@@ -535,12 +540,11 @@ public final class Member {
     open();
     failover.tick();
 
-    // An owner wakes once for this and for its close. The others keep out of the closes' way.
+    // Half-way between two closes, so that the beats and a spare's copying delay none.
     boolean watchful =
         !orientation.done() || (self.isMember() && (watch.isDoubted() || !streaming()));
     long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
-    long wall =
-        self.host.clock().wallMillis() + (watchful || session instanceof Lead ? 0 : period / 2);
+    long wall = self.host.clock().wallMillis() + (watchful ? 0 : period / 2);
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     long due = self.host.clock().steadyMillis() + delay;
     self.host
@@ -689,7 +693,7 @@ public final class Member {
       long outage = self.host.clock().steadyMillis() - inStepAt;
       var lead = new Lead(opening, outage, Member.this::committed, () -> expectWordIn(0));
       enter(lead);
-      lead.probe();
+      lead.start();
       beatSpares();
     }
 

@@ -40,6 +40,9 @@ final class Peers {
     /** The steady time of its last word. */
     long heardAt = Long.MIN_VALUE;
 
+    /** That of its last beat, once it has sent one. */
+    long beatAt;
+
     boolean serving;
     long log;
     long length;

@@ -1,10 +1,10 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.server.DepotRehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Build;
+import dev.tallymark.server.DepotRehearsal;
 import dev.tallymark.server.Rehearsal;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
@@ -17,12 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -39,7 +37,6 @@ import org.rocksdb.util.Environment;
  * once for each build, and linked from there.
  */
 record Image(Path directory) {
-  
 
   /** Not called a jar, and so not on the class path: only a tally node opens it, when asked. */
   private static final String CONSOLE = "console.zip";
@@ -98,7 +95,8 @@ record Image(Path directory) {
     options.add("-D" + Build.PROPERTY + "=" + buildName());
     options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
     Path cache = cacheIn(directory, isTally);
-if (Files.exists(cache)) { options.add("-XX:AOTCache=" + cache);
+    if (Files.exists(cache)) {
+      options.add("-XX:AOTCache=" + cache);
       // At the address that it was made for, its pages are shared and not patched by each process.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
       // A cache that does not fit is only slower.
@@ -121,7 +119,7 @@ if (Files.exists(cache)) { options.add("-XX:AOTCache=" + cache);
   }
 
   private List<String> locations(boolean isTally) throws IOException {
-    
+
     String classPath =
         Folders.list(directory).stream()
             .filter(jar -> isTally || !TALLY_ONLY.matcher(name(jar)).matches())

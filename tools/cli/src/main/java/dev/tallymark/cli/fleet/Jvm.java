@@ -61,8 +61,8 @@ public final class Jvm {
           "-XX:ReservedCodeCacheSize=32m",
           "-XX:TrimNativeHeapInterval=15000",
           // Netty's default allocator begins with megabytes.
-"-Dio.netty.allocator.type=pooled",
-"-Dio.netty.allocator.maxOrder=4");
+          "-Dio.netty.allocator.type=pooled",
+          "-Dio.netty.allocator.maxOrder=4");
 
   /**
    * Code for starting and for compiling programs, which is not worth the memory of compiling early.
