@@ -24,7 +24,7 @@ A program that cannot be planned with the rewrite is deployed without it.
 
 ## The first attempt was withdrawn
 
-- Five seeds suspended a program after every tally disk was lost. The catalog then has only a plan's digest. We now compile both ways, and compare digests.
+- Five seeds suspended a program after every tally disk was lost. The catalog then has only a plan's digest. We next compiled both ways and compared digests, which fails for another planner's plan: seed 20228012 then gave a row from before its `start`. The flag is now kept with the digest.
 - `RandomProgramsTest` had not ended after ten minutes, and was still in the analyzer's bounds. That attempt also rewrote recursive rules and computed targets. Without those the class takes 40 s. We did not find out which of the two it was.
 
 It also told old plans by their having a `min`, which any later rewrite of the planner could have broken.

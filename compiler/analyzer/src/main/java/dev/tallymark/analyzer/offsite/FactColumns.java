@@ -49,7 +49,10 @@ final class FactColumns {
 
   private final long leastRounding;
 
-  /** A bucket narrower than {@code leastRounding} milliseconds does not count as rounded. */
+  /**
+   * A bucket that may be narrower than {@code leastRounding} milliseconds does not count as
+   * rounded.
+   */
   FactColumns(Plan plan, Relation stream, long leastRounding) {
     this.leastRounding = leastRounding;
     var columns = new BitSet();
@@ -176,7 +179,8 @@ final class FactColumns {
 
   private boolean rounds(Term.Call call) {
     return call.functor() == Functor.BUCKET
-        && !(call.arguments().get(1) instanceof Term.Numeric width && width.bits() < leastRounding);
+        && (leastRounding == 1
+            || Order.atMost(Linear.of(leastRounding), Linear.of(call.arguments().get(1))));
   }
 
   boolean tells(Term term, Set<Variable> tellers) {

@@ -109,6 +109,7 @@ class OffsiteStayTest {
         TRIP
             + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d, u <= f + 4d.",
         ".decl trip(p: symbol, f: time, t: time) .output trip trip(p, bucket(t, 1ms), t) :- scan{parcel: p, at: t}. trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
+        ".decl trip(p: symbol, f: time, t: time) .output trip trip(p, bucket(t, strlen(d)), t) :- scan{parcel: p, depot: d, at: t}. trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
         "a(p, p, t) :- scan{parcel: p, at: t}. a(q, o, u) :- a(_, o, t), scan{parcel: q, at: u}, t < u, u <= t + 1h. r(o, t) :- a(_, o, t)."
       })
   void aNewRecursionCannotOutlastTheLimitButADeployedOneIsStillPlanned(String rules) {

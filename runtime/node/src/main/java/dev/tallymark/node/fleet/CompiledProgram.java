@@ -45,7 +45,7 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Refuses a plan that the nodes could not read back. */
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
-    var stored = StoredPlan.ofThisBuild(encoded, plan.schema().revision());
+    var stored = StoredPlan.ofThisBuild(encoded, plan);
     boolean isDivided = !lookBack.startPoint().scope().stretches().isEmpty();
     if (encoded.length > (isDivided ? MAX_DIVIDED_PLAN_BYTES : MAX_PLAN_BYTES)
         || stored.decode(plan.schema()).isEmpty()) {

@@ -31,26 +31,26 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
     RangeEnds ends = ProgramRangeEnds.of(program, genesis);
     MinWaits minima = MinWaits.FOR_FIRST_FACT;
     int firstNumbered = genesis.schema().revision();
-    for (Deployment run : program.runs().filter(one -> one.options().plan().isPresent()).toList()) {
+    for (Deployment run : program.runs().filter(one -> one.outline().isPresent()).toList()) {
       Schema schema = genesis.atRevision(run.schemaRevision()).schema();
-      // A catalog that was salvaged from the depots has only digests.
-      Supplier<Optional<Plan>> plan =
-          () ->
-              run.options()
-                  .plan()
-                  .flatMap(stored -> stored.decode(schema))
-                  .or(
-                      () ->
-                          new PlanLoader(run, genesis)
-                              .storedPlanWith(ends)
-                              .flatMap(made -> made.decode(schema)));
-      if (mayHaveEarlyMinima(run, schema) && plan.get().filter(Plan::earlyMinima).isEmpty()) {
+      Optional<StoredPlan> stored = run.options().plan();
+      if (stored.filter(StoredPlan::hasEarlyMinima).isEmpty() && mayHaveEarlyMinima(run, schema)) {
         minima = MinWaits.FOR_BOUND;
       }
-      if (run.schemaRevision() < firstNumbered
-          && run.options().localWork().offloads()
-          && plan.get().filter(PlanConventions::numbersFacts).isPresent()) {
-        firstNumbered = run.schemaRevision();
+      if (run.schemaRevision() < firstNumbered && run.options().localWork().offloads()) {
+        // A catalog that was salvaged from the depots has only digests.
+        var numbering = new PlanConventions(ends, minima, 0);
+        Optional<Plan> plan =
+            stored
+                .flatMap(it -> it.decode(schema))
+                .or(
+                    () ->
+                        new PlanLoader(run, genesis)
+                            .storedPlanWith(numbering)
+                            .flatMap(it -> it.decode(schema)));
+        if (plan.filter(PlanConventions::numbersFacts).isPresent()) {
+          firstNumbered = run.schemaRevision();
+        }
       }
     }
     return new PlanConventions(ends, minima, firstNumbered);

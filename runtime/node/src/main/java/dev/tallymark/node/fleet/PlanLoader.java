@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +61,11 @@ final class PlanLoader {
 
   private Planned plannedAgain(Optional<Plan> untrusted) {
     OptionalInt shardStages = untrusted.stream().mapToInt(old -> old.stages().size() - 1).findAny();
-    Result<CompiledProgram> again = compile(program.startPoint());
+    // One that never had a plan starts again from its beginning, so it may have any stamps.
+    Result<CompiledProgram> again =
+        program.options().plan().isEmpty()
+            ? compile(program.startPoint(), PlanConventions.OF_NEW_PROGRAM)
+            : compile(program.startPoint());
     if (again.value().isEmpty()) {
       return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty(), shardStages);
     }
@@ -83,20 +86,20 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return storedPlanWith(RangeEnds.AT_LAST_VALUE_AS_BEFORE);
+    boolean early = program.options().plan().filter(StoredPlan::hasEarlyMinima).isPresent();
+    return storedPlanWith(
+        new PlanConventions(
+            RangeEnds.AT_LAST_VALUE_AS_BEFORE,
+            early ? MinWaits.FOR_FIRST_FACT : MinWaits.FOR_BOUND,
+            0));
   }
 
-  /** The whole of the stored plan, if this build makes just that with these ends. */
-  Optional<StoredPlan> storedPlanWith(RangeEnds ends) {
-    return Stream.of(MinWaits.FOR_FIRST_FACT, MinWaits.FOR_BOUND)
-        .flatMap(
-            minima ->
-                compile(program.startPoint(), new PlanConventions(ends, minima, 0))
-                    .value()
-                    .stream())
+  /** The whole of the stored plan, if this build makes just that in this way. */
+  Optional<StoredPlan> storedPlanWith(PlanConventions conventions) {
+    return compile(program.startPoint(), conventions)
+        .value()
         .map(CompiledProgram::plan)
-        .filter(this::isStored)
-        .findFirst();
+        .filter(this::isStored);
   }
 
   private boolean isRenamed(StoredPlan own, Plan old) {

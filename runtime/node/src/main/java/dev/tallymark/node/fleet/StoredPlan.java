@@ -18,13 +18,18 @@ import org.jspecify.annotations.Nullable;
  * digest, so two of these are equal if their digests are.
  */
 public final class StoredPlan {
+  /** Added to the schema's revision. */
+  private static final int HAS_EARLY_MINIMA = 1 << 30;
+
   private final long digest;
   private final int schemaRevision;
+  private final boolean earlyMinima;
 
   /** Empty if only the digest is here. */
   private final byte[] body;
 
-  private StoredPlan(long digest, int schemaRevision, byte[] body) {
+  private StoredPlan(long digest, int schemaRevision, boolean earlyMinima, byte[] body) {
+    this.earlyMinima = earlyMinima;
     this.schemaRevision = schemaRevision;
     this.digest = digest;
     this.body = body;
@@ -32,16 +37,16 @@ public final class StoredPlan {
 
   /** From the bytes of {@link PlanCodec#encode}, as earlier builds stored them. */
   public static StoredPlan of(byte[] encoded, int schemaRevision) {
-    return new StoredPlan(digestOf(encoded), schemaRevision, Squeeze.pack(encoded));
+    return new StoredPlan(digestOf(encoded), schemaRevision, false, Squeeze.pack(encoded));
   }
 
   /**
    * The same for a plan that this build has made. Its body is joined with an empty one, which marks
    * it in a way that earlier builds read and keep. They never stored a joined body.
    */
-  static StoredPlan ofThisBuild(byte[] encoded, int schemaRevision) {
+  static StoredPlan ofThisBuild(byte[] encoded, Plan plan) {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
-    return new StoredPlan(digestOf(encoded), schemaRevision, marked);
+    return new StoredPlan(digestOf(encoded), plan.schema().revision(), plan.earlyMinima(), marked);
   }
 
   /** For the founding schema. */
@@ -77,7 +82,12 @@ public final class StoredPlan {
   }
 
   StoredPlan digestOnly() {
-    return new StoredPlan(digest, schemaRevision, new byte[0]);
+    return new StoredPlan(digest, schemaRevision, earlyMinima, new byte[0]);
+  }
+
+  /** As its plan says. It is kept with the digest, so a salvaged catalog has it too. */
+  boolean hasEarlyMinima() {
+    return earlyMinima;
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */
@@ -91,11 +101,14 @@ public final class StoredPlan {
   }
 
   void write(Out out) {
-    out.fixed(digest).natural(schemaRevision).bytes(body);
+    out.fixed(digest).natural(schemaRevision | (earlyMinima ? HAS_EARLY_MINIMA : 0)).bytes(body);
   }
 
   static StoredPlan read(In in) {
-    return new StoredPlan(in.fixed(), in.index(), in.bytes());
+    long digest = in.fixed();
+    int flagged = in.index();
+    int revision = flagged & ~HAS_EARLY_MINIMA;
+    return new StoredPlan(digest, revision, flagged != revision, in.bytes());
   }
 
   static long digestOf(byte[] encoded) {
