@@ -101,6 +101,13 @@ class HardPlacementsTest {
         .containsExactly(true, true, true, true, false);
   }
 
+  @Test
+  void shardsCountTheValuesOfAPercentileAndEveryPromiseIsKept() {
+    for (String shape : Variants.PERCENTILES) {
+      assertThat(judgeOnShards(shape)).contains("/shares").doesNotContain("send load to");
+    }
+  }
+
   /** Returns its plan for two shards. */
   private static String judgeOnShards(String shape) {
     String program = Variants.member(shape, 2, new SplittableRandom(0));

@@ -13,6 +13,8 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Narrowness;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -36,7 +38,7 @@ import java.util.stream.Stream;
  * Changes keys last in a count or a sum over parcels or their facts, such as those of each route
  * and hour. Each shard totals its own parcels from the arrangement that they are in anyway, and
  * only these <i>shares</i> travel to the shard of their group, where they are summed. That is
- * exact, since no parcel is on two shards.
+ * exact, since no parcel is on two shards. For a percentile, each shard counts each value.
  *
  * <p>A share waits for no close that its readers do not, so no answer waits any longer.
  */
@@ -78,6 +80,7 @@ final class CountOnSubjectShards {
 
   private List<Counted> find(Feeds feeds) {
     var found = new ArrayList<Counted>();
+    var narrowness = new Narrowness(feeds, names);
     for (Send send : depots.sends) {
       if (send instanceof Send.ByKey byKey && ArrangeInputs.comesOnlyFromDepots(byKey, outlines)) {
         List<Step> readers = readersOf(send.relation(), outlines.get(byKey.stage()));
@@ -91,6 +94,10 @@ final class CountOnSubjectShards {
                                     .filter(literal -> !feeds.fixed(literal))
                                     .count()
                                 == 1)
+                // Few tuples have about as many values.
+                .filter(
+                    step ->
+                        !(CountedTable.isPercentile(step) && narrowness.isNarrow(send.relation())))
                 .toList();
         if (!aggregates.isEmpty()) {
           CountedTable.of(
@@ -149,6 +156,7 @@ final class CountOnSubjectShards {
     Atom whole = wholeOf(table);
     return ((Aggregate) total.point())
         .target()
+        .filter(_ -> !CountedTable.isPercentile(total))
         .filter(
             target ->
                 target.type() != Type.NUMBER
@@ -306,6 +314,9 @@ final class CountOnSubjectShards {
     over.addAll(Variables.of(atom));
     whole.outer().forEach(over::remove);
     Term share = atom.arguments().getLast();
+    if (CountedTable.isPercentile(total)) {
+      return with(decide, repeating(whole, share, over));
+    }
     Term target =
         whole.target().isPresent() && weightOf(total, table).isEmpty()
             ? new Term.Call(Functor.MULTIPLY, List.of(share, whole.target().get()), Type.NUMBER)
@@ -319,8 +330,22 @@ final class CountOnSubjectShards {
             whole.outer(),
             whole.body(),
             whole.span());
+    return with(decide, sum);
+  }
+
+  /** The aggregate with so many bindings in place of each. */
+  private Literal.Point repeating(Aggregate whole, Term times, Set<Variable> over) {
+    Variable copy = names.fresh("copy", Type.NUMBER);
+    var body = new ArrayList<>(whole.body());
+    body.add(
+        new Literal.Range(
+            copy, new Term.Numeric(0, Type.NUMBER), times, Optional.empty(), whole.span()));
+    return Points.with(whole, body, Stream.concat(over.stream(), Stream.of(copy)).toList());
+  }
+
+  private static Step with(Step.Decide decide, Literal.Point point) {
     return new Step.Decide(
-        decide.head(), decide.candidate(), sum, decide.then(), decide.need(), decide.order());
+        decide.head(), decide.candidate(), point, decide.then(), decide.need(), decide.order());
   }
 
   private Atom wholeOf(CountedTable table) {

@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  * the steps of its stage that could do with each shard's totals of it.
  *
  * @param parts the selections of which it is the union. No two have a tuple in common.
- * @param totals the counts and sums of its tuples that wait for the whole window
+ * @param totals the counts, sums and percentiles of its tuples that wait for the whole window
  */
 record CountedTable(
     Send.ByKey send, List<Part> parts, int subject, int window, List<Step.Decide> totals) {
@@ -113,8 +114,7 @@ record CountedTable(
   private boolean isTotal(Step step) {
     if (!(step instanceof Step.Decide decide)
         || !(decide.point() instanceof Aggregate total)
-        || (total.fold() != Literal.Fold.COUNT && total.fold() != Literal.Fold.SUM)
-        || !Linear.isInteger(total.result().type())
+        || !(isPercentile(decide) || addsIntegers(total))
         || decide.candidate().relation().equals(send.relation())
         || Collections.frequency(Steps.inputs(step), send.relation()) != 1
         || !total.body().contains(countedBy(decide))) {
@@ -124,14 +124,54 @@ record CountedTable(
     var told = new ArrayList<Term>(total.over());
     told.addAll(total.outer());
     return isFree(subject, decide)
+        && (!isPercentile(decide) || hasFewValues(total.target().orElseThrow(), atom))
         && told.containsAll(Variables.of(atom))
         && total.target().stream()
             .allMatch(
                 target ->
-                    Linear.isInteger(target.type())
+                    (isPercentile(decide) || Linear.isInteger(target.type()))
                         && Variables.of(atom).containsAll(Variables.of(target)))
         && total.outer().contains(atom.arguments().get(window))
         && parts.stream().allMatch(part -> waitsForWindow(decide, part));
+  }
+
+  private boolean hasFewValues(Term target, Atom atom) {
+    return Variables.of(target).stream()
+        .map(atom.arguments()::indexOf)
+        .allMatch(
+            column ->
+                column >= 0
+                    && parts.stream()
+                        .allMatch(
+                            part ->
+                                part.members
+                                    .columns()
+                                    .get(column)
+                                    .filter(CountedTable::isCoarse)
+                                    .isPresent()));
+  }
+
+  /** Times differ from fact to fact, unless they are rounded. */
+  private static boolean isCoarse(Term term) {
+    return switch (term) {
+      case Variable variable -> variable.type() == Type.NUMBER;
+      case Term.Call call ->
+          List.of(Functor.DIVIDE, Functor.BUCKET).contains(call.functor())
+              || call.arguments().stream().allMatch(CountedTable::isCoarse);
+      default -> true;
+    };
+  }
+
+  private static boolean addsIntegers(Aggregate total) {
+    return (total.fold() == Literal.Fold.COUNT || total.fold() == Literal.Fold.SUM)
+        && Linear.isInteger(total.result().type());
+  }
+
+  /** The shards count the tuples that have each of its values. */
+  static boolean isPercentile(Step step) {
+    return step instanceof Step.Decide decide
+        && decide.point() instanceof Aggregate one
+        && one.fold() == Literal.Fold.PERCENTILE;
   }
 
   /** Whether the total only tells tuples apart by that column, or adds it up. */
@@ -139,7 +179,8 @@ record CountedTable(
     Atom atom = countedBy(total);
     return atom.arguments().get(column) instanceof Variable variable
         && Collections.frequency(atom.arguments(), variable) == 1
-        && !total.point().outer().contains(variable)
+        && !(isPercentile(total) ? Points.read(total.point()) : total.point().outer())
+            .contains(variable)
         && total.point().body().stream()
             .allMatch(other -> other.equals(atom) || !Variables.of(other).contains(variable));
   }

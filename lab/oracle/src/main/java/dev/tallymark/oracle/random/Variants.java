@@ -438,6 +438,19 @@ public final class Variants {
           -bound(p, d) @ t :- scan{parcel: p, at: t, weight: 1}, bound(p, d) @ t.
           out(cat(p, d), t) :- pack{item: p, container: "a", at: t}, bound(p, d) @ t + #.""");
 
+  /** Percentiles of most facts, for which the shards count each value. */
+  public static final List<String> PERCENTILES =
+      List.of(
+          """
+          .decl load(p: symbol, d: symbol, w: time, k: number)
+          load(p, d, bucket(t, 8), k / #) :- scan{parcel: p, depot: d, at: t, weight: k}.
+          out(cat(d, to_string(n)), w) :- load(_, d, w, _), n = median k : { load(_, d, w, k) }.""",
+          """
+          .decl load(p: symbol, t: time, w: time, k: number)
+          load(p, t, bucket(t, 16), k) :- scan{parcel: p, at: t, weight: k}.
+          out(to_string(100 * n + m), w) :- load(_, _, w, _), m = sum k : { load(_, _, w, k) },
+                                            n = percentile(80) k * k - # * k : { load(_, _, w, k) }.""");
+
   /** Aggregates of what joins and negations derive, by groups that lie on other shards. */
   public static final List<String> SHARES =
       List.of(

@@ -149,6 +149,7 @@ class ArrangementsTest {
   @Test
   void aggregatesOfWhatTheShardsDerive() {
     allOnShards(Variants.SHARES, 50);
+    allOnShards(Variants.PERCENTILES, 20);
   }
 
   @Test
