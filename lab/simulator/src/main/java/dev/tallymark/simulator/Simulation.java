@@ -264,7 +264,8 @@ public final class Simulation {
   /** In some runs there are programs whose local work is on the shards. */
   private void addOffloaded() {
     var own = new Dice(new SplittableRandom(seed ^ 0x0FF10AD));
-    for (int i = own.percent(15) ? own.between(1, 3) : 0; i > 0; i--) {
+    boolean hasAny = own.percent(15) || seed >= Workload.FIRST_SHARES_SEED;
+    for (int i = hasAny ? own.between(1, 3) : 0; i > 0; i--) {
       addProgram("o" + i, name -> workload.offloaded(name, own), own.percent(20));
     }
   }

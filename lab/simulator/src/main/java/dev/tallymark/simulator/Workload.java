@@ -57,6 +57,9 @@ final class Workload {
   /** In runs from this seed on most programs fetch links, and one run in four has a lateness. */
   static final long FIRST_LINKS_SEED = 900_000_000;
 
+  /** From this seed on, every run instead has aggregates that the shards take in shares. */
+  static final long FIRST_SHARES_SEED = 950_000_000;
+
   private static final Schema BLINDED_SCHEMA =
       Language.schema(
               new Source(
@@ -79,13 +82,15 @@ final class Workload {
   private final boolean blinded;
   private final boolean late;
   private final boolean fetchesLinks;
+  private final boolean takesShares;
   private final Map<String, List<List<Object>>> statics;
 
   private final Optional<String> theme;
 
   Workload(Shape shape, Dice dice, boolean blinded, long runSeed) {
-    fetchesLinks = runSeed >= FIRST_LINKS_SEED;
-    late = runSeed >= FIRST_LATE_SEED && (!fetchesLinks || runSeed % 4 == 0);
+    takesShares = runSeed >= FIRST_SHARES_SEED;
+    fetchesLinks = runSeed >= FIRST_LINKS_SEED && !takesShares;
+    late = runSeed >= FIRST_LATE_SEED && (runSeed < FIRST_LINKS_SEED || runSeed % 4 == 0);
     this.blinded = blinded;
     this.shape = shape;
     this.dice = dice;
@@ -198,20 +203,24 @@ final class Workload {
         schema(), new Layout.Fleet(shape.shards(), localWork), source, startPoint);
   }
 
+  private List<List<String>> offloadedShapes() {
+    return takesShares
+        ? List.of(Variants.SHARES, Variants.SHARES, Variants.PERCENTILES, Variants.SEARCHED_STATES)
+        : List.of(
+            Variants.LOCAL_JOINS,
+            Variants.LOCAL_COUNTS,
+            Variants.BY_KEYS,
+            Variants.SUMMARIES,
+            Variants.TOTALS);
+  }
+
   /** One that leaves its joins, counts or selections to the shards. */
   Change.AddProgram offloaded(String name, Dice own) {
-    List<String> shapes =
-        fetchesLinks
-            ? Variants.ON_DEMAND
-            : own.among(
-                List.of(
-                    Variants.LOCAL_JOINS,
-                    Variants.LOCAL_COUNTS,
-                    Variants.BY_KEYS,
-                    Variants.SUMMARIES,
-                    Variants.TOTALS));
+    List<String> shapes = fetchesLinks ? Variants.ON_DEMAND : own.among(offloadedShapes());
     LocalWork where =
-        own.percent(30) || List.of(Variants.SUMMARIES, Variants.TOTALS).contains(shapes)
+        own.percent(30)
+                || takesShares
+                || List.of(Variants.SUMMARIES, Variants.TOTALS).contains(shapes)
             ? LocalWork.ALL_ON_SHARDS
             : LocalWork.ON_SHARDS;
     var source =

@@ -1,0 +1,19 @@
+package dev.tallymark.simulator;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Shares of aggregates, and states that are searched among the facts, on fleets that fail. */
+class SharesTest {
+  @Test
+  void everyPromiseIsKeptInSeededRuns() throws InterruptedException {
+    int seeds = Integer.getInteger("shares.seeds", 12);
+    Campaign campaign =
+        Campaign.run(Workload.FIRST_SHARES_SEED, seeds, OptionalInt.empty(), 4, _ -> {});
+
+    assertThat(campaign.failures())
+        .extracting(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow())
+        .isEmpty();
+  }
+}
