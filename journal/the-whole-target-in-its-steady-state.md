@@ -6,3 +6,24 @@
 **With one hour of history, so that memory plays no part, where do the waits go at 600 depots, calm and at the peak, while programs are replaced?**
 
 With 19 machines for the depots, the slowest commit came 46 ms after a close was due, only because 63 processes shared 8 cores. That would hide the rest, so this run has 39.
+
+## One hour of history
+
+This was `bench --seed 2801 --depots 600 --cluster ... --from ... --sample 4000 --warmup 40 --seconds 240 --peak 5 --peak-after 150`, at c570ab4b, with TLS and the default options. It took 75 core-hours.
+All 8,429 sampled answers were right, no program was suspended, and progress never stood still.
+
+| close to progress, p50 and p99 in ms | calm, 150 s | five times the rate, 90 s, one node killed |
+| --- | ---: | ---: |
+| `missing` | 36, 72 | 34, 167 |
+| narrow programs | 142, 341 | 170, 2,992 |
+| broad programs | 181, 349 | 205, 3,035 |
+
+- **`missing` waits for the slowest of 1,200 syncs.** The median depot had committed 11 ms after a close was due, and the slowest after 34.
+- **The normal lane starts 50 ms late on purpose,** so that the critical one goes first. Its twins had decided after 117 ms, and the slowest after 193.
+- **The stalls at the peak began before the kill.** The killed node served after 23 s, but was not a full copy after 69, with only 1 GB of files. So catching up was the limit, and not reading files, as we had guessed.
+- **Even 40 million facts took 117 s** until all programs were live. Deploying took 40 of those.
+
+## The second question for more machines
+
+The heap now stays near what is alive, packings are spread over the shards, keys are cheaper to find, and the slowest shapes have new plans. Each was measured on a part of one node's rows, with all files cached.
+**With two billion facts, do the files now fit the page cache, are all programs live in ten minutes, and do they stay so while some are replaced?** 19 machines for the depots are enough for that.
