@@ -25,7 +25,10 @@ The record lists those programs. If the twins then have nothing of the site, the
 
 **Found by** seed 20700055. A twin whose checkpoint has a damaged file keeps it until a *good* twin offers a copy. No twin is good during a write-off, and the write-off waits for both twins.
 
-The damaged one now also copies a twin that is fenced, if that has every irreplaceable program that its own checkpoint has. It may so give up a little more of the lost site's log, as the loss of its disk would.
+We first let the damaged one copy a twin that is fenced. That was too narrow. In seeds 10228053 and 10228066 a restored site waited for the damaged twin's word, and the other twin for that site.
+Nor did it help to copy any checkpoint that is as far in every log: the damaged one can be a little ahead.
+
+It now copies a twin that has run for 15 s, that no sender refuses, and that has all its irreplaceable programs. It may so give up a little of some log, as the loss of its disk would.
 
 ## Tests
 

@@ -130,8 +130,16 @@ final class Cluster {
    * program was added. The closes are the simulator's own record, not the catalog's.
    */
   boolean readsWrittenOffFacts(long origin, long since) {
+    return readsWrittenOffFacts(origin, since, newestFleet());
+  }
+
+  /**
+   * The same for a refusal under this version of the catalog, whose bound may have fallen since.
+   */
+  boolean readsWrittenOffFacts(long origin, long since, Fleet fleet) {
     return depots.values().stream()
-        .filter(depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot, origin))
+        .filter(
+            depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot, origin, fleet))
         .anyMatch(
             depot ->
                 fleets().headMap(origin).values().stream()
@@ -142,13 +150,15 @@ final class Cluster {
   }
 
   /** Once every tally disk was lost too, the fleet can only bound how far the site had closed. */
-  private long lastPossibleClose(DepotRecord depot, long origin) {
-    WriteOff writeOff =
-        requireNonNull(newestFleet().sites().get(depot.name())).status().writeOff().orElseThrow();
-    return writeOff.unknownPast().filter(UnknownPast::followsLostDisks).isPresent()
-            && copies().wasAnyLostBeforeWriteOff()
-        ? Math.max(depot.latestClose(), writeOff.lostThroughFor(origin))
-        : depot.latestClose();
+  private long lastPossibleClose(DepotRecord depot, long origin, Fleet fleet) {
+    return Optional.ofNullable(fleet.sites().get(depot.name()))
+        .flatMap(site -> site.status().writeOff())
+        .filter(
+            writeOff ->
+                writeOff.unknownPast().filter(UnknownPast::followsLostDisks).isPresent()
+                    && copies().wasAnyLostBeforeWriteOff())
+        .map(writeOff -> Math.max(depot.latestClose(), writeOff.lostThroughFor(origin)))
+        .orElse(depot.latestClose());
   }
 
   World world() {

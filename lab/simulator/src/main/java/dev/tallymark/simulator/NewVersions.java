@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -141,9 +142,13 @@ final class NewVersions {
       String what,
       OptionalLong at,
       BiConsumer<Node.AtTally, Consumer<ReplaceOutcome>> call) {
-    operator.call(
+    var askedUnder = new AtomicLong();
+    operator.<ReplaceOutcome>call(
         delay,
-        call,
+        (node, done) -> {
+          askedUnder.set(node.catalog().current().version());
+          call.accept(node, done);
+        },
         outcome ->
             !(outcome instanceof ReplaceOutcome.Silent
                 || outcome instanceof ReplaceOutcome.Unsure
@@ -164,7 +169,9 @@ final class NewVersions {
             case ReplaceOutcome.CannotStart(var reasons) -> {
               Violation.check(
                   reasons.entrySet().stream()
-                      .allMatch(one -> mayKeepFromStarting(one.getKey(), one.getValue())),
+                      .allMatch(
+                          one ->
+                              mayKeepFromStarting(one.getKey(), one.getValue(), askedUnder.get())),
                   "a good version is not refused",
                   reasons);
               counts.merge(kind + " that cannot start", 1L, Long::sum);
@@ -174,14 +181,19 @@ final class NewVersions {
         });
   }
 
-  private boolean mayKeepFromStarting(String name, String reason) {
+  private boolean mayKeepFromStarting(String name, String reason, long askedUnder) {
     Matcher lost = WRITTEN_OFF.matcher(reason);
     if (lost.find()) {
       long since = lost.group(1) == null ? Time.NEVER : Long.parseLong(lost.group(1));
       return cluster.isWrittenOff(lost.group(2))
           && cluster.fleets().values().stream()
               .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
-              .anyMatch(program -> cluster.readsWrittenOffFacts(program.origin(), since));
+              .anyMatch(
+                  program ->
+                      cluster.fleets().tailMap(askedUnder).values().stream()
+                          .anyMatch(
+                              fleet ->
+                                  cluster.readsWrittenOffFacts(program.origin(), since, fleet)));
     }
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")

@@ -154,7 +154,7 @@ final class Operator {
             one -> {
               long since = compiled.map(it -> it.lookBack().earliest()).orElse(one.since());
               return !fleet.retention().hasAllSince(since)
-                  || cluster.readsWrittenOffFacts(one.origin(), since);
+                  || cluster.readsWrittenOffFacts(one.origin(), since, fleet);
             });
   }
 

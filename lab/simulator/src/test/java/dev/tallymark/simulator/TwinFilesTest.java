@@ -159,6 +159,19 @@ class TwinFilesTest {
   }
 
   @Test
+  void aDamagedTwinIsMendedThoughTheOtherCannotCatchUp() {
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    fleet.tally("t1").crash();
+    fleet.tally("t1").start();
+    files("t0").damage(largest("t0"), 0);
+    fleet.world.run(60_000);
+
+    assertThat(saved("t0")).isNotEmpty().allMatch(files("t0")::isWhole);
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
+    assertAnsweredBy("t0");
+  }
+
+  @Test
   void aDamagedFileIsNotCopied() {
     fleet.wipeAndStart("t1");
     FakeFiles.Name harmed = largest("t0");

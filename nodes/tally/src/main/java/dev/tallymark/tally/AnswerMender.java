@@ -68,7 +68,13 @@ final class AnswerMender {
     switch (note) {
       case Note.Ask(long name) ->
           new Note.Offer(
-                  name, catalog.current().version(), false, AnswerSummary.of(answers), false, false)
+                  name,
+                  catalog.current().version(),
+                  false,
+                  AnswerSummary.of(answers),
+                  false,
+                  false,
+                  false)
               .send(host, from, place);
       case Note.Offer offer -> {
         if (search.heard(from, offer) && fetch == null && isHelpful(offer)) {

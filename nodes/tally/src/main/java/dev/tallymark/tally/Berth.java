@@ -50,6 +50,9 @@ final class Berth {
   /** How long an empty berth waits for offers, before it has the depots replay their logs. */
   private static final long PATIENCE_MILLIS = 2_000;
 
+  /** By then a sender within reach has refused a twin that is too far behind. */
+  private static final long REFUSAL_MILLIS = 15_000;
+
   private static final long EAGER_MILLIS = 200;
   private static final long LOOK_MILLIS = 1_000;
   private static final int LOOKS_A_WARNING = 30;
@@ -103,6 +106,7 @@ final class Berth {
   private long tooLittleFreeBytes;
 
   private long warnings;
+  private long startedAt;
   private volatile boolean wasGood;
   private volatile boolean wasOutOfRoom;
 
@@ -180,7 +184,10 @@ final class Berth {
                   isGood(),
                   store.holdings().orElse(new byte[0]),
                   twin != null && !twin.refusesSomebody(),
-                  goingBack != null && goingBack.isClaimed())
+                  goingBack != null && goingBack.isClaimed(),
+                  twin != null
+                      && !twin.lacks().any()
+                      && host.clock().steadyMillis() - startedAt >= REFUSAL_MILLIS)
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
@@ -422,7 +429,7 @@ final class Berth {
       return twin.lacks().areEasedBy(holdingsOf(offer));
     }
     if (twin == null) {
-      return offer.good() || (damaged && isOnlyFenced(offer));
+      return offer.good() || (damaged && mayReplaceDamaged(offer));
     }
     // Two hasty twins may copy each other at once, so neither gives up what cannot be had again.
     boolean hasNothingToLose =
@@ -432,23 +439,15 @@ final class Berth {
     return hasty && offer.good() && hasPrograms(offer) && hasNothingToLose;
   }
 
-  /** No twin is good during a write-off, and that waits for this berth to have one. */
-  private boolean isOnlyFenced(Note.Offer offer) {
-    Holdings held = holdingsOf(offer);
-    return held.fenced().round() > held.fenced().lastWon()
+  /** The other twin may be good only after a write-off or a restore, which wait for this one. */
+  private boolean mayReplaceDamaged(Note.Offer offer) {
+    Set<Long> own = store.holdings().map(Holdings::decode).map(Holdings::programs).orElse(Set.of());
+    Set<Long> offered = holdingsOf(offer).programs();
+    return offer.lacksNothing()
         && fleet
             .restartable()
-            .filter(
-                run -> run.priority() == shard.lane() && MissingFacts.ofRun(fleet, run).isPresent())
-            .allMatch(run -> held.programs().contains(run.id()) || !hasSaved(run));
-  }
-
-  private boolean hasSaved(Deployment run) {
-    return store
-        .holdings()
-        .map(Holdings::decode)
-        .filter(own -> own.programs().contains(run.id()))
-        .isPresent();
+            .filter(run -> own.contains(run.id()) && !offered.contains(run.id()))
+            .allMatch(run -> MissingFacts.ofRun(fleet, run).isEmpty());
   }
 
   private void copyFrom(String lender) {
@@ -477,6 +476,7 @@ final class Berth {
   private void start() {
     try {
       twin = start.apply(fleet, store);
+      startedAt = host.clock().steadyMillis();
     } catch (Blob.Unreadable e) {
       LOG.error("this build cannot read the checkpoint of {}", shard, e);
       unreadable = true;

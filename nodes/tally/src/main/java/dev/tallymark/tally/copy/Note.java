@@ -20,9 +20,17 @@ public sealed interface Note {
    * @param summary of what a copy would give, or no bytes if it has nothing
    * @param servesAll whether it runs a twin that refuses no receiver
    * @param goesBack whether that twin claims the turn to go back to a kept checkpoint
+   * @param lacksNothing whether it has run for a while and no sender refuses it, though some may be
+   *     silent
    */
   record Offer(
-      long name, long version, boolean good, byte[] summary, boolean servesAll, boolean goesBack)
+      long name,
+      long version,
+      boolean good,
+      byte[] summary,
+      boolean servesAll,
+      boolean goesBack,
+      boolean lacksNothing)
       implements Note {}
 
   /** Asks for the piece at a cursor. The first is at the cursor of no bytes. */
@@ -64,14 +72,16 @@ public sealed interface Note {
               boolean good,
               byte[] summary,
               boolean servesAll,
-              boolean goesBack) ->
+              boolean goesBack,
+              boolean lacksNothing) ->
           out.octet(1)
               .fixed(name)
               .natural(version)
               .flag(good)
               .bytes(summary)
               .flag(servesAll)
-              .flag(goesBack);
+              .flag(goesBack)
+              .flag(lacksNothing);
       case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor);
       case Piece(long name, byte[] body, byte[] next) ->
           out.octet(3).fixed(name).bytes(body).bytes(next);
@@ -93,12 +103,7 @@ public sealed interface Note {
       case 0 -> new Ask(in.fixed());
       case 1 ->
           new Offer(
-              in.fixed(),
-              in.natural(),
-              in.flag(),
-              in.bytes(),
-              in.hasMore() && in.flag(),
-              in.hasMore() && in.flag());
+              in.fixed(), in.natural(), in.flag(), in.bytes(), in.flag(), in.flag(), in.flag());
       case 2 -> new Pull(in.fixed(), in.bytes());
       case 3 -> new Piece(in.fixed(), in.bytes(), in.bytes());
       case 4 -> new Withdrawn(in.fixed());
