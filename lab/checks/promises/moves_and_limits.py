@@ -170,7 +170,7 @@ class MovesAndLimits(SiteFaults):
                 text = path.read_bytes()
             except OSError:
                 return False
-            return parcel.encode() in text
+            return parcel.encode()[:-4] in text  # the store has the last four bytes of a key only as its hash
 
         return [str(path.relative_to(self.fleet.root)) for node in self.fleet.tallies for path in Path(self.fleet.nodes[node]["data"]).rglob("*") if has_it(path)]
 
