@@ -64,12 +64,39 @@ public final class FleetCosts {
         _ -> deploy(Math.min(count, DEPLOYS_PER_SECOND)));
     measure("catching up", 15, _ -> {});
     var progress = new ProgressWaits(fleet, fleet.catalog.fleet().programs().values());
-    System.out.printf("%d programs are behind%n", progress.behind(fleet.closed() - 2_000).size());
+    System.out.println("behind: " + progress.behind(fleet.closed() - 2_000));
     progress.waits.reset();
     measure("live", 8, _ -> {});
     printWaits(progress);
     measure("live, replacing", 18, this::replace);
     printWaits(progress);
+    recover("pause", fleet.tally::pause, fleet.tally::resume);
+    recover("crash", fleet.tally::crash, fleet.tally::start);
+  }
+
+  /** The node is away for so long that every depot's flow is far behind. */
+  private void recover(String fault, Runnable leave, Runnable comeBack) {
+    leave.run();
+    for (int second = 0; second < OLD_CLOSES; second++) {
+      fleet.closeAfter(1_000);
+    }
+    comeBack.run();
+    times.clear();
+    fleet.closeAfter(1_000);
+    var progress = new ProgressWaits(fleet, fleet.catalog.fleet().programs().values());
+    int seconds = 1;
+    for (; seconds < OLD_CLOSES && !progress.behind(fleet.closed()).isEmpty(); seconds++) {
+      replace(seconds);
+      fleet.closeAfter(1_000);
+    }
+    System.out.printf(
+        "%d s after a %s, %d programs are behind. A twin has worked for %.0f ms%n",
+        seconds, fault, progress.behind(fleet.closed()).size(), times.millisOf("shard-0-normal"));
+    for (; seconds < OLD_CLOSES && !fleet.tally.node().isWhole(); seconds++) {
+      replace(seconds);
+      fleet.closeAfter(1_000);
+    }
+    System.out.printf("whole after %d s: %b%n", seconds, fleet.tally.node().isWhole());
   }
 
   private static void printWaits(ProgressWaits progress) {

@@ -24,7 +24,10 @@ final class ProgressWaits {
   }
 
   List<String> behind(long close) {
-    return subscribers.stream().filter(one -> one.progress < close).map(one -> one.name).toList();
+    return subscribers.stream()
+        .filter(one -> one.progress < close && !one.subscription.ended())
+        .map(one -> one.name)
+        .toList();
   }
 
   private final class Subscriber {
@@ -35,7 +38,10 @@ final class ProgressWaits {
     Subscriber(Deployment program) {
       name = program.name();
       subscription =
-          fleet.tally.subscribe(program, Optional.empty(), () -> fleet.world.after(0, this::read));
+          fleet
+              .tally
+              .node()
+              .subscribe(program, Optional.empty(), () -> fleet.world.after(0, this::read));
     }
 
     void read() {

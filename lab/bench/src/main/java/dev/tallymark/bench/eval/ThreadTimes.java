@@ -75,8 +75,9 @@ final class ThreadTimes {
 
     @Override
     public void after(long millis, Runnable task) {
+      // The tasks of another thread keep their order, however far ahead this one is.
       clock.after(
-          millis + aheadMillis(),
+          millis + (runningSince.isPresent() ? aheadMillis() : 0),
           () -> {
             ready.add(task);
             runReady();

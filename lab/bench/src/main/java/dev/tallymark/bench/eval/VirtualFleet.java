@@ -14,6 +14,7 @@ import dev.tallymark.bench.traffic.Upload;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
@@ -44,7 +45,7 @@ final class VirtualFleet {
 
   final World world;
   final FakeCatalog catalog;
-  final TallyNode tally;
+  final Machine<TallyNode> tally;
 
   /** By close, the virtual time at which the last depot made it. */
   final NavigableMap<Long, Long> closedAt = new TreeMap<>();
@@ -65,9 +66,7 @@ final class VirtualFleet {
     catalog = new FakeCatalog(world, genesis);
     world.limitSteps(Long.MAX_VALUE);
     tally =
-        world
-            .start("t0", at -> new TallyNode(hosts.apply(at), genesis, catalog.at(at), 1L << 34))
-            .node();
+        world.start("t0", at -> new TallyNode(hosts.apply(at), genesis, catalog.at(at), 1L << 34));
     for (var site : fleet.sites().values()) {
       for (String node : site.nodes()) {
         var machine =
@@ -124,7 +123,7 @@ final class VirtualFleet {
 
   /** All that a subscriber would get by now. */
   List<Tally.Event> eventsOf(Deployment program) {
-    Tally.Subscription subscription = tally.subscribe(program, Optional.empty(), () -> {});
+    Tally.Subscription subscription = tally.node().subscribe(program, Optional.empty(), () -> {});
     var events = new ArrayList<Tally.Event>();
     while (events.addAll(subscription.poll(Tally.Subscription.EVENTS_A_POLL))) {}
     subscription.cancel();
