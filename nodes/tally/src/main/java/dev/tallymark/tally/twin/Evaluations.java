@@ -50,6 +50,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,7 +100,9 @@ final class Evaluations {
   private final Set<Evaluation> backlogged = new LinkedHashSet<>();
   private final Sleepers sleepers = new Sleepers();
 
-  /** Those that have come to rest since the last cut, and may wait for something else now. */
+  /**
+   * Those that have come to rest since their cuts last moved, and may wait for something else now.
+   */
   private final Set<Long> unfiled = new LinkedHashSet<>();
 
   /** Those that have started since the last cut, which says nothing of them. */
@@ -286,10 +289,18 @@ final class Evaluations {
    */
   void sealed(Mostly<StageCuts> newer) {
     changed = true;
-    askResting(unfiled, Evaluation::dues, (one, dues) -> sleepers.file(one.program().id(), dues));
-    unfiled.clear();
+    // The later cuts of a close move only later stages, and live answers are waiting for those.
+    Predicate<Long> isMoved =
+        program ->
+            !inputOf(program)
+                .agreesThrough(
+                    requireNonNull(running.get((long) program)).gauge().lastStage(),
+                    newer.of(program));
+    List<Long> toFile = unfiled.stream().filter(isMoved).toList();
+    askResting(toFile, Evaluation::dues, (one, dues) -> sleepers.file(one.program().id(), dues));
+    toFile.forEach(unfiled::remove);
     askResting(
-        sleepers.reachedBy(newer),
+        sleepers.reachedBy(newer).stream().filter(program -> !unfiled.contains(program)).toList(),
         one -> one.awaits(newer.of(one.program().id())),
         (one, awaits) -> {
           if (awaits) {
