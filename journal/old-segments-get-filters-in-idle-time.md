@@ -1,5 +1,7 @@
 # Old segments of the log get filters in idle time, after a backfill has lacked them
 
+These filters are gone: [backfills now use the index of symbols](backfills-use-the-index-of-symbols.md).
+
 ## The problem
 A program about one parcel or route made every depot read its whole look-back, to find a handful of facts or none. The log could be searched only by time.
 
