@@ -1,0 +1,35 @@
+# A tally node's heap keeps a fixed slack
+
+**Problem.** In [the second run of the whole target](the-first-runs-of-the-whole-target.md) every heap grew to its limit of 16 GiB, with 3 to 8 alive. That left less page cache than the store had files. The roofline is what is alive, plus one young generation.
+
+The collector's logs showed three causes. Each is G1 doing what it is made for.
+
+1. **It keeps 40% to 70% of the heap free.** That is sensible at 500 MiB, and 5 GiB too much at 8 GiB.
+2. **It grows the heap when pauses are frequent.** One node went from 0.9 to 15 GiB in the first minute of the backfill. Its pauses came from rows that survived, so they got no shorter.
+3. **It shrinks only after a marking, and marks only when the heap is nearly full.** That node marked seven times in the next half hour, and never gave back more than 0.7 GiB.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Limit the young generation to 2 GiB | Tried in that run. The heap still passed 14 GiB, by causes 1 and 3 |
+| Fixed free ratios of 20% and 30%, with pauses of 20 ms | Tried on one twin beside a usual one: 16 million facts, 3,011 programs, an overloaded machine. It ended at 1.6 GiB against 3.9. But a small heap then has no room for its young generation: 851 pauses against 172, and 25 s of them against 12 |
+| ZGC or Shenandoah | Not tried. They would end the pauses, but their barriers tax the backfill, which is short of CPU. They too would need a limit that follows the live size |
+| A smaller limit | It is also the programs' quota, and what they keep varies threefold |
+| **Ratios that follow the size. Chosen** | Below |
+
+`HeapTrimmer` sets G1's two ratios every five seconds, so that they leave 1 to 1.5 GiB free. A heap with under 650 MiB in use keeps G1's own. If 3 GiB lie unused, it asks for a marking. It does so through the periodic collection, so that `jcmd GC.run` stays a full one for whoever measures with it.
+The young generation is at most 1 GiB, the pause goal is 30 ms, and pauses must take a fifth of the time before they make a large heap grow.
+
+## What it gains, and costs
+
+We modelled the load on the logs: 1.2 GiB of garbage a second, pages that grow to 3.0 GiB in 40 s while others are replaced, and then 30 calm seconds. One run each, on a busy machine:
+
+| resident GiB, with so much alive | 0.7 | 1.5 | 2.2 | 2.9 | calm, 2.9 | CPU-s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 2.9 | 5.9 | 7.2 | 8.2 | 8.4 | 12.4 |
+| after | 2.7 | 3.4 | 4.1 | 5.0 | 4.9 | 14.0 |
+
+So the heap is about 2 GiB above what is alive, and 1 GiB above the roofline. The price is more collections. The three settings were not measured apart. None depends on the programs.
+
+**Pauses remain.** A young collection takes about 20 ms at the full size. Those of 80 to 160 ms mostly followed young generations of 4 GiB and more, which can no longer occur. We did not reduce the garbage.
