@@ -46,4 +46,4 @@ By [the census](what-a-full-size-node-holds.md), the two fullest nodes lose 7.5 
 
 Each step along the links costs a round trip between shards, so a nesting of 240 takes 240. Such a program's progress comes one or two rounds of statements later. While both twins of any shard are away, it gives no answers that need no close either.
 
-It was checked in 150 seeded runs whose programs fetch links, under all faults. They found one fault: a program that was suspended in the same turn was still offered a cut.
+It was checked in 150 seeded runs whose programs fetch links, under all faults. They found that a program which was suspended in the same turn was still offered a cut. One more failed for a fault of the simulator, whose operator could not remove a stranded program while the catalog had no quorum.

@@ -37,7 +37,7 @@ With saved state, that is about 41 bytes of disk a fact on two shards and 56 on 
 
 ## Not gathering
 
-That would save the fullest node 30% of its disk and of the rows that it appends. We built none of these.
+That would save the fullest node 30% of its disk and of the rows that it appends. The last of these [was built later](a-sparse-recursion-fetches-its-links.md).
 
 | idea | what stops it |
 | --- | --- |

@@ -100,7 +100,8 @@ final class Tail {
    * Says whether the answer was new.
    *
    * @param isCovered whether a progress has promised that the log has it. It is then looked for
-   *     only to notice a defect, for which a filter is enough. A twin that lags sends nothing else. Where the filters have forgotten, as after a restart, only a sample is looked up.
+   *     only to notice a defect, for which a filter is enough. A twin that lags sends nothing else.
+   *     Where the filters have forgotten, as after a restart, only a sample is looked up.
    */
   boolean offer(
       byte[] identity,
@@ -118,7 +119,7 @@ final class Tail {
       return false;
     }
     long date = Sightings.dateOf(relation, tuple.values());
-    if (isCovered && (sightings.recalls(hash, date) || (sightings.mayHave(hash, date) && !clerk.samplesRepeat()))) {
+    if (isCovered && passesForRepeat(hash, date)) {
       return false;
     }
     clerk.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
@@ -136,6 +137,11 @@ final class Tail {
     unwrittenWeight += weight;
     clerk.note(this, weight);
     return true;
+  }
+
+  private boolean passesForRepeat(long hash, long date) {
+    return sightings.recalls(hash, date)
+        || (sightings.mayHave(hash, date) && !clerk.samplesRepeat());
   }
 
   /** The disk is about to get identities that have not passed through here. */

@@ -29,8 +29,7 @@ class CoveredAnswersTest {
           .getFirst();
 
   private final Host host = new World(1).start("t", made -> made).node();
-  private final Tail tail =
-      new Tail(new Clerk(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
+  private Tail tail = start();
 
   @Test
   void anAnswerThatNoProgressCoversIsNeverLostToAFilter() {
@@ -51,6 +50,22 @@ class CoveredAnswersTest {
     var _ = countNew(0, false);
 
     assertThat(countNew(ANSWERS, true)).isGreaterThan(ANSWERS * 95 / 100);
+  }
+
+  @Test
+  void afterARestartOnlyASampleOfThemIsRead() {
+    var _ = countNew(0, false);
+    tail.write();
+    tail = start();
+    // Each one that is read now passes for new.
+    host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().toBytes()));
+
+    assertThat(countNew(0, true)).isBetween(4_200L, 4_500L);
+  }
+
+  private Tail start() {
+    return new Tail(
+        new Clerk(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
   }
 
   private long countNew(long first, boolean isCovered) {
