@@ -174,8 +174,6 @@ sealed interface BatchOperator {
        * It may overlook those that came after the row, because they are sifted too, and find it.
        */
       ONLY_BACK,
-      /** The same, without the row itself. */
-      ONLY_EARLIER,
       /** A few that came just before the row, which need no search for its key, and then all. */
       PREVIOUS_FIRST,
       /** The same with its {@link NextRows}. */
@@ -221,9 +219,6 @@ sealed interface BatchOperator {
       }
       if (own == searched && walk == Walk.ONLY_BACK) {
         startAtOwnRows(batch);
-      } else if (own == searched && walk == Walk.ONLY_EARLIER) {
-        startAtOwnRows(batch);
-        stepOn(batch, false);
       } else if (searching.size > 0) {
         recallLastRows(batch, searching);
         dropExhausted(batch, searching);

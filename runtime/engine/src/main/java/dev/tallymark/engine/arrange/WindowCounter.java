@@ -8,9 +8,7 @@ import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
 import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
-import dev.tallymark.engine.arrange.BatchExpression.PartnerColumn;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
-import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.engine.arrange.RowMembers.Outcome;
 import dev.tallymark.language.core.Literal.Operator;
@@ -54,9 +52,6 @@ final class WindowCounter {
 
   /** If so, only rows with one clock can give the same member. */
   private final boolean membersHaveClocks;
-
-  /** Two rows that give the same member pass these. */
-  private final List<Filter> equalColumns = new ArrayList<>();
 
   // The question's values for the row that is being folded in, and for an earlier one.
   private final long[] words;
@@ -108,13 +103,6 @@ final class WindowCounter {
         count.question().identity().contains(count.question().row().get(table.clockColumn()));
     words = new long[question.values().size()];
     earlierWords = new long[words.length];
-    for (BatchExpression value : question.values().subList(0, words.length - 1)) {
-      if (value instanceof OwnColumn(_, int column) && column != rows.keyColumn()) {
-        equalColumns.add(
-            column == clockColumn ? 0 : equalColumns.size(),
-            new Filter(Operator.EQUAL, new PartnerColumn(rows, column), value));
-      }
-    }
   }
 
   /**
@@ -197,7 +185,6 @@ final class WindowCounter {
       if (question.inputs().isPresent()) {
         sieve.sift(batch);
       }
-      markPossibleRepeats(batch);
       members.prepare(batch);
       long[] clocks = clock.evaluate(batch, batch.rows, members.depth());
       for (int i = 0; i < batch.rows.size; i++) {
@@ -290,40 +277,11 @@ final class WindowCounter {
       Outcome outcome = outcomes.get(i);
       // A moved window is counted again when a partition falls due, so each depot must have one.
       Partition partition = partitionOf(window, outcome, segment, row);
-      boolean mayRepeat = batch.passed[batch.rows.slots[index]] || isCrowded(at, window);
-      if (!hasMoved(window) && (!mayRepeat || isNew(outcome, at, clock, window, batch))) {
+      if (!hasMoved(window) && isNew(outcome, at, clock, window, batch)) {
         add(partition, nameOf(outcome, words, question.groupValues(), window), outcome, at);
       }
     }
     return true;
-  }
-
-  /**
-   * Notes in the batch's {@code passed} which rows have an earlier one that may give their members.
-   * All walk their keys' links together, so that their cache misses overlap.
-   */
-  private void markPossibleRepeats(RowBatch batch) {
-    if (batch.rows.size == 0) {
-      return;
-    }
-    long[] clocks = new OwnColumn(rows, clockColumn).evaluate(batch, batch.rows, 0);
-    long earliest = clocks[0];
-    for (int i = 1; i < batch.rows.size; i++) {
-      earliest = Math.min(earliest, clocks[i]);
-    }
-    var conditions = new ArrayList<>(equalColumns);
-    conditions.add(
-        new Filter(
-            Operator.GREATER_OR_EQUAL,
-            new PartnerColumn(rows, clockColumn),
-            new Constant(membersHaveClocks ? earliest : windowing.start(earliest))));
-    var repeats =
-        new KeyLookup(false, rows, rows, conditions, KeyLookup.Walk.ONLY_EARLIER, List.of());
-    batch.test(List.of(List.of(repeats)), batch.rows);
-  }
-
-  private boolean isCrowded(long at, CountedWindow window) {
-    return !window.crowdedKeys.isEmpty() && window.crowdedKeys.containsKey(keyAt(at));
   }
 
   /** Whether no earlier row of its key has given this member. */
