@@ -52,6 +52,7 @@ final class BoundedMinima {
           && !isOnACycle(rule)
           && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
           && !looksOnlyBack(least)
+          && !isAwaitedAnyway(rule, need)
           && settlesSooner(least)) {
         choose(rule, least, need);
       }
@@ -89,6 +90,18 @@ final class BoundedMinima {
   private static boolean showsItsTime(Rule rule, Aggregate least) {
     return rule.head().arguments().stream()
         .anyMatch(one -> one.type() == Type.TIME && Variables.of(one).contains(least.result()));
+  }
+
+  /** Beside the day's last scan, its first comes no sooner for being searched than folded. */
+  private boolean isAwaitedAnyway(Rule rule, List<Wait> need) {
+    return analysis.points().stream()
+        .anyMatch(
+            verdict ->
+                verdict instanceof Analysis.Waits(Rule same, Aggregate other, List<Wait> waits)
+                    && same.equals(rule)
+                    && other.fold() != Literal.Fold.MIN
+                    && rule.body().contains(other)
+                    && waits.containsAll(need));
   }
 
   /** The wait for the lesser of two times would gain a further term at each lap. */

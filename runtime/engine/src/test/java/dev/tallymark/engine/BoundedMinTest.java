@@ -44,6 +44,37 @@ class BoundedMinTest {
   }
 
   @Test
+  void besideAnAggregateThatWaitsAsLongItStaysAFold() {
+    String rule = FIRST_OF_DAY.replace("}.", "}, l = max v : { scan(_, d, v), %s }, l >= m.");
+    var sameDay = new Rig(OUT + rule.formatted("bucket(v, 1d) = w"));
+    assertThat(sameDay.plan.earlyMinima()).isFalse();
+
+    var rig = new Rig(OUT + rule.formatted("v <= w + 60"));
+    rig.scan("P", "d0", 50);
+    rig.close(60);
+    rig.finish(1_000);
+    assertThat(rig.answers()).containsExactly(List.of(50L));
+  }
+
+  @Test
+  void aScanOfALaterDayIsNotLookedForInEarlierDays() {
+    var rig =
+        new Rig(
+            OUT
+                + """
+      out(t) :- scan(p, _, t), !{ scan(p, _, u), start_of(u, "day", "UTC") > t, u <= t + 1d }.
+      """);
+    long day = 86_400_000;
+    for (int i = 1; i <= 2_000; i++) {
+      rig.scan("P", "d0", i * day + 5);
+    }
+    rig.close(1L << 40);
+
+    assertThat(rig.finish(2_000)).as("steps a scan").isLessThan(500);
+    assertThat(rig.answers()).containsExactly(List.of(2_000 * day + 5));
+  }
+
+  @Test
   void theFirstScanOfADayDoesNotPairItsScans() {
     var rig = new Rig(OUT + FIRST_OF_DAY);
     for (int at = 5_000; at > 1; at--) {

@@ -27,6 +27,7 @@ final class Rig {
   final List<Tuple> sent = new ArrayList<>();
   Engine engine;
   private final Engine.Setup setup;
+  final Plan plan;
   private final Engine.Sink sink = (_, tuple) -> sent.add(tuple);
 
   private final Pages pages;
@@ -37,7 +38,7 @@ final class Rig {
 
   Rig(String program, Pages pages) {
     this.pages = pages;
-    Plan plan =
+    plan =
         Compiler.compile(SCHEMA, new Source("program", program), new Layout.OneProcess())
             .orElseThrow();
     setup = new Engine.Setup(SCHEMA, plan.stages().getFirst(), Map.of(), 0);

@@ -18,7 +18,9 @@ record Limit(Check[] compute, Shape shape, Operator operator, int operand, int v
     /** {@code operand - column} */
     MIRRORED,
     /** {@code bucket(column, operand)} */
-    BUCKETED
+    BUCKETED,
+    /** {@code start_of(column, ...)}, which is no later than the column. */
+    PERIOD_START
   }
 
   /**
@@ -35,7 +37,7 @@ record Limit(Check[] compute, Shape shape, Operator operator, int operand, int v
       switch (shape) {
         case SHIFTED -> raise(interval, Saturating.subtract(atLeast, c));
         case MIRRORED -> lower(interval, Saturating.subtract(c, atLeast));
-        case BUCKETED -> raise(interval, atLeast);
+        case BUCKETED, PERIOD_START -> raise(interval, atLeast);
       }
     }
     if (operator != Operator.GREATER && operator != Operator.GREATER_OR_EQUAL) {
@@ -44,6 +46,7 @@ record Limit(Check[] compute, Shape shape, Operator operator, int operand, int v
         case SHIFTED -> lower(interval, Saturating.subtract(atMost, c));
         case MIRRORED -> raise(interval, Saturating.subtract(c, atMost));
         case BUCKETED -> lower(interval, Saturating.add(atMost, c - 1));
+        case PERIOD_START -> {}
       }
     }
   }
@@ -53,6 +56,7 @@ record Limit(Check[] compute, Shape shape, Operator operator, int operand, int v
       case SHIFTED -> Saturating.add(column, c) != column + c;
       case MIRRORED -> Saturating.subtract(c, column) != c - column;
       case BUCKETED -> c <= 0 || Saturating.subtract(column, c) != column - c;
+      case PERIOD_START -> false;
     };
   }
 

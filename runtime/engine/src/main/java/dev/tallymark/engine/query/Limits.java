@@ -125,6 +125,11 @@ final class Limits {
           ? Optional.of(new Side(Limit.Shape.SHIFTED, ZERO))
           : defined(column, variable, depth);
     }
+    if (term instanceof Term.Call call && call.functor() == Functor.START_OF) {
+      return side(column, call.arguments().getFirst(), depth)
+          .filter(new Side(Limit.Shape.SHIFTED, ZERO)::equals)
+          .map(_ -> new Side(Limit.Shape.PERIOD_START, ZERO));
+    }
     if (!(term instanceof Term.Call(Functor functor, List<Term> arguments, Type _))
         || arguments.size() != 2) {
       return Optional.empty();
@@ -144,6 +149,7 @@ final class Limits {
       return Optional.of(new Side(Limit.Shape.BUCKETED, other));
     }
     if (inner.shape == Limit.Shape.BUCKETED
+        || inner.shape == Limit.Shape.PERIOD_START
         || (functor != Functor.ADD && functor != Functor.SUBTRACT)) {
       return Optional.empty();
     }
