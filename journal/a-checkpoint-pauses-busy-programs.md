@@ -16,6 +16,7 @@ Only an engine at rest can be saved. A checkpoint waited 20 s, and then left out
 
 After 2 s a checkpoint gives each remaining program no further cut, row or shard's tuple. Its engines finish what they hold, it is saved, and it goes on.
 It counts as awake all the while, so nothing takes it to have finished. The tuples that wait need no saving, since they came after the checkpoint noted its places.
+We first paused all at once. But while large programs keep every worker writing no other save begins, and thousands would have stood still. So only as many pause as the next step can take.
 A program with one stage that cannot even pause within 20 s is still left out. One with several is waited for, as all are under retention.
 
 **The cost** is that a backfill's state is now written, where it used to be skipped. In return a restart keeps that work, and a restarted twin's first checkpoint does not wait 20 s for somebody's backfill.

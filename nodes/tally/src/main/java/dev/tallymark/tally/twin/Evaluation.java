@@ -381,6 +381,10 @@ final class Evaluation implements InputOwner {
     }
   }
 
+  boolean isPausing() {
+    return takenInPause != null;
+  }
+
   /** Whether its engines have come to rest since {@link #pause}. */
   boolean isPaused() {
     return isPaused;

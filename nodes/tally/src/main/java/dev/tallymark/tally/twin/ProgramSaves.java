@@ -109,7 +109,7 @@ final class ProgramSaves {
         left.keySet().stream()
             .filter(program -> !isWriting(program))
             .flatMap(program -> evaluations.savable(program).stream())
-            .limit(writing.size() < workers.count() ? 1 + evaluations.all().size() / STEPS : 0);
+            .limit(startsPerStep());
     List<Evaluation> chosen = Stream.concat(begun, resting).toList();
     List<Optional<ProgramSave>> saves =
         workers.map(
@@ -122,11 +122,22 @@ final class ProgramSaves {
     saves.stream().flatMap(Optional::stream).forEach(this::file);
   }
 
-  /** For those that have had no rest so far. */
+  /** Of those that have had no rest so far, only as many as the next step can begin to save. */
   void pauseTheAwake() {
+    if (startsPerStep() == 0) {
+      endPauses();
+    }
+    long waiting = left.values().stream().filter(Evaluation::isPaused).count();
     left.values().stream()
-        .filter(one -> !one.isAtRest() && !isWriting(one.program().id()))
+        .filter(one -> !one.isAtRest() && !one.isPausing() && !isWriting(one.program().id()))
+        .limit(Math.max(0, startsPerStep() - waiting))
         .forEach(Evaluation::pause);
+  }
+
+  /** None while large programs keep all workers writing. */
+  private int startsPerStep() {
+    boolean hasWorker = writing.size() < evaluations.arrangements().workers().count();
+    return hasWorker ? 1 + evaluations.all().size() / STEPS : 0;
   }
 
   void endPauses() {
