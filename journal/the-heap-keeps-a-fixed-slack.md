@@ -18,10 +18,12 @@ The collector's logs showed three causes. Each is G1 doing what it is made for.
 | A smaller limit | It is also the programs' quota, and what they keep varies threefold |
 | **Ratios that follow the size. Chosen** | Below |
 
-`HeapTrimmer` sets G1's two ratios every five seconds, so that they leave 1 to 1.5 GiB free. A heap with under 650 MiB in use keeps G1's own. If 3 GiB lie unused, it asks for a marking. It does so through the periodic collection, so that `jcmd GC.run` stays a full one for whoever measures with it.
-The young generation is at most 1 GiB, the pause goal is 30 ms, and pauses must take a fifth of the time before they make a large heap grow.
+`HeapTrimmer` sets G1's two ratios every five seconds, so that they leave 2 to 2.5 GiB free, or 55% to 70% of a small heap. If 4 GiB lie unused, it asks for a marking. It does so through the periodic collection, so that `jcmd GC.run` stays a full one for whoever measures with it.
+The young generation is at most 2 GiB, and on a large node at least 30% of the heap. The pause goal is 30 ms, and pauses must take a fifth of the time before they make a large heap grow.
 
-## What it gains, and costs
+## The first setting was too tight
+
+It had a young generation of at most 1 GiB with no floor, and 1 to 1.5 GiB free.
 
 We modelled the load on the logs: 1.2 GiB of garbage a second, pages that grow to 3.0 GiB in 40 s while others are replaced, and then 30 calm seconds. One run each, on a busy machine:
 
@@ -30,6 +32,8 @@ We modelled the load on the logs: 1.2 GiB of garbage a second, pages that grow t
 | before | 2.9 | 5.9 | 7.2 | 8.2 | 8.4 | 12.4 |
 | after | 2.7 | 3.4 | 4.1 | 5.0 | 4.9 | 14.0 |
 
-So the heap is about 2 GiB above what is alive, and 1 GiB above the roofline. The price is more collections. The three settings were not measured apart. None depends on the programs.
+At the full size, four minutes into the backfill, nodes then had 3.7 to 4.3 GiB resident, and next to no major faults. But the collector had used about 140 CPU-s of 1,100.
+**The model had missed that rows in flight survive every collection,** so a pause costs about the same whatever the young generation's size. And on a busy node G1 shrank that to 200 to 500 MiB for its pause goal. In the worst half minutes two nodes stood still for 4.6 s each. Two nodes of the earlier run had for 1.0 and 2.8 s.
+So we doubled the young generation and the slack, and added the floor. The settings were not measured apart. None depends on the programs.
 
-**Pauses remain.** A young collection takes about 20 ms at the full size. Those of 80 to 160 ms mostly followed young generations of 4 GiB and more, which can no longer occur. We did not reduce the garbage.
+**Pauses remain.** A young collection takes about 20 ms at the full size. We did not reduce the garbage, which is 1.5 to 2 GiB a second in a backfill.

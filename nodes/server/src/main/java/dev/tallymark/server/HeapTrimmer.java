@@ -17,8 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 final class HeapTrimmer {
   /** The least and the most of the heap that G1 leaves free when it has marked what is alive. */
   record FreePercent(int least, int most) {
-    /** G1's own, which suits a small heap. */
-    static final FreePercent USUAL = new FreePercent(40, 70);
+    /** For a small heap. */
+    static final FreePercent USUAL = new FreePercent(55, 70);
 
     static FreePercent beside(long usedBytes) {
       return new FreePercent(
@@ -31,11 +31,11 @@ final class HeapTrimmer {
     }
   }
 
-  private static final long LEAST_FREE_BYTES = 1_024L << 20;
-  private static final long MOST_FREE_BYTES = 1_536L << 20;
+  private static final long LEAST_FREE_BYTES = 2_048L << 20;
+  private static final long MOST_FREE_BYTES = 2_560L << 20;
 
   /** So much unused heap is worth a marking. */
-  private static final long WASTED_BYTES = 2 * MOST_FREE_BYTES;
+  private static final long WASTED_BYTES = 4_096L << 20;
 
   private static final Duration REST = Duration.ofSeconds(5);
 

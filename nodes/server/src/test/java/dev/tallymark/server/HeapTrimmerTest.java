@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapTrimmerTest {
   @Test
-  void aSmallHeapIsLeftToTheCollector() {
+  void aSmallHeapHasSlackInProportion() {
     assertThat(FreePercent.beside(0)).isEqualTo(FreePercent.USUAL);
     assertThat(FreePercent.beside(600L << 20)).isEqualTo(FreePercent.USUAL);
   }
@@ -18,7 +18,7 @@ class HeapTrimmerTest {
   @ValueSource(longs = {2, 5, 8, 24})
   void aLargeHeapHasTheSameSlackAtAnySize(long usedGib) {
     FreePercent free = FreePercent.beside(usedGib << 30);
-    assertThat(usedGib * free.least() / (100.0 - free.least())).isBetween(0.9, 1.0);
-    assertThat(usedGib * free.most() / (100.0 - free.most())).isBetween(1.2, 1.5);
+    assertThat(usedGib * free.least() / (100.0 - free.least())).isBetween(1.8, 2.0);
+    assertThat(usedGib * free.most() / (100.0 - free.most())).isBetween(2.3, 2.5);
   }
 }

@@ -98,7 +98,7 @@ public final class Jvm {
   // Beyond this, pointers double in size and the class cache no longer fits.
   private static final long MOST_TALLY_MIB = 28 << 10;
 
-  private static final long MOST_TALLY_YOUNG_MIB = 1 << 10;
+  private static final long MOST_TALLY_YOUNG_MIB = 2 << 10;
 
   private Jvm() {}
 
@@ -150,6 +150,10 @@ public final class Jvm {
   static List<String> tally(String heap) {
     var own = new ArrayList<>(g1(8, 30));
     own.add("-XX:MaxNewSize=" + Math.min(mib(heap) / 2, MOST_TALLY_YOUNG_MIB) + "m");
+    if (mib(heap) >= 4 * MOST_TALLY_YOUNG_MIB) {
+      // Else a busy node shrinks it for the pause goal, and has as long pauses four times as often.
+      own.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=30"));
+    }
     // Else a backfill's pauses make the heap grow, though that does not shorten them.
     own.add("-XX:GCTimeRatio=4");
     own.add("-Dtallymark.trim=true");
