@@ -28,3 +28,8 @@ A program with one stage that cannot even pause within 20 s is still left out. O
 - **Repeats are sampled.** A restarted twin derives again every answer since its checkpoint, which at the peak is millions. Progress has covered them, so they are looked up only to notice a defect. A running node asks its filters. A restarted one has none, and read its cold disk for each, on the thread that takes all answers. It now reads the first 4,096, and then one in 64.
 
 These three were not measured apart.
+
+## What is left
+
+One small run: 3,011 programs, 3.6 million facts, 5,000 more a second, and 15 processes on eight overloaded cores. The killed node had two shards. It served after 7 s and was whole after 34. From an empty disk those were 20 and 28 s, of which 14 went to copying answers.
+After the kill, 9 s went to making 3,011 programs' engines on each twin's one thread, in a cold JVM, and about 15 to sifting stored rows. Making engines on the workers is the next thing to try.

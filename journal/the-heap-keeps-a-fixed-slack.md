@@ -34,6 +34,6 @@ We modelled the load on the logs: 1.2 GiB of garbage a second, pages that grow t
 
 At the full size, four minutes into the backfill, nodes then had 3.7 to 4.3 GiB resident, and next to no major faults. But the collector had used about 140 CPU-s of 1,100.
 **The model had missed that rows in flight survive every collection,** so a pause costs about the same whatever the young generation's size. And on a busy node G1 shrank that to 200 to 500 MiB for its pause goal. In the worst half minutes two nodes stood still for 4.6 s each. Two nodes of the earlier run had for 1.0 and 2.8 s.
-So we doubled the young generation and the slack, and added the floor. The settings were not measured apart. None depends on the programs.
+So we doubled the young generation and the slack, and added the floor. The model then ended at 5.8 GiB, after 102 pauses, against 172 with the first setting and 92 before. It used 23 CPU-s, which is more than either, under another load on the machine. The settings were not measured apart. None depends on the programs.
 
 **Pauses remain.** A young collection takes about 20 ms at the full size. We did not reduce the garbage, which is 1.5 to 2 GiB a second in a backfill.
