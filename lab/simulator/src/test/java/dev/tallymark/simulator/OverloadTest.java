@@ -14,6 +14,7 @@ import dev.tallymark.simulator.Mutant.Edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,8 @@ class OverloadTest {
 
   private static final String OBSTRUCTS = "simulator/OverloadTest$Scene#oneSlowProgram";
   private static final String STAGED = "simulator/OverloadTest$Scene#aSlowLaterStage";
+
+  private static final String LONG_PASS = "simulator/OverloadTest$Scene#aLongPass";
 
   private static final Edit NO_OBSTRUCTORS =
       new Edit("tally/twin/ProgramBudgets", "lacksRoom ? busy : List.of()", "List.of()");
@@ -98,6 +101,32 @@ class OverloadTest {
         .contains("the light program's progress");
   }
 
+  @Test
+  void aPassThatHasRowsInEveryTurnStillMovesItsReaders() throws Exception {
+    var edits =
+        new ArrayList<>(
+            List.of(
+                new Edit("node/link/Packer", "BODY_BYTES = 32 << 10;", "BODY_BYTES = 1;"),
+                new Edit("depot/feed/HistoryJob", "FACTS_A_PIECE = 4_096;", "FACTS_A_PIECE = 1;"),
+                new Edit("tally/twin/RowPass", "MESSAGES_A_TURN = 4_096;", "MESSAGES_A_TURN = 3;"),
+                new Edit("tally/twin/DepotIntake", "MOST_ROUNDS = 256;", "MOST_ROUNDS = 1;"),
+                new Edit(
+                    "tally/twin/Twin",
+                    "turn = new Alarm(host.clock(), this::turn);",
+                    "var slow = new Alarm(host.clock(), this::turn);"
+                        + " turn = new Alarm(host.clock(), () -> slow.within(20));")));
+    assertThat(new MutatedSystem(edits, List.of(LONG_PASS)).test(LONG_PASS)).isEmpty();
+
+    edits.add(new Edit("tally/twin/ProgramCuts", "rows.releaseHistory();", ""));
+    edits.add(
+        new Edit(
+            "tally/twin/ProgramCuts",
+            "releasedHistory = true;",
+            "context.rows().releaseHistory(); releasedHistory = true;"));
+    assertThat(new MutatedSystem(edits, List.of(LONG_PASS)).test(LONG_PASS).orElseThrow())
+        .contains("steps of progress");
+  }
+
   /** As when every step waits for the disk. */
   private static List<Edit> slowWithinBudget() {
     return new ArrayList<>(SLOW.subList(0, SLOW.size() - 1));
@@ -166,6 +195,24 @@ class OverloadTest {
       fleet.world.run(120_000);
       assertThat(Pace.decode(acks.getLast().terms()).held()).as("held at last").isEmpty();
       assertThat(answerCount(heavy)).as("the heavy one's, at last").isEqualTo(rounds * 10);
+    }
+
+    void aLongPass() {
+      for (int hour = 1; hour <= 300; hour++) {
+        fleet.scan("p" + hour, "d000", hour * HOUR, "arrive");
+        fleet.scan("q" + hour, "d001", hour * HOUR, "arrive");
+        fleet.close(hour * HOUR, "d000", "d001");
+      }
+      fleet.tally("t1").crash();
+      fleet.catalog.apply(
+          new Change.AddProgram("missing", ScriptedFleet.example("missing"), 0, true));
+      Deployment missing = fleet.catalog.fleet().programs().firstEntry().getValue();
+      var steps = new TreeSet<Long>();
+      for (int look = 0; look < 100; look++) {
+        fleet.world.run(200);
+        steps.add(fleet.progressOf("t0", missing));
+      }
+      assertThat(steps).as("steps of progress").hasSizeGreaterThan(25).contains(300 * HOUR);
     }
 
     void oneSlowProgram() {

@@ -1,8 +1,9 @@
 package dev.tallymark.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Shares of aggregates, and states that are searched among the facts, on fleets that fail. */
 class SharesTest {

@@ -256,10 +256,16 @@ final class RowFrontier {
 
   /** The earliest close that the arrangement has of the depots that are heard and far behind. */
   OptionalLong slowestClose(long arrangement, Predicate<String> isHeard) {
-    return sources.entrySet().stream()
-        .filter(one -> one.getValue().stranded.has(arrangement) && isHeard.test(one.getKey()))
-        .mapToLong(one -> one.getValue().coverage.of(arrangement).horizon())
-        .min();
+    OptionalLong slowest = OptionalLong.empty();
+    for (Map.Entry<String, Source> one : sources.entrySet()) {
+      long close = one.getValue().coverage.of(arrangement).horizon();
+      if (close < slowest.orElse(Time.FOR_EVER)
+          && one.getValue().stranded.has(arrangement)
+          && isHeard.test(one.getKey())) {
+        slowest = OptionalLong.of(close);
+      }
+    }
+    return slowest;
   }
 
   Set<Long> backfillingAt(String depot) {

@@ -16,6 +16,11 @@ final class CutSchedule {
   /** A cut that took longer than this allows for was held up by a pause, and was not that dear. */
   private static final long LONGEST_REST_MILLIS = 250;
 
+  /** With so many programs behind, cuts rest twice as long. The thread is what those wait for. */
+  private static final int PROGRAMS_PER_FURTHER_REST = 512;
+
+  private static final int MOST_RESTS = 5;
+
   /** For so long after the last seal, rows, programs and stages that trailed it are urgent too. */
   private static final long URGENT_MILLIS = 100;
 
@@ -45,15 +50,20 @@ final class CutSchedule {
     return Math.max(madeAt + LEAST_REST_MILLIS, isUrgent ? urgentCuts.due(true) : routineDue);
   }
 
-  /** {@code places} counts the depots, and the programs that have cuts of their own. */
-  void made(long began, long now, int places) {
+  /** {@code behind} counts the programs that are in a backfill. */
+  void made(long began, long now, int depots, int behind) {
+    int places = depots + behind;
+    int rests = Math.min(1 + behind / PROGRAMS_PER_FURTHER_REST, MOST_RESTS);
     // The clock has whole milliseconds, so the first may be next to nothing.
     long cost = Math.max(0, now - began - 1);
     if (isUrgent) {
-      urgentCuts.done(now, Math.min(URGENT_REST * cost, LONGEST_REST_MILLIS));
+      urgentCuts.done(now, rests * Math.min(URGENT_REST * cost, LONGEST_REST_MILLIS));
     }
     routineDue =
-        now + Math.min(places / PLACES_PER_REST_MILLI + ROUTINE_REST * cost, LONGEST_REST_MILLIS);
+        now
+            + rests
+                * Math.min(
+                    places / PLACES_PER_REST_MILLI + ROUTINE_REST * cost, LONGEST_REST_MILLIS);
     madeAt = now;
     isOwed = false;
     isUrgent = false;

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class ProgramCuts {
   private static final long HISTORY_CUT_MILLIS = 40;
 
   /** It also visits every program that is behind, so it waits a millisecond more for so many. */
-  private static final int PROGRAMS_A_MILLI = 8;
+  private static final int PROGRAMS_A_MILLI = 2;
 
   /** Cuts that only bring history are spaced by this many times what one costs, up to a limit. */
   private static final int HISTORY_REST = 40;
@@ -84,6 +85,10 @@ final class ProgramCuts {
     if (cuts == null || old) {
       Roster depots = context.owner().roster();
       RowIntake rows = context.rows();
+      // Only now, since any row that a pass appended in between would hold the cut back again.
+      if (releasedHistory) {
+        rows.releaseHistory();
+      }
       var lost = new BitSet();
       writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
       Mostly<Cut> made =
@@ -103,6 +108,17 @@ final class ProgramCuts {
       areNew = true;
     }
     return cuts;
+  }
+
+  /** How many programs the last cuts had in a backfill. */
+  int countFarBehind() {
+    if (cuts == null || cuts.listed().isEmpty()) {
+      return 0;
+    }
+    Cut live = cuts.usual();
+    LongFunction<Boolean> isFar =
+        cuts.map(cut -> Saturating.add(cut.horizon(), LIVE_MILLIS) < live.horizon()).cursor();
+    return cuts.listed().filter(isFar::apply).size();
   }
 
   /** Whether they have been made anew since this was last asked. */
@@ -231,7 +247,6 @@ final class ProgramCuts {
   }
 
   private void releaseHistory() {
-    context.rows().releaseHistory();
     releasedHistory = true;
     old = true;
     context.receiver().moved(false);

@@ -79,10 +79,12 @@ final class ReadWindowReview {
   }
 
   private long slowestSender(Cut finished, Cut given, int stream) {
-    return sendingTheirPast().stream()
-        .filter(sender -> sender.hasClosesFor(given, stream))
-        .mapToLong(sender -> finished.through(stream, sender.depot()))
-        .min()
-        .orElse(Time.FOR_EVER);
+    long slowest = Time.FOR_EVER;
+    for (PastSender sender : sendingTheirPast()) {
+      if (slowest > finished.through(stream) && sender.hasClosesFor(given, stream)) {
+        slowest = Math.min(slowest, finished.through(stream, sender.depot()));
+      }
+    }
+    return slowest;
   }
 }

@@ -590,7 +590,7 @@ public final class Twin {
     evaluations.sealed(inputs);
     notary.retry();
     frontier.cuts().took(now() - start);
-    cutSchedule.made(start, now(), frontier.roster().size() + inputs.listed().size());
+    cutSchedule.made(start, now(), frontier.roster().size(), frontier.cuts().countFarBehind());
   }
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */

@@ -13,7 +13,7 @@ class CutScheduleTest {
     for (long now = 0; now < 100; now++) {
       schedule.sealed(false, now);
       if (now >= schedule.due()) {
-        schedule.made(now - 3, now, 600);
+        schedule.made(now - 3, now, 600, 0);
         cuts++;
       }
     }
@@ -27,15 +27,24 @@ class CutScheduleTest {
 
   @Test
   void closesThatKeepComingDoNotTakeTheWholeThread() {
+    assertThat(millisOfCutsInTenSeconds(0)).isLessThan(3_000);
+  }
+
+  @Test
+  void theyTakeLittleOfItWhileThousandsOfProgramsBackfill() {
+    assertThat(millisOfCutsInTenSeconds(2_500)).isLessThan(600);
+  }
+
+  private long millisOfCutsInTenSeconds(int behind) {
     long working = 0;
     for (long now = 0; now < 10_000; now++) {
       schedule.sealed(true, now);
       if (now >= schedule.due()) {
-        schedule.made(now, now + 20, 600);
+        schedule.made(now, now + 20, 600, behind);
         now += 20;
         working += 20;
       }
     }
-    assertThat(working).isLessThan(3_000);
+    return working;
   }
 }
