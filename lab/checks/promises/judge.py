@@ -474,6 +474,12 @@ class Judge:
                 elif status == 422 and kind == "priority" and "written off" in detail:
                     # `final_catalog` and `subscribers` demand that the program runs on where it is.
                     self.expect(any(other["sent"] < call["t"] for other in self.of["write-off"]), "F5 P6", "a call was refused for a write-off that nobody made", *where)
+                elif status == 412 and kind == "delete":
+                    # A table whose call got no reply can come between the 428 and the repeat, and changes its readers' tags.
+                    listings = self.history.programs[call["program"]].listings
+                    before = [len(listing["reply"]["versions"]) for listing in listings if listing["t"] <= call["sent"]]
+                    after = [len(listing["reply"]["versions"]) for listing in listings if listing["sent"] >= call["t"]]
+                    self.expect(before and after and before[-1] < after[0], "F5 P3", "a deletion got 412 although its program had no new version", *where)
                 else:
                     too_late = status == 409 and kind in ("replace", "restore", "table")
                     repeated = status == 404 and kind == "delete"
