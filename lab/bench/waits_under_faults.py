@@ -3,7 +3,8 @@
 
 A wait runs from when a close was due to its `progress`, at the first of the tally nodes. The benchmark checks the facts and answers.
 A fault is `waves`, or KIND-ROLE. KIND is pause (for 2 s), kill or stop (by SIGTERM), and the process is then started again.
-ROLE is owner, replica or spare, of the hub; or tally, of which each takes its turn. Faults come at random moments of the second.
+ROLE is owner, replica or spare, of the hub; or tally, of which each takes its turn.
+A fault comes at a random moment of the second, unless that follows its name: `kill-owner@950` is 50 ms before a close.
 
 Usage: lab/bench/waits_under_faults.py FAULT,... OPTION_OF_BENCH ...
 """
@@ -97,9 +98,10 @@ def measure(fleet: Fleet, faults: list[str]) -> None:
     calm = fleet.waits_since(began).values()
     print(f"calm: median {statistics.median(calm):.0f}, worst {max(calm)} ms", flush=True)
     for fault in faults:
-        time.sleep(random.random())
+        name, _, phase = fault.partition("@")
+        time.sleep((int(phase) / 1000 - time.time()) % 1 if phase else random.random())
         began = time.time()
-        fleet.suffer(fault)
+        fleet.suffer(name)
         time.sleep(SECONDS_AFTER_FAULT)
         waits = fleet.waits_since(began)
         worst = sorted(sorted(waits, key=lambda close: waits[close])[-8:])
@@ -117,7 +119,7 @@ def main() -> None:
                 time.sleep(0.5)
             time.sleep(max(0, datetime.datetime.fromisoformat(start[1] + "+00:00").timestamp() - time.time()))
             measure(Fleet(next(pathlib.Path(scratch).glob("*/fleet"))), sys.argv[1].split(","))
-        print(*(" ".join(line.split()) for line in log.read_text().splitlines() if line.startswith(REPORTED) or "answers checked" in line), sep="\n")
+        print(*(" ".join(line.split()) for line in log.read_text().splitlines() if line.startswith(REPORTED) or re.match(r"\d+ answers checked", line)), sep="\n")
         sys.exit(bench.returncode)
 
 

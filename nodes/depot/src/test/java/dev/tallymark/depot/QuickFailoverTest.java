@@ -41,13 +41,15 @@ class QuickFailoverTest {
   }
 
   @Test
-  void anOwnerThatStopsEarlyInASecondIsReplacedBeforeItsEnd() {
-    for (int phase = 50; phase < 500; phase += 100) {
-      Rig rig = settledAt(phase);
-      long closed = rig.history.closedThrough();
-      rig.a.pause();
-      rig.world.runUntil(() -> rig.history.closedThrough() > closed, 5000);
-      assertThat(rig.world.wallMillis() - (closed + 1000 + ALLOWANCE)).isLessThan(15);
+  void aMemberThatStopsEarlyInASecondIsReplacedBeforeItsEnd() {
+    for (int lost = 0; lost < 2; lost++) {
+      for (int phase = 50; phase < 500; phase += 100) {
+        Rig rig = settledAt(phase);
+        long closed = rig.history.closedThrough();
+        rig.site.get(lost).pause();
+        rig.world.runUntil(() -> rig.history.closedThrough() > closed, 5000);
+        assertThat(rig.world.wallMillis() - (closed + 1000 + ALLOWANCE)).isLessThan(15);
+      }
     }
   }
 
@@ -105,8 +107,9 @@ class QuickFailoverTest {
     var topics = new ArrayList<Topic>();
     rig.world.network().tap(message -> topics.add(message.topic()));
     rig.world.run(100_000);
-    // A close and its answer, two beats to the spare and two from it, a fetch and its answer.
-    assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(800);
+    // A close and its answer, two beats to the spare and two from it, a fetch and its answer, and
+    // the replica's word between two closes.
+    assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(900);
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class DepotRehearsal {
         servers.add(Rehearsal.start(dir, node));
       }
     }
-    HeapSweeper.start();
+    YoungCollections.start();
     await(cues, HAND_OVER);
     servers.getFirst().handOver();
     await(cues, END);

@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class HeapSweeper {
   private static final long SECOND = 1_000;
-  private static final int PERIOD_SECONDS = 10;
+  private static final long PERIOD_MILLIS = 10 * SECOND;
   private static final long LEAST_GROWTH = 2 << 20;
 
   /** A heap that is still growing fast would be back at its size soon after a collection. */
@@ -36,20 +36,12 @@ final class HeapSweeper {
   }
 
   private void run() {
-    YoungCollections young = YoungCollections.ofThisProcess();
     // Closes are due on the second, and every fleet-wide answer waits for the slowest.
     long phase = ThreadLocalRandom.current().nextLong(SECOND / 5, SECOND / 3);
-    int seconds = PERIOD_SECONDS;
-    int secondsToSweep = PERIOD_SECONDS;
     try {
       while (true) {
-        Thread.sleep(seconds * SECOND + phase - System.currentTimeMillis() % SECOND);
-        secondsToSweep -= seconds;
-        if (secondsToSweep == 0) {
-          sweepIfGrown();
-          secondsToSweep = PERIOD_SECONDS;
-        }
-        seconds = Math.min(young.look(seconds), secondsToSweep);
+        Thread.sleep(PERIOD_MILLIS + phase - System.currentTimeMillis() % SECOND);
+        sweepIfGrown();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -31,12 +31,14 @@ public final class NodeMain {
           // See journal/where-a-close-spends-its-time.md.
           if (Boolean.getBoolean("tallymark.sweep")) {
             HeapSweeper.start();
+            YoungCollections.start();
           }
           // Leaves the page cache several GiB that a large heap would keep unused. It is off unless
           // set, because it needs the G1 collector. `up` turns it on for tally nodes.
           // See journal/the-heap-keeps-a-fixed-slack.md.
           if (Boolean.getBoolean("tallymark.trim")) {
             HeapTrimmer.start();
+            YoungCollections.start();
           }
         });
   }

@@ -7,7 +7,7 @@ import java.lang.management.MemoryUsage;
 
 /**
  * Has a quiet node's young collections happen between closes. Left alone, they come wherever the
- * young generation fills up, so in a large fleet every close would wait for some depot's.
+ * young generation fills up, so in a large fleet every close would wait for some node's.
  *
  * <p>Java has no call for one. So it fills what is left, once that would not last a few seconds.
  */
@@ -24,8 +24,12 @@ final class YoungCollections {
     void allocate(int bytes);
   }
 
-  static final int MOST_SECONDS_BETWEEN_LOOKS = 10;
+  private static final long SECOND = 1_000;
 
+  /** After the answers to a close, and after the words that a site's nodes expect at mid-second. */
+  private static final long PHASE_MILLIS = 650;
+
+  private static final int MOST_SECONDS_BETWEEN_LOOKS = 10;
   private static final int RESERVE_SECONDS = 2;
   private static final int FILLER_BYTES = 64 << 10;
 
@@ -38,8 +42,22 @@ final class YoungCollections {
     this.eden = eden;
   }
 
-  /** Only under the serial collector. */
-  static YoungCollections ofThisProcess() {
+  /** Only under the serial collector or G1. */
+  static void start() {
+    Thread.ofPlatform().name("young").daemon().start(() -> ofThisProcess().run());
+  }
+
+  private void run() {
+    try {
+      for (int seconds = MOST_SECONDS_BETWEEN_LOOKS; ; seconds = look(seconds)) {
+        Thread.sleep(seconds * SECOND + PHASE_MILLIS - System.currentTimeMillis() % SECOND);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static YoungCollections ofThisProcess() {
     MemoryPoolMXBean pool =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(one -> one.getName().endsWith("Eden Space"))
@@ -85,7 +103,10 @@ final class YoungCollections {
     long reserve = RESERVE_SECONDS * bytesPerSecond + FILLER_BYTES;
     boolean isBusy = reserve > eden.capacityBytes() / 2;
     if (free < reserve && !isBusy) {
-      for (long left = free; left >= 0 && eden.freeBytes() <= free; left -= FILLER_BYTES / 2) {
+      long before = eden.collections();
+      for (long left = 2 * reserve;
+          left > 0 && eden.collections() == before;
+          left -= FILLER_BYTES) {
         eden.allocate(FILLER_BYTES);
       }
     }

@@ -285,13 +285,17 @@ public final class Member {
     }
   }
 
+  /** Words are also due at mid-second, so a member that stops before then delays no close. */
   private void expectNextWord() {
     if (session instanceof Lead lead ? lead.awaitsReply() : listener.holdsCalls()) {
       expectWordIn(0);
+    } else if (session instanceof Lead) {
+      // The replica speaks at each of its ticks. What has just been heard may be that word.
+      long toTick = (self.time.millisToPartnersSecond() + SLOW_TICK_MILLIS / 2) % SLOW_TICK_MILLIS;
+      expectWordIn(toTick < PartnerWatch.LEEWAY_MILLIS ? toTick + SLOW_TICK_MILLIS : toTick);
     } else if (session instanceof Follow follow && follow.streaming()) {
       expectWordIn(follow.millisToNextWord());
     } else if (!self.isMember() && peers.get(owner()).serving) {
-      // So an owner that stops early in a second has been replaced by its end.
       long sinceBeat = self.host.clock().steadyMillis() - peers.get(owner()).beatAt;
       expectWordIn(SLOW_TICK_MILLIS - sinceBeat % SLOW_TICK_MILLIS);
     }
@@ -512,6 +516,8 @@ public final class Member {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
       if (partner ? !inStep() || self.isLeaving() : everyone) {
         beat(peer);
+      } else if (partner && session instanceof Follow && peers.includeSpares()) {
+        self.send(peer.name, new Message.Pong());
       }
     }
     if (everyone) {

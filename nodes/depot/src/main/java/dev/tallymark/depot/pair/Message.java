@@ -107,6 +107,7 @@ sealed interface Message {
    */
   record Ping() implements Message {}
 
+  /** The answer. At a site with a spare, the replica also says it unasked between two closes. */
   record Pong() implements Message {}
 
   /** A client's call, forwarded to the owner. */
