@@ -10,9 +10,9 @@ The rewrite is not free everywhere, so `BoundedMinima` tells these shapes apart:
 
 | shape | what it gets | why |
 | --- | --- | --- |
-| the next event after a row, or a parcel's first | the rewrite | the aggregate also read each row's whole window |
+| a parcel's next event, or its first | the rewrite | the aggregate also read each row's whole window |
 | the same, with `m - t > 6h` | the rewrite, behind a negation of the first 6 hours | one early scan then refutes a row in the store, as it did for the aggregate |
-| a depot's first scan of a day | a rule of its own, and then the rewrite | in place, it would pair each scan of the day with every other |
+| any minimum by depot | nothing | we first rewrote it. One engine bore that, but on the store each row then searched its depot's rows, and a run of 70 s had not ended after 400 |
 | a route's first scan of a day | nothing | each depot sends one minimum. With the rewrite every scan's time would leave it (I1) |
 | the least `bucket`, or another function, of a time | nothing | every member of that bucket would be a candidate |
 | a duration that only another aggregate reads | nothing | that one waits for the whole bound anyway |

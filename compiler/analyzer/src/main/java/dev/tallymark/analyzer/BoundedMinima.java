@@ -5,7 +5,6 @@ import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
@@ -16,16 +15,11 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Applies {@link EarliestByNegation} to each minimum with a bound that it settles sooner. A parcel
@@ -35,26 +29,23 @@ final class BoundedMinima {
   private final Analysis analysis;
   private final Program program;
   private final Set<Aggregate> chosen = new HashSet<>();
-  private final Map<String, Relation> relations;
-  private final List<Rule> ownRules = new ArrayList<>();
-  private final Map<Literal, Literal> readsOfOwnRules = new HashMap<>();
 
   private BoundedMinima(Analysis analysis, Predicate<String> feedsAnOutput) {
     this.analysis = analysis;
     program = analysis.program();
-    relations = new LinkedHashMap<>(program.relations());
     for (Analysis.Verdict verdict : analysis.points()) {
       if (verdict instanceof Analysis.Waits(Rule rule, Aggregate least, List<Wait> need)
           && least.fold() == Literal.Fold.MIN
           && Linear.isInteger(least.result().type())
           && rule.body().contains(least)
           && isPlainSum(least.target().orElseThrow())
+          && isOfOneSubject(least)
           && !isOnACycle(rule)
           && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
           && !looksOnlyBack(least)
           && !isAwaitedAnyway(rule, need)
           && settlesSooner(least)) {
-        choose(rule, least, need);
+        chosen.add(least);
       }
     }
   }
@@ -67,17 +58,12 @@ final class BoundedMinima {
 
   private Program rewritten() {
     List<Rule> rules =
-        Stream.concat(
-                ownRules.stream(),
-                program.rules().stream().map(this::withRefutations).map(this::readingOwnRules))
+        program.rules().stream()
+            .map(this::withRefutations)
             .map(rule -> EarliestByNegation.rewrite(rule, chosen))
             .toList();
     return new Program(
-        program.schema(),
-        Collections.unmodifiableMap(relations),
-        rules,
-        program.outputs(),
-        program.directives());
+        program.schema(), program.relations(), rules, program.outputs(), program.directives());
   }
 
   /** All the members of the least bucket would be candidates. */
@@ -124,39 +110,13 @@ final class BoundedMinima {
         .anyMatch(wait -> Variables.ofTerms(wait.through()).contains(least.result()));
   }
 
-  private void choose(Rule rule, Aggregate least, List<Wait> need) {
-    boolean bindsItsGroup = Variables.bound(least.body(), Set.of()).containsAll(least.outer());
-    boolean isOfFewGroups = (bindsItsGroup || readsATick(rule)) && !isOfOneSubject(least);
-    if (isOfFewGroups && !need.stream().allMatch(BoundedMinima::isForOneDepot)) {
-      // Each depot sends one minimum for a group. To know it sooner, all its rows would leave (I1).
-      return;
-    }
-    if (chosen.add(least) && isOfFewGroups && bindsItsGroup) {
-      giveOwnRule(rule, least);
-    }
-  }
-
-  /** Or each of a depot's scans of one day would be paired with all the others. */
-  private void giveOwnRule(Rule rule, Aggregate least) {
-    List<Variable> row = Stream.concat(least.outer().stream(), Stream.of(least.result())).toList();
-    String name = rule.head().relation() + "/first." + relations.size();
-    List<Column> columns =
-        row.stream().map(one -> new Column(one.name(), one.type(), Column.Role.PLAIN)).toList();
-    relations.put(name, new Relation(name, columns, new Relation.Derived(), least.span()));
-    var first = new Atom(name, List.<Term>copyOf(row), least.span());
-    ownRules.add(new Rule(first, List.of(least), rule.span()));
-    readsOfOwnRules.put(least, first);
-  }
-
   /** If the rule wants a late minimum, one early member refutes it, before any pair is formed. */
   private Rule withRefutations(Rule rule) {
     List<Literal> tests =
         rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
-      if (literal instanceof Aggregate least
-          && chosen.contains(least)
-          && !readsOfOwnRules.containsKey(least)) {
+      if (literal instanceof Aggregate least && chosen.contains(least)) {
         analysis
             .needs()
             .upperBounds(tests, Set.copyOf(least.outer()), negated(least.result()))
@@ -174,24 +134,7 @@ final class BoundedMinima {
     return Linear.of(term).times(-1).toTerm();
   }
 
-  private Rule readingOwnRules(Rule rule) {
-    List<Literal> body =
-        rule.body().stream().map(one -> readsOfOwnRules.getOrDefault(one, one)).toList();
-    return new Rule(rule.head(), body, rule.span());
-  }
-
-  private static boolean isForOneDepot(Wait wait) {
-    return wait instanceof Wait.Close close && close.owners() instanceof Wait.One;
-  }
-
-  private boolean readsATick(Rule rule) {
-    return rule.body().stream()
-        .anyMatch(
-            one ->
-                one instanceof Atom atom
-                    && program.relation(atom.relation()).kind() instanceof Relation.Tick);
-  }
-
+  /** The many members of a depot or a route are folded, and would be too costly to pair (I1). */
   private boolean isOfOneSubject(Aggregate least) {
     return least.outer().stream().anyMatch(one -> isSubject(one, least.body(), new HashSet<>()));
   }

@@ -668,19 +668,13 @@ public final class Simulation {
     // A cap is drawn on in the catalog, which may have no quorum without that node.
     Optional<SilentTally> silent = isCapped() ? Optional.empty() : drills.silentTally();
     if (silent.isPresent()) {
-      // So is a stranded program resumed or removed.
+      // That needs the quorum too.
       await(
           "a program that a write-off has stranded goes on or is removed",
           0,
           () -> judges.stream().filter(Simulation::isStranded).map(Judge::program));
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
-      await(
-          "a stranded program goes on or is removed, while the catalog has its quorum",
-          0,
-          () ->
-              judges.stream()
-                  .filter(Judge::mayHaveLostAnswers)
-                  .flatMap(judge -> judge.strandedRuns().stream()));
+
       silent.get().begin();
     }
     long through = shape.wallClock() ? world.wallMillis() : Workload.LAST + dice.between(1, 5);

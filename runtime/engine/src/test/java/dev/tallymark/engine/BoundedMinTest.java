@@ -11,13 +11,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BoundedMinTest {
   private static final String OUT = ".decl out(m: time) .output out\n";
   private static final String FIRST_OF_DAY =
-      "out(m) :- scan(_, d, t), w = bucket(t, 1d), m = min u : { scan(_, d, u), bucket(u, 1d) = w, u > 1 }.";
+      "out(m) :- scan(p, _, t), w = bucket(t, 1d), m = min u : { scan(p, _, u), bucket(u, 1d) = w, u > 1 }.";
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "out(m) :- scan(p, _, t), t = 1, m = min u : { scan(p, _, u), t < u, u <= t + 30d }.",
-        "out(m) :- scan(_, d, t), t < 2, m = min u : { scan(_, d, u), t < u, u <= t + 30d }.",
         "out(t + g) :- scan(p, _, t), t < 2, g = min u - t : { scan(p, _, u), t < u, u <= t + 30d }.",
         "out(m) :- scan(p, _, _), m = min u : { scan(p, _, u), 1 < u, u < 30d }.",
         "out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }, m - t > 48.",
@@ -45,7 +44,7 @@ class BoundedMinTest {
 
   @Test
   void besideAnAggregateThatWaitsAsLongItStaysAFold() {
-    String rule = FIRST_OF_DAY.replace("}.", "}, l = max v : { scan(_, d, v), %s }, l >= m.");
+    String rule = FIRST_OF_DAY.replace("}.", "}, l = max v : { scan(p, _, v), %s }, l >= m.");
     var sameDay = new Rig(OUT + rule.formatted("bucket(v, 1d) = w"));
     assertThat(sameDay.plan.earlyMinima()).isFalse();
 
@@ -75,12 +74,13 @@ class BoundedMinTest {
   }
 
   @Test
-  void theFirstScanOfADayDoesNotPairItsScans() {
-    var rig = new Rig(OUT + FIRST_OF_DAY);
+  void aDepotsFirstScanOfADayStaysAFold() {
+    var rig = new Rig(OUT + FIRST_OF_DAY.replace("p, _", "_, d"));
+    assertThat(rig.plan.earlyMinima()).isFalse();
     for (int at = 5_000; at > 1; at--) {
       rig.scan("P" + at, "d0", at);
     }
-    rig.close(5_000);
+    rig.close(1L << 40);
 
     assertThat(rig.finish(5_000)).as("steps a scan").isLessThan(50);
     assertThat(rig.answers()).containsExactly(List.of(2L));
