@@ -12,7 +12,7 @@ The rewrite is not free everywhere, so `BoundedMinima` tells these shapes apart:
 | --- | --- | --- |
 | a parcel's next event, or its first | the rewrite | the aggregate also read each row's whole window |
 | the same, with `m - t > 6h` | the rewrite, behind a negation of the first 6 hours | one early scan then refutes a row in the store, as it did for the aggregate |
-| any minimum by depot | nothing | we first rewrote it. One engine bore that, but on the store each row then searched its depot's rows, and a run of 70 s had not ended after 400 |
+| any minimum by depot | nothing | we first rewrote it. One engine bore that, but on the store each row then searched its depot's rows. Even with a bounded search that took about 1.1 µs a fact, for what had been a fold |
 | a route's first scan of a day | nothing | each depot sends one minimum. With the rewrite every scan's time would leave it (I1) |
 | the least `bucket`, or another function, of a time | nothing | every member of that bucket would be a candidate |
 | a duration that only another aggregate reads | nothing | that one waits for the whole bound anyway |

@@ -3,10 +3,16 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.MinWaits;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Source;
@@ -15,9 +21,15 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A program that an earlier build planned is planned again in that build's way. */
@@ -91,6 +103,33 @@ class PlanConventionsTest {
       var options = ProgramOptions.DEFAULT.withLocalWork(LocalWork.ON_SHARDS).withCompiled(plan);
       assertIsPlannedAlike(new Deployment(1, "p", source.text(), 0).with(options), genesis);
     }
+  }
+
+  @Test
+  void aDividedVersionMayHaveALargerPlanThanItsDraft() {
+    var source = new Source("p", NEXT_SCAN);
+    Plan plan = Compiler.compile(ScriptedFleet.SCHEMA, source, new Layout.Fleet(1)).orElseThrow();
+    var stages = new ArrayList<>(plan.stages());
+    while (PlanCodec.encode(plan.with(stages)).length <= 2 << 20) {
+      stages.addAll(Collections.nCopies(stages.size(), stages.getLast()));
+    }
+    var stretches =
+        new TreeMap<>(Map.of("next", new Stretch(1, Time.FOR_EVER, true, Time.FOR_EVER)));
+    var divided =
+        new StartPoint(
+            1,
+            OptionalLong.empty(),
+            new RunScope(Time.FOR_EVER, new TreeMap<>(), List.of(), stretches));
+
+    assertThat(
+            Stream.of(StartPoint.BEGINNING, divided)
+                .map(
+                    start ->
+                        CompiledProgram.of(
+                                source, plan.with(stages), new LookBack(start, new TreeMap<>()))
+                            .value()
+                            .isPresent()))
+        .containsExactly(false, true);
   }
 
   private static void assertIsPlannedAlike(Deployment program, Genesis genesis) {

@@ -1,0 +1,18 @@
+# False alarms, refused versions and slow seeds of the simulator
+
+A campaign of 3,277 seeds had 18 failures. Those that were faults of the fleet have entries of their own. These are the rest. A second model read each change to the judge.
+
+| seeds | what was wrong | now |
+| --- | --- | --- |
+| 60710144, 60700125, 60700222, 60720041 | A voter was silenced while a program that a write-off had stranded still needed the quorum, or the judge awaited a removed program's progress | Such programs must go on or be removed first, and a removed one's stream must end |
+| 60700158 | The operator resumed a program that it had removed as stranded | Any other missing program is a violation |
+| 700220 | A row came from a new tick with no need. Another rule, which was still waiting, gave it too, so it seemed overdue | It is overdue unless one engine needs the later tick for it too |
+| 10228046 | A refusal was judged by the newest catalog, but a write-off's bound can fall during its round | It is judged by the versions since the call |
+| 10700015, 60700154 | A divided version may take 24 drafts' steps, but had one draft's bytes. One plan had 2.3 MB | The product allows it 6 MiB (`PlanConventionsTest`) |
+| 20700165, 10710023, 10710088 | They passed two minutes on a loaded machine | Unchanged. Alone they pass, in 77, 8 and 27 CPU-seconds |
+| 1700133 | A version is refused, since an aggregate reads a relation with both listed and blinded values, and that cannot be split | **Still fails.** It is a known limit, and nothing is lost |
+
+## What a seed costs
+
+A cold JVM needs 5 to 25 CPU-seconds for an ordinary seed, and a warm one under 2. So a long campaign should be one JVM with many threads.
+A third of the rest is the product's planner, and no method has over 2.5% of the samples. We found nothing in the simulator itself that was worth removing.
