@@ -55,6 +55,9 @@ final class Evaluation implements InputOwner {
   /** A long tuple counts as several, since a backlog is on the heap. */
   private static final int BYTES_A_TUPLE = 64;
 
+  /** It is weighed after so much input, since it may not be allowed to work for a long time. */
+  private static final long INPUT_BYTES_A_WEIGHING = 256 << 10;
+
   private final Planned planned;
   private final Gauge gauge;
   private final Leash leash;
@@ -71,6 +74,7 @@ final class Evaluation implements InputOwner {
   private long ballast;
   private long depotBacklog;
   private long weighAt;
+  private long unweighedInputBytes;
   private long weighedBytes;
   private long ceiling = Time.FOR_EVER;
   private boolean rested;
@@ -91,6 +95,7 @@ final class Evaluation implements InputOwner {
   /** Not null while it is to pause for a checkpoint. */
   private @Nullable List<Item.Derived> takenInPause;
 
+  private long bytesTakenInPause;
   private boolean isPaused;
 
   private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
@@ -197,10 +202,20 @@ final class Evaluation implements InputOwner {
   }
 
   void take(Item.Derived item) {
+    long bytes = (long) BYTES_A_TUPLE + item.tuple().values().length;
     if (takenInPause != null) {
       takenInPause.add(item);
-      return;
+      bytesTakenInPause += bytes;
+    } else {
+      handToEngine(item);
     }
+    unweighedInputBytes += bytes;
+    if (unweighedInputBytes >= INPUT_BYTES_A_WEIGHING) {
+      chargeForMemory(ownBytes());
+    }
+  }
+
+  private void handToEngine(Item.Derived item) {
     Send send = planned.send(item.stage(), item.send());
     count(item.tuple().values());
     if (item.stage() == 0) {
@@ -394,6 +409,7 @@ final class Evaluation implements InputOwner {
   void endPause() {
     if (takenInPause instanceof List<Item.Derived> taken) {
       takenInPause = null;
+      bytesTakenInPause = 0;
       isPaused = false;
       var _ = applyCeiling();
       taken.forEach(this::take);
@@ -563,11 +579,16 @@ final class Evaluation implements InputOwner {
   }
 
   void weigh() {
-    long excused = leash.queue(queuedBytes());
     weighedBytes = ownBytes();
-    leash.weigh(Math.max(0, weighedBytes - excused), () -> unpagedBytes() - excused);
+    chargeForMemory(weighedBytes);
     readWindow.weigh(weighedBytes, leash.readAheadBytes());
     var _ = applyCeiling();
+  }
+
+  private void chargeForMemory(long ownBytes) {
+    unweighedInputBytes = 0;
+    long excused = leash.queue(queuedBytes() + bytesTakenInPause) - bytesTakenInPause;
+    leash.weigh(Math.max(0, ownBytes - excused), () -> unpagedBytes() - excused);
   }
 
   private long unpagedBytes() {
