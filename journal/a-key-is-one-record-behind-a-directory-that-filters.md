@@ -65,6 +65,11 @@ The merge when calm took four runs to one at 50 million rows: 8.7 to 6.5 bytes o
 
 **What it costs.** During a backfill, the buffers of `StoreCosts` take 221 MiB of heap, and took 133. A merge keeps a few MiB for each worker. A calm table copies each key more often. A million keys would have forced 300 MB of merging at once, so each append now does its share.
 
+## At the full size
+
+In one profile from the middle of the backfill, indexing new rows had 27% of the normal lane's samples, and packing and merging 14%. They had 33% and 29% before, but much else changed between the two runs.
+The twin's thread spent about a quarter of its time in `write`, where only one thread can work on a file. By our estimate of 90 bytes for each row, that is over 2 ns a byte, and not the 0.34 of the table above.
+
 ## What failed
 
 - **The records alone gained next to nothing:** 1,339 against 1,444 ns a fact at 116 million facts, and `missing` got slower by half. We had merged four runs at every size, which left too many, and probed each in its file.

@@ -29,4 +29,6 @@ By the widths, what should stay is about 7 GB on a full-size node: 4 of keys, an
 
 **The cost.** A cold scan takes 80 ns for each row and column, in place of 16.
 
+The next full-size run had about 200 major faults on a node in its first ten minutes. That says nothing of this advice: the process had shrunk to 6 GiB, so the files fitted.
+
 **Not measured:** the order of eviction when memory is really short. Evicting one's own files does not show it. Locking the critical lane's files in memory would be certain, but needs a privilege.
