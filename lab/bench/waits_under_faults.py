@@ -32,7 +32,7 @@ ALLOWANCE_SECONDS = 5
 CALM_SECONDS = 12
 PAUSE_SECONDS = 2
 SECONDS_AFTER_FAULT = 3
-REPORTED = ("close to progress: missing", "ack ", "facts:", "NOT LIVE", "BEHIND")
+REPORTED = re.compile(r"close to progress: missing|ack |facts:|NOT LIVE|BEHIND|\d+ answers checked")
 
 
 class Fleet:
@@ -119,7 +119,7 @@ def main() -> None:
                 time.sleep(0.5)
             time.sleep(max(0, datetime.datetime.fromisoformat(start[1] + "+00:00").timestamp() - time.time()))
             measure(Fleet(next(pathlib.Path(scratch).glob("*/fleet"))), sys.argv[1].split(","))
-        print(*(" ".join(line.split()) for line in log.read_text().splitlines() if line.startswith(REPORTED) or re.match(r"\d+ answers checked", line)), sep="\n")
+        print(*(" ".join(line.split()) for line in log.read_text().splitlines() if REPORTED.match(line)), sep="\n")
         sys.exit(bench.returncode)
 
 
