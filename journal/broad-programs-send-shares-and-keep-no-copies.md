@@ -53,6 +53,6 @@ With the held-back narrow set, four depots and 556 facts a second, 3,000 program
 
 The history of all 3,011 programs costs 2.8 µs a fact at ten million facts a day, half of it in the store. The target is 1.5.
 
-In one run at the full size, the rows had arrived after about 560 s, and 184 programs were behind at 611 s. They had 7.2 GiB of state with the others, of which `lanes_losing` had 3.2.
+In one run at the full size, the rows had arrived after about 560 s, and 184 programs were behind at 611 s. All programs then had 7.2 GiB of state, of which `lanes_losing` had 3.2. All were live after 781 s, against a target of 600. The last were `losses_by_period`, `throughput` and `lanes_losing`.
 
 A candidate that names the depot it waits for falls due by the depot that is furthest ahead. By the code, once a small depot has finished its backfill, some hours of dispatches reach the engine before the scans that would refute them. `SharingCosts` keeps all depots level, so it does not show this. Such rows should stay in the store until their own depot has closed.
