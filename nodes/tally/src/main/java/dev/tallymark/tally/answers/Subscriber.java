@@ -249,6 +249,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   private Goal nextGoal() {
     return log.milestoneAfter(Math.max(position, sent))
+        .filter(milestone -> milestone.length() < log.length())
         .map(milestone -> new Goal(milestone.length(), milestone.through(), true))
         .orElseGet(() -> new Goal(log.length(), log.progress(), false));
   }
