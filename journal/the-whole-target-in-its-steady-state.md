@@ -27,3 +27,32 @@ All 8,429 sampled answers were right, no program was suspended, and progress nev
 
 The heap now stays near what is alive, packings are spread over the shards, keys are cheaper to find, and the slowest shapes have new plans. Each was measured on a part of one node's rows, with all files cached.
 **With two billion facts, do the files now fit the page cache, are all programs live in ten minutes, and do they stay so while some are replaced?** 19 machines for the depots are enough for that.
+
+## Two billion facts
+
+This was the same command with `--patience 840 --warmup 20 --seconds 270`, at 34207ce0. It took 116 core-hours.
+**All 3,011 programs were live after 781 s, and stayed so.** None was refused or suspended, and all 7,103 sampled answers were right.
+
+| seconds | |
+| ---: | --- |
+| 45 | all are deployed |
+| about 150 | `missing` is live |
+| about 560 | the rows have come |
+| 611; 702; 777 | 184, 41 and 1 are behind. The last were `lanes_losing`, `throughput` and `losses_by_period` |
+
+| close to progress, p50 and p99 in ms | calm, 150 s | five times the rate, 120 s, one node killed |
+| --- | ---: | ---: |
+| `missing` | 62, 165 | 57, 159 |
+| narrow programs | 143, 287 | 169, 602 |
+| broad programs | 160, 299 | 216, 659 |
+
+- **It fits.** A node had 13 to 16 GiB of rows and 6 to 9 GiB of other memory, and took under 400 major faults in all. Measured from outside, the busiest were at 66% of their CPU in mid-backfill, and at 77% to 87% of their memory at the end.
+- **The backfill cost a node 6.6 µs a fact,** half of what it did. While rows came, 40% of the lane was still the search for keys. In the tail, half of the workers' samples were single reads of packed columns.
+  Both are random reads of mapped files. We suspect the page tables of these virtual machines, but could not count their misses.
+- **Progress stood for a minute at a time** while rows kept coming. We first suspected checkpoints. In fact each turn appended more rows before it made its cut.
+- **The peak no longer stalls.** The killed node served after 17 s, and was a full copy after 94. Its profiles show some 20 s of reading programs' state, then rows, then sifting them.
+
+## The last question for more machines
+
+Those waits are of 150 closes, with crowded depot machines, and before the collections were moved away from the closes.
+**On the last build, what are the waits over the target's 20 minutes, and how long does a node need from an empty disk?** That takes the full history, and 39 machines for the depots.
