@@ -55,7 +55,7 @@ final class Previewer {
 
   // Previews get one part in five of the time, and may save it up for so long.
   private static final int SHARE_OF_TIME = 5;
-  private static final long SAVING_MILLIS = 15_000;
+  private static final long SAVING_MILLIS = 60_000;
 
   /** A step that took longer was held up by a pause. */
   private static final long LONGEST_STEP_MILLIS = 2_000;
