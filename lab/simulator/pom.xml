@@ -14,6 +14,7 @@
 
   <properties>
     <skip.module>${skip.simulator}</skip.module>
+    <simulator.compilers>-XX:TieredStopAtLevel=1</simulator.compilers>
   </properties>
 
   <dependencies>
@@ -55,7 +56,7 @@
           <runOrder>reversealphabetical</runOrder>
           <!-- Each mutant and squeeze loads the classes anew, and ends before the optimizing compiler
                has paid for itself. See journal/the-mutants-run-without-the-optimizing-compiler.md. -->
-          <argLine>${test.jvm} -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m -XX:MetaspaceSize=512m -XX:+UseParallelGC</argLine>
+          <argLine>${test.jvm} ${simulator.compilers} -XX:ReservedCodeCacheSize=512m -XX:MetaspaceSize=512m -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -3,9 +3,11 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
+@Tag("seeds")
 class BlindedSimulationTest {
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
 

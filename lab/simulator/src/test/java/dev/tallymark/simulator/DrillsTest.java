@@ -3,9 +3,11 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
+@Tag("seeds")
 class DrillsTest {
   static final int SEEDS = 80;
   static final int LATER_SEEDS = 40;

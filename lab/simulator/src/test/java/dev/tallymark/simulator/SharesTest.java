@@ -3,9 +3,11 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shares of aggregates, and states that are searched among the facts, on fleets that fail. */
+@Tag("seeds")
 class SharesTest {
   @Test
   void everyPromiseIsKeptInSeededRuns() throws InterruptedException {

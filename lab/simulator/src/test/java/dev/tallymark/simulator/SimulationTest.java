@@ -6,9 +6,11 @@ import dev.tallymark.fakes.Fault;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
+@Tag("seeds")
 class SimulationTest {
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
 
