@@ -12,30 +12,38 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 
 /** Writes one write-once file, under a name that the next start deletes. */
 final class FileAppender implements FileStore.Writer {
   private static final int BUFFER_BYTES = 128 << 10;
 
+  /** What may wait to be written: a stint of merging, if that is a small part of heap and disk. */
+  private static final int MOST_WAITING_BUFFERS = 512;
+
+  private static final int WAITING_PART = 128;
+
   private final Volume volume;
   private final FileFolder folder;
   private final long id;
   private final Path path;
-  private final FileChannel channel;
+  private final WriteBehind channel;
   private final CRC32C sum = new CRC32C();
-  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private byte[] buffer = new byte[BUFFER_BYTES];
   private int buffered;
   private long size;
   private boolean finished;
 
-  FileAppender(Volume volume, FileFolder folder, long id) {
+  FileAppender(Volume volume, FileFolder folder, long id, Executor threads) {
     this.volume = volume;
     this.folder = folder;
     this.id = id;
     path = folder.unsyncedPath(volume);
+    long room = Math.min(Runtime.getRuntime().maxMemory(), volume.room());
+    int buffers = Math.clamp(room / WAITING_PART / BUFFER_BYTES, 1, MOST_WAITING_BUFFERS);
     try {
-      channel = FileChannel.open(path, CREATE_NEW, WRITE);
+      channel = new WriteBehind(FileChannel.open(path, CREATE_NEW, WRITE), threads, buffers);
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
@@ -62,7 +70,11 @@ final class FileAppender implements FileStore.Writer {
 
   @Override
   public StoredFile finish() {
-    flush();
+    try {
+      channel.writeLast(takeBuffered());
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
     finished = true;
     close();
     var file = new StoredFile(id, size, (int) sum.getValue());
@@ -83,14 +95,19 @@ final class FileAppender implements FileStore.Writer {
   }
 
   private void flush() {
-    sum.update(buffer, 0, buffered);
     try {
-      for (var rest = ByteBuffer.wrap(buffer, 0, buffered); rest.hasRemaining(); ) {
-        volume.wrote(channel.write(rest));
-      }
+      channel.write(takeBuffered());
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
+    buffer = new byte[BUFFER_BYTES];
+  }
+
+  private ByteBuffer takeBuffered() {
+    sum.update(buffer, 0, buffered);
+    volume.wrote(buffered);
+    var taken = ByteBuffer.wrap(buffer, 0, buffered);
     buffered = 0;
+    return taken;
   }
 }

@@ -54,7 +54,7 @@ final class HostFiles implements FileStore {
 
   @Override
   public Writer create(long id) {
-    return new FileAppender(all.roomiest(), folder, id);
+    return new FileAppender(all.roomiest(), folder, id, all.threads());
   }
 
   @Override
