@@ -31,6 +31,7 @@ import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.exchange.ExchangeDecoders;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Report;
+import dev.tallymark.tally.exchange.StatedCuts;
 import dev.tallymark.tally.exchange.Trails;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ public final class WireTarget {
     readers.add(Pace::decode);
     readers.add(Saved::decode);
     readers.add(Holdings::decode);
-    readers.add(bytes -> Finished.read(new In(bytes), FOUNDERS, Finished.NOTHING));
+    readers.add(bytes -> Finished.read(new In(bytes), new StatedCuts(FOUNDERS), Finished.NOTHING));
     readers.add(bytes -> Report.read(new In(bytes), Report.NOTHING));
     readers.add(bytes -> Trails.read(new In(bytes)));
     readers.add(ExchangeDecoders::floor);

@@ -40,15 +40,15 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
     tail.natural(cuts.listed().size());
     numbered.forEachListed((program, row) -> tail.natural(program).natural(row));
     return new Out()
-        .list(distinct.keySet(), (cut, out) -> write(cut, founders, out))
+        .list(distinct.keySet(), (cut, out) -> out.bytes(StatedCuts.encode(cut, founders)))
         .list(rows.keySet(), (row, out) -> out.list(row, (cut, o) -> o.natural(cut)))
         .raw(tail.toBytes())
         .toBytes();
   }
 
-  /** {@code before} is what the same twin stated last. */
-  public static Finished read(In in, Roster founders, Finished before) {
-    List<Cut> distinct = in.list(_ -> readCut(in, founders));
+  /** {@code before} is what the same twin stated last, and the reader is that twin's. */
+  public static Finished read(In in, StatedCuts reader, Finished before) {
+    List<Cut> distinct = reader.readList(in);
     List<StageCuts> rows =
         in.list(
             _ -> {
@@ -65,18 +65,5 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
       exceptions.put(in.natural(), In.among(rows, in.index()));
     }
     return new Finished(programs, cuts.with(exceptions));
-  }
-
-  private static void write(Cut cut, Roster founders, Out out) {
-    List<String> newcomers =
-        cut.roster().size() == founders.size()
-            ? List.of()
-            : cut.roster().names().stream().filter(depot -> founders.indexOf(depot) < 0).toList();
-    cut.writeCloses(out.list(newcomers, (depot, o) -> o.text(depot)));
-  }
-
-  private static Cut readCut(In in, Roster founders) {
-    List<String> newcomers = in.list(In::text);
-    return Cut.readCloses(newcomers.isEmpty() ? founders : founders.and(new Roster(newcomers)), in);
   }
 }

@@ -5,6 +5,9 @@ package dev.tallymark.tally.twin;
  * a cut at once. The hundreds before it matter only to needs that name depots, and share a few.
  */
 final class CutSchedule {
+  /** Each cut at which some programs lag by themselves costs as much as so many that share one. */
+  static final int PROGRAMS_A_CUT = 16;
+
   private static final long LEAST_REST_MILLIS = 2;
   private static final int PLACES_PER_REST_MILLI = 64;
 

@@ -10,6 +10,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
+import dev.tallymark.tally.exchange.StatedCuts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ final class Neighbours {
   private final Roster founders;
   private final List<Mostly<StageCuts>> byShard = new ArrayList<>();
   private final Map<TwinName, Heard> heard = new LinkedHashMap<>();
+  private final Map<TwinName, StatedCuts> readers = new LinkedHashMap<>();
   private ProgramSet programs = ProgramSet.NONE;
   private int lastFeeder;
 
@@ -68,8 +70,9 @@ final class Neighbours {
 
   News sealed(TwinName twin, In in) {
     Heard last = heard.get(twin);
+    StatedCuts reader = readers.computeIfAbsent(twin, _ -> new StatedCuts(founders));
     Finished statement =
-        Finished.read(in, founders, last == null ? Finished.NOTHING : last.statement);
+        Finished.read(in, reader, last == null ? Finished.NOTHING : last.statement);
     Heard now =
         last != null && last.statement.programs().equals(statement.programs())
             ? new Heard(statement, last.unnamed)

@@ -590,7 +590,9 @@ public final class Twin {
     evaluations.sealed(inputs);
     notary.retry();
     frontier.cuts().took(now() - start);
-    cutSchedule.made(start, now(), frontier.roster().size(), frontier.cuts().countFarBehind());
+    long apart = inputs.values().stream().filter(Present.of(inputs.values())::isFarAheadOf).count();
+    int behind = frontier.cuts().countFarBehind() + CutSchedule.PROGRAMS_A_CUT * (int) apart;
+    cutSchedule.made(start, now(), frontier.roster().size(), behind);
   }
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */

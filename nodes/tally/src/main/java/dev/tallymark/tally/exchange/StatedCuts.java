@@ -1,0 +1,53 @@
+package dev.tallymark.tally.exchange;
+
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Roster;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads the cuts of one twin's statements. Each program that is behind has its own, which seldom
+ * moves. It is then the same object as before, and takes no time to decode or compare.
+ */
+public final class StatedCuts {
+  private final Roster founders;
+  private Map<ByteBuffer, Cut> last = Map.of();
+
+  public StatedCuts(Roster founders) {
+    this.founders = founders;
+  }
+
+  static byte[] encode(Cut cut, Roster founders) {
+    var out = new Out();
+    write(cut, founders, out);
+    return out.toBytes();
+  }
+
+  List<Cut> readList(In in) {
+    var read = new HashMap<ByteBuffer, Cut>();
+    List<Cut> cuts = in.list(_ -> read.computeIfAbsent(ByteBuffer.wrap(in.bytes()), this::decode));
+    last = read;
+    return cuts;
+  }
+
+  private Cut decode(ByteBuffer bytes) {
+    return last.get(bytes) instanceof Cut known ? known : readCut(new In(bytes.array()), founders);
+  }
+
+  private static void write(Cut cut, Roster founders, Out out) {
+    List<String> newcomers =
+        cut.roster().size() == founders.size()
+            ? List.of()
+            : cut.roster().names().stream().filter(depot -> founders.indexOf(depot) < 0).toList();
+    cut.writeCloses(out.list(newcomers, (depot, o) -> o.text(depot)));
+  }
+
+  private static Cut readCut(In in, Roster founders) {
+    List<String> newcomers = in.list(In::text);
+    return Cut.readCloses(newcomers.isEmpty() ? founders : founders.and(new Roster(newcomers)), in);
+  }
+}
