@@ -8,6 +8,7 @@ A campaign of 3,277 seeds had 18 failures. Those that were faults of the fleet h
 | 60700158 | The operator resumed a program that it had removed as stranded | Any other missing program is a violation |
 | 700220 | A row came from a new tick with no need. Another rule, which was still waiting, gave it too, so it seemed overdue | It is overdue unless one engine needs the later tick for it too |
 | 10228046 | A refusal was judged by the newest catalog, but a write-off's bound can fall during its round | It is judged by the versions since the call |
+| 20380037 | One version's run had lost its state and gone on, and the other's was then taken for stranded | A program that no node shows as suspended must keep every promise |
 | 10700015, 60700154 | A divided version may take 24 drafts' steps, but had one draft's bytes. One plan had 2.3 MB | The product allows it 6 MiB (`PlanConventionsTest`) |
 | 20700165, 10710023, 10710088 | They passed two minutes on a loaded machine | Unchanged. Alone they pass, in 77, 8 and 27 CPU-seconds |
 | 1700133 | A version is refused, since an aggregate reads a relation with both listed and blinded values, and that cannot be split | **Still fails.** It is a known limit, and nothing is lost |

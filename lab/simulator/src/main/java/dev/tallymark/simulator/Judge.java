@@ -147,11 +147,20 @@ final class Judge {
         .filter(run -> run.origin() == program.origin())
         .filter(
             run ->
-                run.id() <= lostByVersion || !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty())
+                (run.id() <= lostByVersion && !runsAtEveryNode(run))
+                    || !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty())
         .filter(
             run ->
                 cluster.readsWrittenOffFacts(run.origin(), Math.min(run.since(), program.since())))
         .toList();
+  }
+
+  /**
+   * The loss that was told may have been that of another version's run, which has gone on since.
+   */
+  private boolean runsAtEveryNode(Deployment run) {
+    return cluster.tallies().stream()
+        .allMatch(machine -> machine.isUp() && machine.node().tally().suspended(run).isEmpty());
   }
 
   /** A run that could go on from its saved progress must not wait for the operator. */
