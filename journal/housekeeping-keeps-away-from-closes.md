@@ -58,7 +58,28 @@ The same holds for RocksDB, which begins a new log every few minutes. The next s
 | compiling | at the close's priority | at a nice value of 5 |
 
 In three minutes of one owner's log, all eight young collections after its start came at the chosen moment. The price is about a tenth more of them, and a third more flushes.
-**Their effect on the p99 at the full size was not measured by itself,** since one machine has too few processes to show it. None of this depends on the programs that run.
+Their effects were not measured one by one, since one machine has too few processes to show them. None of this depends on the programs that run.
+
+## At the full size
+One run each, with 63 processes on each depot machine. The runs differ in much else.
+
+| the slowest depot, ms after the close was due: p50; p99 | begun | committed |
+| --- | --- | --- |
+| before, at the peak | 23; 389 | 62; 412 |
+| before, during a backfill at the usual rate | | 46 |
+| after, at the peak | | 30; 82 |
+| after, calm | 9; 22 | 31; 55 |
+
+**The target is still missed:** the subscriber heard after 62 ms at the median, and 165 at p99. The last seal took effect at a twin 11 to 28 ms after it was made. We did not find out why; the twin's own thread was mostly idle. That run did not yet move the tally nodes' collections.
+
+## A pair's CPU is still over its targets
+| quiet cores, alternately | before, three runs | after, two runs, with a second fleet on other cores | target | floor |
+| --- | --- | --- | ---: | ---: |
+| ms a second, at 20 facts in 5 calls | 23.1, 20.4, 22.0 | 24.7, 23.9 | 18 | 9.1 |
+| CPU-s a million facts | 7.1, 7.3, 7.3 | 6.9, 6.9 | 5 | 2.5 |
+
+Side by side on a busy machine, the two builds took 25.9 and 25.3 ms, and 7.6 CPU-s each. So neither figure has moved. Of the first, the syncs' threads are 28%, HTTP 17%, the peers' sockets with the replica's append 17%, and the feed 9%.
+Of the second, the syncs are 21%, appending and indexing 16%, the feed 13%, and the collector 11%. Parsing is 5%.
 
 ## What would reach the floor, and why it was not built
 | design | gain | why not |
