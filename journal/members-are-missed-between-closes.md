@@ -31,3 +31,6 @@ The margin is thin. After five minutes of that run, the p99 stood at 212 ms.
 
 **The hub with 3,000 programs** and 1,100 facts a second, on the same busy machine, with each fault 50 ms before a close: `missing` waited 282 ms when its owner was paused, 216 when it was killed, and 33 after a SIGTERM.
 A site with three million facts did worse in a busier minute: 397 ms for a paused owner, and 474 for an acknowledgement after an emptied disk. A member's patience grows with the delays that it sees.
+
+**Needless failovers.** Six sites had none in ten minutes on cores that were 98% busy, and one just before, while they started and loaded their history. An idle site of three took 11.8 ms of CPU a second.
+In that run every close came within 101 ms, but some uploads were acknowledged up to 4.9 s after they were due, and 193 scans were refused as late. We suspect stalls of the benchmark, whose heap we had cut to 2 GiB, but did not establish that.
