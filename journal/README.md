@@ -24,8 +24,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 16. [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md)
 17. [What the simulator found](what-the-simulator-found.md)
 18. [Seeded bugs test the tests](seeded-bugs-test-the-tests.md)
-19. [Five more runs at the full size: the limit is now the twin's one thread, and then its room](five-runs-at-the-full-size.md)
-20. [Flink is compared with a full window, and we lose on total CPU and on disk](against-flink.md)
+19. [The whole target in its steady state](the-whole-target-in-its-steady-state.md)
+20. [Flink and the baseline still take less CPU to evaluate](flink-and-the-baseline-still-take-less-cpu.md)
 
 ## Language and analysis
 - [Reading rules, and lowering them to one small form](reading-and-lowering-rules.md): every construct becomes one of five literals, and no text can hang the front end.
@@ -278,3 +278,24 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [TLS is done by BoringSSL](tls-is-done-by-boringssl.md)
 - [A full-size node keeps programs' state on the heap, and may use two disks](what-a-full-size-node-holds.md)
 - [Cliffs are measured on two sets of programs that were written blind](two-sets-of-programs-written-blind.md)
+
+## The steady state, teams and the manual
+- [A large backfill gets more of the twin's thread](a-backfill-gets-more-of-the-twins-thread.md)
+- [A checkpoint pauses busy programs, and a restart reads no answers twice](a-checkpoint-pauses-busy-programs.md)
+- [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
+- [A live twin polls its programs seldom](a-live-twin-polls-seldom.md)
+- [A short pass waits only briefly for a crowd of deploys](a-short-pass-waits-briefly-for-a-crowd.md)
+- [A sparse recursion fetches its links from their shards](a-sparse-recursion-fetches-its-links.md)
+- [Backfills of rare symbols use the index of symbols](backfills-use-the-index-of-symbols.md)
+- [Broad programs send shares, and keep no copies of the facts](broad-programs-send-shares-and-keep-no-copies.md)
+- [Depots have a class cache of their own](depots-have-their-own-class-cache.md)
+- [`held` gives all rows, from a copy that sifts on every core](held-gives-all-rows.md)
+- [Housekeeping keeps away from the closes, and a close keeps its round at the due time](housekeeping-keeps-away-from-closes.md)
+- [A member is also missed between two closes](members-are-missed-between-closes.md)
+- [One check decides who reads what](one-check-decides-who-reads-what.md)
+- [When the files outgrow memory, the rows of the lanes that may wait give way](rows-give-way-when-the-files-outgrow-memory.md)
+- [In a wave, a large fleet's sites hand over in turns](sites-hand-over-in-turns.md)
+- [A tally node's heap keeps a fixed slack](the-heap-keeps-a-fixed-slack.md)
+- [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
+- [The manual is grouped by reader, and states each thing once](the-manual-is-grouped-by-reader.md)
+- [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)

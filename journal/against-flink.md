@@ -2,7 +2,7 @@
 
 Would a carrier do as well with Apache Flink and Kafka? `bin/versus-flink` runs both on one machine, in turn, and
 prints their figures side by side. `bin/versus-flink flink --help` runs Flink's side alone, with its tuning as options.
-[the figures of that time](figures-of-the-single-threaded-twin.md#against-flink) has today's figures.
+Other entries have [the figures of that time](figures-of-the-single-threaded-twin.md#against-flink), and [the newest](flink-and-the-baseline-still-take-less-cpu.md).
 
 ## Making it fair
 

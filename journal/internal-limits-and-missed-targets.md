@@ -1,7 +1,7 @@
 # Internal limits and missed design targets
 
 The manual lists only the limits and bugs that a user can meet. This entry keeps the rest, for whoever works on the code next.
-It describes commit 88e390c9. Later entries say which of these have been removed since.
+It was drawn up at commit 88e390c9, and its figures are of that time. The largest items that were removed since are struck, but the rest were not measured again.
 
 ## Leads, and faults of the checks
 
@@ -9,17 +9,12 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - The promise check can raise two false alarms: A10 if a second depot is behind during `silent_site`, and S2 if a name that `why` was asked about spans two blocks of a store's log.
 - A replacement that lengthened a window from 5 to 8 s was once divided at the time of the change, and not 5 s before it. No answer was lost or false.
 - With 32 depots or more and one of them silent, a large backfill that runs out of room may wait for that depot, whatever its answers need. A program that is slowed for its growth may wait for a depot that is behind only for another.
-- A lookup waits until its call's deadline for a depot that is indexing or starved. The ledgers are not charged for the tokens by which a lookup follows bags and trailers.
-- In one simulated run (seed 20700055), a write-off never came to hold while a twin with a damaged file waited for a copy. Seeds 1710147 and 20710040 show the README's case of a replacement at the `start`.
 - The simulator's judge raises false alarms on about one seed in 500, as when it waits for a program that was removed.
 
 ## The full size
 
 - **Eight shards on 600 depots made no progress** with 3,011 programs. The causes that we saw are [mended](the-bookkeeping-of-a-burst-starved-the-fleet.md), but only four shards have been tried since. The simulator reaches those budgets of time only under two squeezes, on small fleets.
 - A burst of 3,011 programs does not become live in time. Some broad shapes, and `page_once`, take far longer than the rows need to arrive.
-- The shard that gathers all packings has more files than a node of 32 GiB can cache beside the default heap, and then slows its lane and the critical one. Give such a node more memory.
-- A twin that restarts during such a backfill suspends, for itself alone, the programs with several stages that it had not yet saved.
-- With a `start`, a threshold on each parcel's count in a period, as in `handled_too_often`, hands every scan to its engine. That costs about 4 µs a fact, where formats 5 took about 0.1.
 - On one shard, programs like `missing_unless_contained` keep far more state than the shared rows take.
 
 ## The language
@@ -114,8 +109,6 @@ It describes commit 88e390c9. Later entries say which of these have been removed
   While a program is held back between shards, a tally node that restarts can keep its replacement waiting.
 - A depot's figures on lateness are in its owner's memory, and start again when the pair does. They are estimated from 16 facts of each call.
 - While a write-off is under way, shards do not feed each other, and `progress` stands still. The twin that was not chosen is copied whole, even if it had the same.
-- `held` runs on the twin's thread, 20 ms at a time once the program's state is copied, for 2.4 s at most. By estimate that covers eight million scans a shard.
-  After a long silence at full load, or for a program with over 32 MiB of its own state on a shard, it is `incomplete`. It cannot show what a silent depot would have decided by itself, and is then `incomplete` too.
 - Facts that a lost site had sent beyond its last close do not keep a new run from starting without them. Its answers are labeled.
 
 ## Depots
@@ -124,7 +117,6 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - A depot that has closed ahead stores no Kafka offsets for marks alone. If Kafka deletes those marks and the source then restarts, it stops until its offsets are reset.
 - A million facts cost a pair 6.3 CPU-seconds, which is 31% of what 8e78b66 takes. The targets are 5, and a quarter. A pair at 111 facts a second takes 15 to 16 ms a second in its first minute, about as before, and the target is 8.
 - Some things are [worse than at 8e78b66](figures-of-the-single-threaded-twin.md#against-8e78b66). At 50,000 facts a second, the p99 wait for `missing` is 259 ms against 193. With full windows, three depots take 846 MiB against 591, and `reached` is live after 11 s against 0.2.
-- With TLS and 3,011 programs, an ordinary depot's owner takes 134 to 162 MiB, and more during a backfill. The target is 128.
 - The first closes at which a program's candidates fall due can take a twin some tenths of a second, because that code has not been compiled yet. That is the p99 at 50,000 facts a second.
 - After a pause, a depot waits 40 ms for its backlog before it closes, or at least 1.2 s if the pause was over 3 s. A scanner that is slower than that between two batches needs a longer allowance.
 - Facts in no order of time are slow once their index outgrows its 128 MiB, at about five million: each then reads and rewrites a page. So are millions of facts with one and the same clock.
@@ -134,7 +126,6 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - That choice is made once. A program that is added before its traffic, and before any other has its rows sent, stays at the depots and may be suspended there. Add it with `local_work=shards`. One that moved because others had its rows sent keeps them leaving when those are removed.
 - A program that joins on private values keeps a row for each parcel at the depots, whatever its size. At the hub, a day of that takes about 4 GB, and is suspended. A `.state` of each parcel may stay at the depots too.
 - Programs do not share what stays at a depot. Each minimum or maximum over most facts costs it about 0.6 µs a fact.
-- The first narrow program reads its whole look-back, since the filters of the log are built only after it, and not for an hour after a pass for a whole stream. They are not used by a pass that has a broad member, or by a union whose filters share no constant. Backfills do not use the lookups' index.
 - While only one twin of a shard has suspended a program, no fact expires. That twin tries the program again now and then, from a copy of the other or from a copy that it keeps of its last checkpoint with that program. It does not go back to that while a depot is silent that has sent something since, or while the other twin is away or behind. It gives the copy up for a write-off, if the disk has no room for it twice over, or once the disk has under 512 MiB free. If both twins do, for different programs whose look-back has expired, an operator has to remove one of those.
 
 ## Failover
@@ -147,7 +138,7 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 
 ## The store
 
-- Every checkpoint writes each program's source and plan again. A program that reads a stream with an `offsite` limit is saved whole. A restarted twin reads all its files before it counts as a copy.
+- A program that reads a stream with an `offsite` limit is saved whole. A restarted twin reads all its files before it counts as a copy.
 - A search of one key costs two to three times what it would on the heap. The store was measured only with all its files in the page cache.
 - The filters of an arrangement's newer keys, up to about 25 MiB, are on the heap and count toward no quota.
 - Damage in a file that nothing reads is found within 10 s to an hour, by the store's size. Until then the twin counts as a copy. One damaged file costs a copy of nearly all. If both twins are damaged and facts have expired, that lane of the shard waits for the operator.
@@ -188,7 +179,6 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - A row has the columns of every program whose constants it meets, also if it is older than that program's look-back.
 - By reading the code: when a union fills the disk, its other readers may be suspended with the one that filled it.
 - A union is neither merged nor purged while it has rows of a written-off site, or a depot has yet to send it its past. A purge needs room for the rows that stay.
-- While more than two programs a second are deployed, one that needs a new arrangement waits up to 3 minutes for the others. In a burst of 3,000 over five million facts, the median one was live after 16.5 s, where formats 3 took 0.7. It may also be given one that is still backfilling, even if it needs no history.
 - The first programs of a burst find an empty store, and have the depots read their history. So does a selection by a blinded constant.
 - A broad median or percentile, and a `match` on a blinded value, take an engine at every depot. An aggregate over the results of a broad join, and a threshold over sliding windows under a `start`, hand most rows to an engine.
 - The planner guesses from a rule's constants which side of a join is narrow. A wrong guess costs time or memory.
@@ -207,7 +197,6 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - A `.state` keeps its whole history if one rule reads it twice with keys that the reads themselves find, or if it is read at a time that no clock bounds from below.
 - The answer log keeps the name of an answer that has no clock in it for ever, on disk, so that it is never given twice.
 - `explain` gives the time until which a table could be read. A folded aggregate and a threshold that has been reached drop their rows sooner.
-- A recursion that changes keys, such as `inside`, runs on one shard. All the packings are gathered there, once for all programs, so that shard needs far more memory and backfill time than the others.
 - Such a recursion is restricted to the parcels that are asked about only beneath a negation whose candidates have passed an earlier point, and only on two shards or more.
 - One program's engine has one core, and starting programs and routing tuples are on the twin's own thread. A twin also waits for its slowest worker in each phase, so it may lose time on a machine whose cores other processes fill.
 - While many programs backfill on a large fleet, twins tell each other their cuts only every few tenths of a second, and at worst every three. A live program with several stages waits that long at each. During a burst of deploys, a new program may take three seconds to start.
@@ -224,3 +213,11 @@ It describes commit 88e390c9. Later entries say which of these have been removed
 - The benchmark's history has large batches and few closes, so it is read back faster than a real one would be. Eight of its 66 shapes, and three of Northgate's programs, are checked only in small runs.
 - In one run at 60 depots, 2,130 of two million facts were refused as late though they were due on time. The benchmark shared its machine with another one's check, and we did not find out which side had stalled.
 - No test shows that a dominant author is held back.
+
+## Added since
+
+- The first backfill about one parcel reads its whole look-back, while the depot builds its index. A symbol in over 256 entries is not looked up.
+- The guard against an answer that comes after its progress asks a Bloom filter, and so would miss a few in a hundred of them.
+- While both twins of any shard are away, a program that fetches links may give no answers at all.
+- A program's own tables that grow for ever stay on the heap until the memory quota is nearly used.
+- A member that is paused in the second half of a second delays that close by about 0.2 s.

@@ -32,4 +32,6 @@ We had guessed that a few mutants with many seeds took most of the time, or that
 - `oracle` and `tally` are suites of their own.
 - The simulator's tests and the integration tests get six JVMs each on 32 cores, where they had four. Machines of up to 10 cores still get one.
 
+**The whole has not been timed on a quiet machine.** Beside other work, at a load of 90 to 230, it took 45 minutes and 344 CPU-minutes.
+
 No test, seed or limit was changed. Noting each mutant's failing seed would save a few runs, but any change to the product would spoil those notes.

@@ -203,3 +203,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A renamed variable suspended a stored program](a-renamed-variable-suspended-a-stored-program.md)
 - [A twin refused a true seal when a reader of stored rows came back](a-twin-refused-a-true-seal-when-a-store-reader-came-back.md)
 - [A suspended program could keep its heap](a-suspended-program-kept-its-heap.md)
+- [A backfill kept in step with depots that owed it nothing](a-backfill-kept-in-step-with-depots-that-owed-it-nothing.md)
+- [A `bucket` of unknown width passed for a rounded time](a-bucket-of-unknown-width-passed-for-a-rounded-time.md)
+- [A few slow programs stopped a whole lane](a-few-slow-programs-stopped-a-whole-lane.md)
+- [A lagging twin's answers swamped every node](a-lagging-twins-answers-swamped-every-node.md)
+- [A late try could set a source's offsets again](a-late-try-could-set-a-sources-offsets-again.md)
+- [A lookup waited for a busy depot, and its links were not charged](a-lookup-waited-for-a-busy-depot-and-its-links-were-free.md)
+- [A lost removal and a change of lane cut a depot off from the catalog](a-lost-removal-and-a-change-of-lane-stopped-a-depot.md)
+- [A program that could not run was never weighed](a-program-that-could-not-run-was-never-weighed.md)
+- [A count that was planned again could tell old repeats apart](a-replanned-count-could-tell-old-repeats-apart.md)
+- [A table inherited what an overridden version had given up](a-table-inherited-what-an-overridden-version-gave-up.md)
+- [A write-off forgot disks that were lost meanwhile, and waited for a damaged twin](a-write-off-forgot-disks-that-were-lost-meanwhile.md)
+- [False alarms, refused versions and slow seeds of the simulator](false-alarms-and-slow-seeds-of-the-simulator.md)
+- [The last page of answers had an old progress](the-last-page-had-an-old-progress.md)
+- [Three divisions between versions that the analysis alone got wrong](three-divisions-that-the-analysis-alone-got-wrong.md)
