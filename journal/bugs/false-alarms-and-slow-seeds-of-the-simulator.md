@@ -13,6 +13,11 @@ A campaign of 3,277 seeds had 18 failures. Those that were faults of the fleet h
 | 20700165, 10710023, 10710088 | They passed two minutes on a loaded machine | Unchanged. Alone they pass, in 77, 8 and 27 CPU-seconds |
 | 1700133 | A version is refused, since an aggregate reads a relation with both listed and blinded values, and that cannot be split | **Still fails.** It is a known limit, and nothing is lost |
 
+## An open bug
+
+In seed 10500026 a depot can speak but not hear, and its flows are open. It never takes a twin's amendment, yet is neither silent nor without a flow. So the restarted tally nodes said `catching up` until it was mended, though every answer that did not need it came.
+The seed passes if `Inlink.unservedMillis` also counts an amendment that has had no reply. We did not keep that, since pacing reads the same figure, and we could not try it at the full size.
+
 ## What a seed costs
 
 A cold JVM needs 5 to 25 CPU-seconds for an ordinary seed, and a warm one under 2. So a long campaign should be one JVM with many threads.
