@@ -15,6 +15,7 @@
   <properties>
     <skip.module>${skip.simulator}</skip.module>
     <simulator.compilers>-XX:TieredStopAtLevel=1</simulator.compilers>
+    <simulator.forks>0.1875C</simulator.forks>
   </properties>
 
   <dependencies>
@@ -51,7 +52,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The seeds, the mutants and the squeezes take minutes each: side by side on a large machine. -->
-          <forkCount>0.1875C</forkCount>
+          <forkCount>${simulator.forks}</forkCount>
           <!-- So that SqueezedTest and SimulationTest, which take longest, begin early. -->
           <runOrder>reversealphabetical</runOrder>
           <!-- Each mutant and squeeze loads the classes anew, and ends before the optimizing compiler
