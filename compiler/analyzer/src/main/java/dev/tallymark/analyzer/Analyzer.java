@@ -119,6 +119,10 @@ public final class Analyzer {
     first.points().stream()
         .filter(Analysis.Waits.class::isInstance)
         .forEach(verdict -> waited.add(verdict.point()));
+    // Guards copy a threshold, and only the copy beneath another point waits. It does so anyway.
+    first.points().stream()
+        .filter(Analysis.Streams.class::isInstance)
+        .forEach(verdict -> waited.remove(verdict.point()));
     origins
         .in(second.program)
         .forEach(
