@@ -18,6 +18,18 @@ A campaign of 3,277 seeds had 18 failures. Those that were faults of the fleet h
 In seed 10500026 a depot can speak but not hear, and its flows are open. It never takes a twin's amendment, yet is neither silent nor without a flow. So the restarted tally nodes said `catching up` until it was mended, though every answer that did not need it came.
 The seed passes if `Inlink.unservedMillis` also counts an amendment that has had no reply. We did not keep that, since pacing reads the same figure, and we could not try it at the full size.
 
+## The last campaigns
+
+The aim was 20,000 new seeds on the last commit of the product, and we missed it for want of CPU. Each seed had 120 seconds of its thread's CPU time, and not of the clock, since the machine was overloaded. Half were blinded.
+
+| commit | passed | failed |
+| --- | ---: | --- |
+| 4ad56fa23 | 2,349 | 10500026, above. 1500460, [since mended](a-threshold-waited-because-its-copy-did.md). 1500279, a version that is too complex to plan. 20500103, which spends 97% of its time planning restarts, and had not ended after seven minutes |
+| c532d9b99, the last | 3,340 | 60600054, 900600148 and 950600203 |
+
+In the first two of those, both machines of a site went back to older disks and then served, so its ledger had lost two disclosures.
+In the third, a replacement was refused since answers had expired, in a fleet with no retention. It had a write-off and a tally disk that was put back, which can give answers up. We did not confirm that this was the cause.
+
 ## What a seed costs
 
 A cold JVM needs 5 to 25 CPU-seconds for an ordinary seed, and a warm one under 2. So a long campaign should be one JVM with many threads.
