@@ -28,6 +28,7 @@ We had guessed that a few mutants with many seeds took most of the time, or that
 ## What changed
 
 - The simulator's tests run with the first compiler only. The plain campaigns are the exception, and a suite of their own: seed 144 took 53 CPU-seconds so, against 23 with both compilers, and passed its two minutes on a loaded machine.
+  At first each campaign had a JVM of its own. Five cold ones began at the busiest moment, and at a load of 270, 27 early seeds ran out of time. They now share one.
 - The squeezes share one queue of seeds, and begin early.
 - `oracle` and `tally` are suites of their own.
 - The simulator's tests and the integration tests get six JVMs each on 32 cores, where they had four. Machines of up to 10 cores still get one.
