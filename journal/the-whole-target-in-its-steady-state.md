@@ -56,3 +56,23 @@ This was the same command with `--patience 840 --warmup 20 --seconds 270`, at 34
 
 Those waits are of 150 closes, with crowded depot machines, and before the collections were moved away from the closes.
 **On the last build, what are the waits over the target's 20 minutes, and how long does a node need from an empty disk?** That takes the full history, and 39 machines for the depots.
+
+## Twenty minutes
+
+This was `--seconds 1600 --peak 5 --peak-after 1200`, at 4ad56fa2. It took about 340 core-hours. No program was refused or suspended.
+
+| close to progress, p50 and p99 in ms | calm, 1,200 s | five times the rate, 347 s, one node killed and one emptied |
+| --- | ---: | ---: |
+| `missing` | 98, 204 | 58, 172 |
+| narrow programs | 160, 288 | 174, 521 |
+| broad programs | 178, 304 | 220, 663 |
+
+- **The backfill was quicker, but its last program was not.** The rows had come by about 480 s, and 95 programs were behind at 601. `lanes_losing` was live at 689, `losses_by_period` at 718, and one `throughput` at 812. That one counts nearly all rows on one core of each twin.
+- **More machines made `missing` slower, which we had not expected.** Two of the 39 lost 30% of their CPU to their hosts, by the kernel's count of stolen time. In 248 closes, the slowest commit was always at a pair with a member there.
+  It came 97 ms after the close was due, and 208 at p99. Among the pairs of the other machines it came after 21 and 38. Any real fleet has such a machine, so the table stands.
+- **The killed node served after 8 s, and was a full copy after 30,** counted from its start.
+- **The emptied node copied about 55 MiB a second,** and had nearly all its 16 GiB after six minutes, but was no full copy yet. Its event loops used one core all that time. We took no profile of it.
+- **Memory has little slack.** Measured from outside, the busiest tally nodes were at 37% to 42% of their CPU and 87% to 92% of their memory while it was calm, and one reached 97% at the end. That one took 27,000 major faults, and the others under 400.
+- **A machine of the depots was lost, unplanned, in the last minute.** This fleet had no spares, so all progress then stood still, as it must. The table leaves those closes out.
+
+**Next:** split one program's count over the cores; find what bounds a copy; and let any two of a site's three members commit, so that one slow machine does not set the wait.

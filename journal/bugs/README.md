@@ -218,3 +218,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The last page of answers had an old progress](the-last-page-had-an-old-progress.md)
 - [Three divisions between versions that the analysis alone got wrong](three-divisions-that-the-analysis-alone-got-wrong.md)
 - [The last checks from outside found no lost fact and no wrong answer, and left a part undone](the-last-checks-from-outside.md)
+- [A threshold waited because its copy did](a-threshold-waited-because-its-copy-did.md)

@@ -31,6 +31,12 @@ class DurableDeliveryTest {
   }
 
   @Test
+  void anOldCopyIsKnownEvenIfTheTwinsDisksAreSlow() {
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).disk().setSyncMillis(100, 100));
+    aBackupThatLacksWhatTheAnswerRestsOnIsKnownForAnOldCopy();
+  }
+
+  @Test
   void aBackupThatLacksWhatTheAnswerRestsOnIsKnownForAnOldCopy() {
     List<FakeDisk.Copy> backup = deliverAnAnswerAndLoseAllThatIsNotSynced();
     SITE.forEach(node -> fleet.member(node).restore(backup.get(SITE.indexOf(node))));
