@@ -38,3 +38,9 @@ The backfill took 173 s, which is 124,000 facts a second, and 11 µs of the tall
 That has 72 times this traffic's density, so about 1.5 GB of state and 15 GB of files. Those two are estimates: it has not run at that density.
 
 `why` for one parcel took 62 s while its probes read whole streams. As lookups they take 2 s, and 8 s the first time.
+
+## At a tenth of the full size
+
+One later run had 60 depots and 282 million facts of 4.6 days, under a manual clock, with no late scans and no faults. Its model-written driver is not in the repository.
+The alert kept up, at 327 times real time or more, and 97.6% of its 62,413 answers were about parcels gone astray. But its progress stalled for up to 11 s at full hours, on which all deadlines fall.
+Its state was 6.6 GiB and still rising, so our estimate was far too low.

@@ -59,7 +59,7 @@ Those waits are of 150 closes, with crowded depot machines, and before the colle
 
 ## Twenty minutes
 
-This was `--seconds 1600 --peak 5 --peak-after 1200`, at 4ad56fa2. It took about 340 core-hours. No program was refused or suspended.
+This was `--seconds 1600 --peak 5 --peak-after 1200`, at 4ad56fa2. It took 360 core-hours. No program was refused or suspended.
 
 | close to progress, p50 and p99 in ms | calm, 1,200 s | five times the rate, 347 s, one node killed and one emptied |
 | --- | ---: | ---: |
@@ -73,6 +73,6 @@ This was `--seconds 1600 --peak 5 --peak-after 1200`, at 4ad56fa2. It took about
 - **The killed node served after 8 s, and was a full copy after 30,** counted from its start.
 - **The emptied node copied about 55 MiB a second,** and had nearly all its 16 GiB after six minutes, but was no full copy yet. Its event loops used one core all that time. We took no profile of it.
 - **Memory has little slack.** Measured from outside, the busiest tally nodes were at 37% to 42% of their CPU and 87% to 92% of their memory while it was calm, and one reached 97% at the end. That one took 27,000 major faults, and the others under 400.
-- **A machine of the depots was lost, unplanned, in the last minute.** This fleet had no spares, so all progress then stood still, as it must. The table leaves those closes out.
+- **A machine of the depots was lost, unplanned, in the last minute.** This fleet had no spares, so all progress then stood still, as it must. The table leaves those closes out. **The benchmark never reached its check of the answers.**
 
 **Next:** split one program's count over the cores; find what bounds a copy; and let any two of a site's three members commit, so that one slow machine does not set the wait.
