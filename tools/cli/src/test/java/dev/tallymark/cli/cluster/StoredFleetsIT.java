@@ -34,7 +34,9 @@ class StoredFleetsIT {
         "5/all-facts",
         "5/expired-facts",
         "6/all-facts",
-        "6/expired-facts"
+        "6/expired-facts",
+        "7/all-facts",
+        "7/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
