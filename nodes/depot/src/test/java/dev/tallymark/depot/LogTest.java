@@ -54,6 +54,28 @@ class LogTest {
   }
 
   @Test
+  void twoLargeCallsInARowTravelApartAndOneTravelsWhole() {
+    assertThat(chunkOfPunctualAndLate(22, 22)).isEqualTo(1);
+    assertThat(chunkOfPunctualAndLate(12, 12)).isEqualTo(2);
+  }
+
+  /** How many entries the first chunk has, of two with just under so many MiB. */
+  private static int chunkOfPunctualAndLate(int punctualMiB, int lateMiB) {
+    var log = new Log(new World(1).start("a", Host::disk).node(), Scans.STREAMS);
+    log.rename(1);
+    String padding = "x".repeat(32_700);
+    int companion = Scans.SCAN + 1;
+    List<byte[]> punctual =
+        IntStream.range(0, 32 * punctualMiB).mapToObj(i -> Scans.scan(i + padding, 20)).toList();
+    List<byte[]> late =
+        IntStream.range(0, 32 * lateMiB)
+            .mapToObj(i -> Scans.STREAMS.stamped(companion, Scans.scan(i + padding, 5), 11))
+            .toList();
+    log.append(List.of(new Entry.Facts(Scans.SCAN, punctual), new Entry.Facts(companion, late)));
+    return log.chunk(0, 2).size();
+  }
+
+  @Test
   void eachFactThatIsSetAsideExpiresAtItsOwnTime() {
     var log = new Log(new World(1).start("a", Host::disk).node(), Scans.STREAMS);
     log.rename(1);

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -30,6 +31,9 @@ public final class Log {
 
   private static final int CHUNK_ENTRIES = 4096;
   private static final long CHUNK_WEIGHT = 1 << 20;
+
+  /** More than a late fact grows by when it gets the time at which it was recorded. */
+  private static final long MAX_STAMP_BYTES = 16;
 
   static final byte[] HEAD = Space.LOG.key().octet(0).toBytes();
   private static final byte[] JOINS = Space.LOG.key().octet(1).toBytes();
@@ -482,7 +486,14 @@ public final class Log {
         || (first instanceof Entry.Facts onTime
             && second instanceof Entry.Facts late
             && Streams.isCompanion(late.stream())
-            && late.stream() == Streams.companionOf(onTime.stream()));
+            && late.stream() == Streams.companionOf(onTime.stream())
+            && fitOneCall(FactBatch.of(onTime.rows()), FactBatch.of(late.rows())));
+  }
+
+  /** Two calls in a row can look like one, and together be more than a message can carry. */
+  private static boolean fitOneCall(FactBatch onTime, FactBatch late) {
+    return onTime.buffer().length + late.buffer().length
+        <= Depot.MAX_APPEND_BYTES + MAX_STAMP_BYTES * late.size();
   }
 
   private boolean holdsAt(long position, Entry entry) {
