@@ -572,6 +572,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: header, in: query, description: 'For a first line of symbols that does not name the columns: `absent` takes it for a row, and `unknown` refuses it. By default it is a row only with tabs.', schema: {type: string, enum: [absent, unknown]}}
         - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true

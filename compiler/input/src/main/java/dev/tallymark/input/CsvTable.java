@@ -10,17 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table in delimited text, with or without a header. Where all columns are symbols, no type shows
- * that a title or a total is not data. So a row that looks like one is refused.
+ * that a header, a title or a total is not data. So a row that may be one is refused.
  */
 final class CsvTable implements RowReader {
   private static final int MAX_TITLE_ROWS = 100;
   private static final String IF_DATA =
       "If it is data, put a header with the columns' names above it";
   private static final Pattern TOTALS =
-      Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?\\t[-\\d.,\\t]*");
+      Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?\\t[-\\d.,\\t]*|\\(\\d+ rows?[ a-z]*\\)");
+  private static final Pattern RULER = Pattern.compile("(?=.*(?:---|===))[-=+:|\\s]++");
+  private static final Pattern JSON_ARRAY = Pattern.compile("\\[[\\[\\s]*+(?:\".*)?");
+  private static final Pattern SECOND_DELIMITER = Pattern.compile("[,;|](?:\\t|$)|\\t[,;|]");
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s_]++|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private final Fields fields;
   private final int required;
+  private final HeaderHint hint;
+  private final char delimiter;
   private final Cells cells;
   private final ValueParser values;
   private @Nullable Header header;
@@ -32,11 +38,14 @@ final class CsvTable implements RowReader {
   /** Whether the first row has only its first value, and no later row is like it. */
   private boolean firstRowStandsOut;
 
-  CsvTable(RowText text, Fields fields, ValueParser values) throws IOException {
+  private boolean firstRowMayBeHeader;
+
+  CsvTable(RowText text, Fields fields, HeaderHint hint, ValueParser values) throws IOException {
+    this.hint = hint;
     this.fields = fields;
     required =
         (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
-    char delimiter = delimiterOf(text);
+    delimiter = delimiterOf(text);
     cells = new Cells(text, delimiter);
     this.values = values.inTextDelimitedBy(delimiter);
   }
@@ -78,7 +87,17 @@ final class CsvTable implements RowReader {
     }
     if (row == null) {
       requireNoTitleOrTotals();
+      if (firstRowMayBeHeader) {
+        throw new BadInput(
+            firstLine,
+            "may be a header or a row. A header must name %s. %s, or give `static` the option --no-header (header=absent over HTTP)"
+                .formatted(fields.names(_ -> true), IF_DATA));
+      }
       return null;
+    }
+    if (rows == 0 && RULER.matcher(String.join("\t", row)).matches()) {
+      throw new BadInput(
+          cells.line(), "looks like a ruler. Delete it, or move it down if it is data");
     }
     Row read = header == null ? readByPosition(row, cells.line()) : header.read(row, cells.line());
     rows++;
@@ -125,7 +144,22 @@ final class CsvTable implements RowReader {
         }
       }
     }
+    boolean isSouffles = hint == HeaderHint.BY_DELIMITER && delimiter == '\t';
+    if (rows == 0) {
+      firstRowMayBeHeader =
+          hint != HeaderHint.ABSENT
+              && Arrays.stream(read).noneMatch(Number.class::isInstance)
+              && (!isSouffles || mentionsAColumn(row));
+    } else if (firstRowMayBeHeader && isSouffles && rows == 1 && mentionsAColumn(row)) {
+      firstRowMayBeHeader = false; // as "Depot North" above "Depot South"
+    }
     return new Row(line, read);
+  }
+
+  /** As "Depot code" and "depotId" do, and "depot 7" does not. */
+  private boolean mentionsAColumn(String[] row) {
+    return Arrays.stream(row).flatMapToInt(String::chars).noneMatch(Character::isDigit)
+        && Arrays.stream(row).flatMap(BETWEEN_WORDS::splitAsStream).anyMatch(this::isName);
   }
 
   private void requireData(String[] row, long line) throws BadInput {
@@ -135,7 +169,16 @@ final class CsvTable implements RowReader {
       if (row[0].startsWith("```")) {
         throw new BadInput(line, "is a Markdown code fence. Delete it, and the one at the end");
       }
-      if (IntStream.range(0, row.length).anyMatch(i -> fields.find(row[i]) == i)) {
+      String joined = String.join("\t", row);
+      if (JSON_ARRAY.matcher(joined).matches()) {
+        throw new BadInput(
+            line, "looks like a JSON array of values. Write an object for each row. " + IF_DATA);
+      }
+      if (SECOND_DELIMITER.matcher(joined).find()) {
+        throw new BadInput(line, "has a second delimiter beside a value. Delete it. " + IF_DATA);
+      }
+      if (hint != HeaderHint.ABSENT
+          && IntStream.range(0, row.length).anyMatch(i -> fields.find(row[i]) == i)) {
         throw new BadInput(
             line,
             "looks like a header, but does not name "

@@ -60,6 +60,11 @@ final class Header {
     return fields.names(at -> !named.get(at) && !fields.get(at).hasDefault());
   }
 
+  /** The fewest cells that a row can have. */
+  int width() {
+    return positions.length;
+  }
+
   Row read(String[] cells, long line) throws BadInput {
     try {
       return parse(cells, line);

@@ -39,7 +39,8 @@ public interface RowReader {
    * @param columns in the order that rows have where there is no header
    * @param times judges the times that are bare numbers. Without it they are milliseconds.
    */
-  static RowReader ofTable(InputStream bytes, List<Field> columns, Optional<TableTimeCheck> times)
+  static RowReader ofTable(
+      InputStream bytes, List<Field> columns, HeaderHint hint, Optional<TableTimeCheck> times)
       throws IOException {
     var text = new RowText(TextInput.decode(bytes));
     var fields = new Fields(columns);
@@ -47,7 +48,7 @@ public interface RowReader {
     RowReader rows =
         JsonRows.beginsWithAnObject(text.opening())
             ? new JsonRows(text, fields, values)
-            : new CsvTable(text, fields, values);
+            : new CsvTable(text, fields, hint, values);
     return () -> {
       Row row = rows.next();
       if (row == null && times.isPresent()) {

@@ -1,10 +1,12 @@
 package dev.tallymark.input;
 
 import java.time.LocalDate;
-import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -13,30 +15,18 @@ import java.util.function.LongUnaryOperator;
  * Finds times that were read as milliseconds, but were probably written in another unit: as
  * milliseconds they are in 1970 or far ahead, and in that unit they are a date of our own time.
  *
- * <p>A manual clock may truly stand in 1970. So a small time is judged by its company, and by how
- * its depot keeps time. See journal/a-time-in-another-unit-is-refused.md.
+ * <p>A manual clock may truly stand in 1970. So such a time passes if the other clocks of its file
+ * lead up to it. See journal/a-time-in-another-unit-is-refused.md.
  */
 public final class TimeUnitCheck {
-  /** What is known of the times that a depot goes by. */
-  public enum Calendar {
-    /** It follows the time of day, or is about to. */
-    REAL,
-    /** Its manual clock has been closed through a small time. */
-    SMALL,
-    /** Its manual clock has not been closed yet. */
-    UNKNOWN;
-
-    public static Calendar closedThrough(long time) {
-      return time < SMALL_BELOW ? SMALL : REAL;
-    }
-  }
-
   /** Another way to read a number. {@code day} counts from 1970. */
   private record Reading(String name, String advice, LongUnaryOperator day) {}
 
   /** March 1973. */
-  static final long SMALL_BELOW = 100_000_000_000L;
+  private static final long SMALL_BELOW = 100_000_000_000L;
 
+  private static final long SECOND = 1000;
+  private static final long HOUR = 3600 * SECOND;
   private static final long DAY_SECONDS = 86_400;
   private static final long FIRST_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(2049, 12, 31).toEpochDay();
@@ -53,32 +43,46 @@ public final class TimeUnitCheck {
   private static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
 
-  private final long recentFrom;
-  private final long recentThrough;
-  private final Map<Calendar, BadInput> firstDoubts = new EnumMap<>(Calendar.class);
+  /** Why a date in another unit might be milliseconds all the same. */
+  private enum Excuse {
+    NONE,
+    /** It is a whole number of hours, or of seconds below an hour. */
+    ROUND,
+    /** It lies in the first years of a manual clock. */
+    SMALL
+  }
 
-  /** Times that are a date in some other unit. */
+  private final Map<Excuse, BadInput> firstDoubts = new LinkedHashMap<>();
+
+  /** Times that have only the excuse of being small. */
   private long doubtful;
+
+  private long greatestDoubtful;
 
   /** Rows whose clock is small, and a date in no other unit. A 0 may only stand for no time. */
   private long plainlySmall;
 
+  private long greatestPlainlySmall;
+
+  /** The units in which the round times are dates. Dates would all have the same one. */
+  private final Set<Reading> readingsOfRound = new HashSet<>();
+
+  private final boolean takesRoundTimes;
   private final Function<Reading, String> advice;
 
   /** For the rows of streams. */
-  public TimeUnitCheck(LocalDate today) {
-    this(today, reading -> reading.advice + ", or give --time-unit ms if it is right");
+  public TimeUnitCheck() {
+    this(false, reading -> reading.advice + ", or give --time-unit ms if it is right");
   }
 
   /** For one column of a table, which may also hold lengths of time. */
-  static TimeUnitCheck ofTableColumn(LocalDate today) {
-    return new TimeUnitCheck(today, _ -> SPELL_IT + ", or put `ms` after it if it is right");
+  static TimeUnitCheck ofTableColumn(boolean wallClock) {
+    return new TimeUnitCheck(!wallClock, _ -> SPELL_IT + ", or put `ms` after it if it is right");
   }
 
-  private TimeUnitCheck(LocalDate today, Function<Reading, String> advice) {
+  private TimeUnitCheck(boolean takesRoundTimes, Function<Reading, String> advice) {
+    this.takesRoundTimes = takesRoundTimes;
     this.advice = advice;
-    recentFrom = today.minusYears(2).toEpochDay();
-    recentThrough = today.plusMonths(1).toEpochDay();
   }
 
   /** One unit is given for all files and columns, and some of them may be in another. */
@@ -111,9 +115,10 @@ public final class TimeUnitCheck {
     if (!isOfOurTime(time / 1000 / DAY_SECONDS)
         && !noteDoubt(time, field, line)
         && canVouch
-        && time != 0
+        && time > 0
         && time < SMALL_BELOW) {
       plainlySmall++;
+      greatestPlainlySmall = Math.max(greatestPlainlySmall, time);
     }
   }
 
@@ -123,16 +128,21 @@ public final class TimeUnitCheck {
   }
 
   /** Refuses the first doubtful time of the rows so far. */
-  public void require(Calendar calendar) throws BadInput {
-    BadInput doubt = firstDoubts.get(judgedAs(calendar));
-    if (doubt != null) {
-      throw doubt;
+  public void require() throws BadInput {
+    for (var doubt : firstDoubts.entrySet()) {
+      if (!holds(doubt.getKey())) {
+        throw doubt.getValue();
+      }
     }
   }
 
-  /** A few stray rows, as from a scanner that has lost its clock, do not vouch for the rest. */
-  private Calendar judgedAs(Calendar ofDepot) {
-    return 10 * plainlySmall >= doubtful ? Calendar.SMALL : ofDepot;
+  /** Stray rows, as from a scanner that has lost its clock, are few or far from the rest. */
+  private boolean holds(Excuse excuse) {
+    return switch (excuse) {
+      case NONE -> false;
+      case ROUND -> takesRoundTimes || plainlySmall > 0 || readingsOfRound.size() > 1;
+      case SMALL -> 10 * plainlySmall >= doubtful && 3 * greatestPlainlySmall >= greatestDoubtful;
+    };
   }
 
   static boolean isDateInAnotherUnit(long time) {
@@ -145,27 +155,29 @@ public final class TimeUnitCheck {
       if (!isOfOurTime(day)) {
         continue;
       }
-      for (Calendar calendar : Calendar.values()) {
-        if (!firstDoubts.containsKey(calendar) && isDoubtful(time, day, calendar)) {
-          String reason =
-              "has a time in `%s` that looks like %s, and not like milliseconds. %s"
-                  .formatted(field.name(), reading.name, advice.apply(reading));
-          firstDoubts.put(calendar, new BadInput(line, reason));
-        }
+      Excuse excuse = excuseFor(time);
+      if (!firstDoubts.containsKey(excuse)) {
+        String reason =
+            "has a time in `%s` that looks like %s, and not like milliseconds. %s"
+                .formatted(field.name(), reading.name, advice.apply(reading));
+        firstDoubts.put(excuse, new BadInput(line, reason));
       }
-      doubtful++;
+      if (excuse == Excuse.ROUND) {
+        readingsOfRound.add(reading);
+      } else if (excuse == Excuse.SMALL) {
+        doubtful++;
+        greatestDoubtful = Math.max(greatestDoubtful, time);
+      }
       return true;
     }
     return false;
   }
 
-  private boolean isDoubtful(long time, long dayInOtherUnit, Calendar calendar) {
-    return time >= SMALL_BELOW
-        || switch (calendar) {
-          case REAL -> true;
-          case SMALL -> false;
-          case UNKNOWN -> recentFrom <= dayInOtherUnit && dayInOtherUnit <= recentThrough;
-        };
+  private static Excuse excuseFor(long time) {
+    if (time >= SMALL_BELOW) {
+      return Excuse.NONE;
+    }
+    return time % (time < HOUR ? SECOND : HOUR) == 0 ? Excuse.ROUND : Excuse.SMALL;
   }
 
   private static boolean isOfOurTime(long day) {

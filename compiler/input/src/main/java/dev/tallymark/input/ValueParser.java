@@ -35,6 +35,16 @@ record ValueParser(
       Pattern.compile("[-+]?\\d{1,40}(?:\\.\\d{0,40})?(?:[eE][-+]?\\d{1,2})?");
   private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_SEPARATORS = Pattern.compile("[-+]?\\d++[.,'\\h][\\d.,'\\h]++");
+
+  /**
+   * What becomes of a long barcode that is taken for a number, or guarded against that: 9.4E+21,
+   * 94001100.0, 9,400,110,000, ="0094" or '00940011.
+   */
+  private static final Pattern RESPELLED_DIGITS =
+      Pattern.compile(
+          "\\d(?:[.,]\\d++[eE]\\+?|[eE]\\+)0?[1-9]\\d|\\d{8,}+[.,]0++|\\d{1,3}+(?:,\\d{3}){3,}+(?:\\.0++)?"
+              + "|=\"\\w++\"|'\\d{6,}+");
+
   private static final String NO_BREAK_SPACES = "\u00A0\u2007\u202F";
 
   /** They are invisible, but part of the spelling of some words, even at their end. */
@@ -56,6 +66,12 @@ record ValueParser(
       throw new BadInput(
           line,
           "has a no-break space or another invisible character at one end of `%s`. Delete that"
+              .formatted(field.name()));
+    }
+    if (field.type() == Field.Type.SYMBOL && isRespelled(cell)) {
+      throw new BadInput(
+          line,
+          "has digits in `%s` that a spreadsheet seems to have rounded or respelled, as in 9.4E+21 or 94001100.0. Export that column as plain text. If the value is meant, give the file as JSON"
               .formatted(field.name()));
     }
     return ofText(cell, field, line);
@@ -200,6 +216,12 @@ record ValueParser(
           "has a point in `%s` that may be a thousands separator. Leave it out if it is, and otherwise add a 0 to the decimals"
               .formatted(field.name()));
     }
+  }
+
+  private static boolean isRespelled(String cell) {
+    return !isDigits(cell)
+        && !Character.isLetter(cell.charAt(0))
+        && RESPELLED_DIGITS.matcher(cell).matches();
   }
 
   private static boolean isDigits(String text) {

@@ -53,6 +53,51 @@ class FactsTest {
         .containsExactly("{\"depot\":\"d0\",\"at\":1,\"who\":\" a\\n\\\"b\\\" \"}");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "depot,who,at\nd0,\",1\nd0,secret,2\nd0,\",3\n",
+        "depot;who;at\r\nd0;\";1\r\nsecret;\";3\r\n",
+        "depot\tat\twho\rd0\t1\t\"secret\rd0\t2\t5\"\r",
+        "remark,depot,at,\n\",d0,1,\n\n\",secret,2,\n"
+      })
+  void twoStrayQuotesSwallowNoRow(String text) {
+    refuses(text, 2, "look like rows");
+  }
+
+  @Test
+  void anAddressMayHaveLinesAndCommas() throws IOException {
+    assertThat(read("depot,at,who,kg\nd0,1,\"Kim, c/o Lee\n1 Quay, Hull\nUK\",2\nd0,2,,3"))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9.40011E+21",
+        "9,40011E+21",
+        "9.40011e+21",
+        "9.40011E21",
+        "1E+15",
+        "940011000017.0",
+        "940,011,000,017",
+        "=\"00940011\"",
+        "'00940011"
+      })
+  void aBarcodeThatWasTakenForANumberIsRefusedUnlessItComesAsJson(String code) throws IOException {
+    refuses("depot;at;who\nd0;1;" + code, 2, "respelled");
+    String json = "{\"depot\":\"d0\",\"at\":1,\"who\":\"" + code.replace("\"", "\\\"") + "\"}";
+    assertThat(read(json)).containsExactly(json);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"009400110000000000000017", "1E15", "1Z999AA10123456784", "2.0", "10.0.0.1", ""})
+  void aBarcodeKeepsEveryCharacter(String code) throws IOException {
+    assertThat(read("depot,at,who\nd0,1," + code))
+        .containsExactly("{\"depot\":\"d0\",\"at\":1,\"who\":\"" + code + "\"}");
+  }
+
   @Test
   void aRefusalHasItsLineAndCauseAndNoValue() {
     refuses("secret report\n\ndepot,at\nd0,1", 1, "no title above it");

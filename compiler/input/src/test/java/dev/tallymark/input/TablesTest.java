@@ -27,7 +27,6 @@ class TablesTest {
         "R0 \t d0\t\n\nR1\td1\t",
         "\"route\"\t\"depot\"\n\"R0\"\t\"d0\"\n\"R1\"\t\"d1\"\n",
         "Depot;Route\r\nd0;R0\r\nd1;R1\r\n",
-        "R0, d0\nR1, d1\n",
         "[{\"route\": \"R0\", \"depot\": \"d0\"}, {\"route\": \"R1\", \"depot\": \"d1\"}]"
       })
   void aTableAsPeopleSaveItGivesTheSameRows(String text) throws IOException {
@@ -70,15 +69,44 @@ class TablesTest {
         .containsExactly("[Routes, ]", "[R0, d0]");
   }
 
+  @Test
+  void theUserSaysWhatTheFirstLineIsWhereNothingElseDoes() throws IOException {
+    String doubt = "line 1 may be a header or a row.*";
+    refuses("Tour,Site\nR0,d0\n", doubt, ROUTE, DEPOT);
+    refuses("Route code\tSite\nR0\td0\n", doubt, ROUTE, DEPOT);
+    refuses("routeId\nR0\n", doubt, ROUTE);
+    assertThatThrownBy(() -> read(HeaderHint.UNKNOWN, "Tour\tSite\nR0\td0\n", ROUTE, DEPOT))
+        .hasMessageMatching(doubt);
+    assertThat(read(HeaderHint.ABSENT, "R0, d0\nR1, d1\n", ROUTE, DEPOT))
+        .containsExactly("[R0, d0]", "[R1, d1]");
+    assertThat(read(HeaderHint.UNKNOWN, "R0\t7\n", ROUTE, STOPS)).containsExactly("[R0, 7]");
+    assertThat(read("Route A\nRoute B\n", ROUTE)).hasSize(2);
+  }
+
+  @Test
+  void anotherFormatsPunctuationBecomesNoValue() {
+    refuses("R0,\td0\nR1,\td1\n", "line 1 has a second delimiter.*", ROUTE, DEPOT);
+    refuses("R0,\nR1,\n", "line 1 has a second delimiter.*", ROUTE);
+    refuses("[\"R0\",\"R1\"]\n", "line 1 looks like a JSON array.*", ROUTE);
+    refuses("route,depot\n-----,-----\nR0,d0\n", "line 2 looks like a ruler.*", ROUTE, DEPOT);
+    refuses("route\nR0\n(1 row)\n", "line 3 looks like a row of totals.*", ROUTE);
+  }
+
   private static void refuses(String text, String message, Field... columns) {
     assertThatThrownBy(() -> read(text, columns)).hasMessageMatching(message);
   }
 
   private static List<String> read(String text, Field... columns) throws IOException {
+    return read(HeaderHint.BY_DELIMITER, text, columns);
+  }
+
+  private static List<String> read(HeaderHint hint, String text, Field... columns)
+      throws IOException {
     var rows =
         RowReader.ofTable(
             new ByteArrayInputStream(text.getBytes(UTF_8)),
             List.of(columns),
+            hint,
             Optional.of(TableTimeCheck.ofFleet(true)));
     var read = new ArrayList<String>();
     for (Row row = rows.next(); row != null; row = rows.next()) {

@@ -1,6 +1,9 @@
 package dev.tallymark.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.engine.files.TableFiles;
+import dev.tallymark.input.HeaderHint;
 import dev.tallymark.input.TableTimeCheck;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.ClosingClock;
@@ -17,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,6 +31,8 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   /** Only long defaults can make the rows of such a table take this much. */
   static final long MAX_ROWS_BYTES = 24 << 20;
+
+  private static final Pattern NOTHING = Pattern.compile("[\\s\\uFEFF,;|\"]*+");
 
   void put(Exchange exchange) {
     OptionalLong from = StartJson.time(exchange, "from");
@@ -59,7 +65,8 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     Exchange exchange = session.exchange();
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-    StaticTable.Rows rows = rows(text, named(exchange), TableTimeCheck.ofFleet(wallClock));
+    StaticTable.Rows rows =
+        rows(text, named(exchange), headerHint(exchange), TableTimeCheck.ofFleet(wallClock));
     var request =
         new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
     if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {
@@ -88,6 +95,15 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
         });
   }
 
+  private static HeaderHint headerHint(Exchange exchange) {
+    return switch (exchange.query("header").orElse(null)) {
+      case null -> HeaderHint.BY_DELIMITER;
+      case "absent" -> HeaderHint.ABSENT;
+      case "unknown" -> HeaderHint.UNKNOWN;
+      default -> throw new Problem(400, "`header` is absent or unknown.");
+    };
+  }
+
   private Relation named(Exchange exchange) {
     return genesis.schema().statics().stream()
         .filter(relation -> relation.name().equals(exchange.path("name")))
@@ -98,9 +114,15 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                     404, "The schema has no such static relation. GET /v1/schema lists them."));
   }
 
-  private StaticTable.Rows rows(byte[] text, Relation relation, TableTimeCheck times) {
+  private StaticTable.Rows rows(
+      byte[] text, Relation relation, HeaderHint hint, TableTimeCheck times) {
+    if (hint != HeaderHint.ABSENT && NOTHING.matcher(new String(text, UTF_8)).matches()) {
+      throw new Problem(
+          400,
+          "The file is empty, as after an export that failed. To give the table no rows, send its header alone. Nothing was changed.");
+    }
     try {
-      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES, times)
+      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES, hint, times)
           .map(tuples -> StaticTable.Rows.of(relation.name(), tuples))
           .orElseThrow(
               () ->

@@ -7,6 +7,7 @@ import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.Values;
 import dev.tallymark.input.BadInput;
 import dev.tallymark.input.Field;
+import dev.tallymark.input.HeaderHint;
 import dev.tallymark.input.Row;
 import dev.tallymark.input.RowReader;
 import dev.tallymark.input.TableTimeCheck;
@@ -54,13 +55,19 @@ public final class TableFiles {
       return List.of();
     }
     try (InputStream bytes = Lines.open(file)) {
-      return read(bytes, file, relation, schema, Long.MAX_VALUE, times).orElseThrow();
+      return read(bytes, file, relation, schema, Long.MAX_VALUE, HeaderHint.BY_DELIMITER, times)
+          .orElseThrow();
     }
   }
 
   /** Empty if the tuples would take over so many bytes, as short lines with long defaults can. */
   public static Optional<List<byte[]>> read(
-      byte[] text, Relation relation, Schema schema, long mostBytes, TableTimeCheck times)
+      byte[] text,
+      Relation relation,
+      Schema schema,
+      long mostBytes,
+      HeaderHint hint,
+      TableTimeCheck times)
       throws IOException {
     return read(
         new ByteArrayInputStream(text),
@@ -68,6 +75,7 @@ public final class TableFiles {
         relation,
         schema,
         mostBytes,
+        hint,
         Optional.of(times));
   }
 
@@ -98,6 +106,7 @@ public final class TableFiles {
       Relation relation,
       Schema schema,
       long mostBytes,
+      HeaderHint hint,
       Optional<TableTimeCheck> times)
       throws IOException {
     ColumnLayout layout = schema.layout(relation);
@@ -106,7 +115,7 @@ public final class TableFiles {
     var tuples = new ArrayList<byte[]>();
     long bytes = 0;
     try {
-      RowReader rows = RowReader.ofTable(text, fields, times);
+      RowReader rows = RowReader.ofTable(text, fields, hint, times);
       for (Row row = rows.next(); row != null; row = rows.next()) {
         tuples.add(tuple(row, layout));
         bytes += tuples.getLast().length;

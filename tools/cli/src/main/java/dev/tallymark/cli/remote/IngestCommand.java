@@ -1,7 +1,6 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
-import dev.tallymark.input.TimeUnitCheck.Calendar;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -148,7 +147,7 @@ public final class IngestCommand extends RemoteCommand {
               + ".");
     }
     receipt = new Receipt(Optional.ofNullable(lateFile));
-    StreamFiles reader = streams.reader(stream, reading, streams.calendar());
+    StreamFiles reader = streams.reader(stream, reading);
     checkFiles(fleet, reader);
     var sender = new FactSender(fleet, receipt, latePolicy());
     boolean complete = false;
@@ -208,8 +207,7 @@ public final class IngestCommand extends RemoteCommand {
               options.work(),
               streams.known(),
               reading,
-              // The depots are about to follow the time of day.
-              name -> streams.reader(name, reading, Calendar.REAL),
+              name -> streams.reader(name, reading),
               SortedHistory.Limits.USUAL);
       var load = new HistoryLoad(options, fleet, receipt, latePolicy(), this::note);
       String outcome = load.run(sorted);

@@ -5,6 +5,7 @@ import dev.tallymark.input.TextInput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,25 @@ public final class StaticCommand extends RemoteCommand {
           "It holds for the answers that become final after this time. Default: the earliest time that no subscriber has passed.")
   private @Nullable Long from;
 
+  @Option(
+      names = "--no-header",
+      description =
+          "The first line is a row. A table of symbols alone needs this or a header, unless it has tabs and its name ends in .facts.")
+  private boolean noHeader;
+
+  private String query(String file) {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (from != null) {
+      query.add("from=" + from);
+    }
+    if (noHeader) {
+      query.add("header=absent");
+    } else if (!file.endsWith(".facts") && !file.endsWith(".facts.gz")) {
+      query.add("header=unknown");
+    }
+    return query.toString();
+  }
+
   private static String textOf(String file) {
     try (InputStream bytes = file.equals("-") ? System.in : TextInput.open(Path.of(file))) {
       return TextInput.readAll(bytes);
@@ -64,20 +84,20 @@ public final class StaticCommand extends RemoteCommand {
       }
       return show(reply, () -> table.print(out()));
     }
-    JsonNode reply =
-        fleet.asAdmin().call("PUT", from == null ? path : path + "?from=" + from, textOf(file));
+    JsonNode reply = fleet.asAdmin().call("PUT", path + query(file), textOf(file));
     reply.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(
         reply,
         () ->
             say(
-                "%s has version %d, for %s. It is read by %s."
+                "%s has version %d, for %s. It is read by %s, and has %s."
                     .formatted(
                         name,
                         reply.path("version").asInt(),
                         reply.path("from").isNumber()
                             ? "the answers after " + VersionCommands.time(reply.path("from"))
                             : "all answers",
-                        Table.count(reply.path("programs").size(), "program"))));
+                        Table.count(reply.path("programs").size(), "program"),
+                        Table.count(reply.path("rows").asInt(), "row"))));
   }
 }

@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,30 +32,25 @@ final class StreamFiles {
   record Options(
       Optional<Character> delimiter, List<String> ignored, Optional<TimeUnit> timeUnit) {}
 
-  /** The depots that rows may name, and the times that those go by. */
-  record Destination(Set<String> depots, TimeUnitCheck.Calendar calendar) {}
-
   @FunctionalInterface
   interface Sink {
     void take(Row row) throws InterruptedException;
   }
 
   private final Options options;
-  private final Destination destination;
+  private final Set<String> depots;
   private final Fields fields;
   private final int owner;
   private final int clock;
   private final TimeUnitCheck units;
 
-  /** {@code columns} are as {@code GET /v1/schema} lists them. */
+  /**
+   * {@code columns} are as {@code GET /v1/schema} lists them. Rows may name only {@code depots}.
+   */
   StreamFiles(
-      String stream,
-      JsonNode columns,
-      Fields.Newest newest,
-      Options options,
-      Destination destination) {
+      String stream, JsonNode columns, Fields.Newest newest, Options options, Set<String> depots) {
     this.options = options;
-    this.destination = destination;
+    this.depots = depots;
     List<Field> known = Field.listOf(columns);
     List<String> ignored =
         options.ignored.stream()
@@ -74,7 +67,7 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
-    units = new TimeUnitCheck(LocalDate.now(ZoneOffset.UTC));
+    units = new TimeUnitCheck();
   }
 
   /** Unlike a pipe. */
@@ -94,11 +87,11 @@ final class StreamFiles {
       for (Row row = rows.next(); row != null; row = rows.next()) {
         check(row);
         if (isPipe) {
-          units.require(destination.calendar);
+          units.require();
         }
         sink.take(row);
       }
-      units.require(destination.calendar);
+      units.require();
       units.forgetDoubts();
     } catch (BadInput e) {
       throw new Failure(Exit.NO, e.describe(nameOf(file)) + ".");
@@ -120,14 +113,14 @@ final class StreamFiles {
   }
 
   private void check(Row row) throws BadInput {
-    if (!destination.depots.contains(depotOf(row))) {
+    if (!depots.contains(depotOf(row))) {
       throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
     }
     if (options.timeUnit.isEmpty()) {
       units.see(row, fields, clock);
     }
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
-      units.require(destination.calendar); // nanoseconds are the likely cause
+      units.require(); // nanoseconds are the likely cause
       throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");
     }
   }

@@ -3,7 +3,6 @@ package dev.tallymark.cli.remote;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.input.Field;
-import dev.tallymark.input.TimeUnitCheck.Calendar;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.LinkedHashMap;
@@ -33,15 +32,6 @@ final class Streams {
     return fleet.urls().isEmpty()
         ? Set.copyOf(fleet.depots())
         : Set.of(firstReply.path("depot").asString());
-  }
-
-  Calendar calendar() {
-    if (firstReply.path("clock").asString("").equals("wall")
-        || firstReply.path("fleet_clock").asString("").equals("wall")) {
-      return Calendar.REAL;
-    }
-    JsonNode close = firstReply.path("greatest_close");
-    return close.isNumber() ? Calendar.closedThrough(close.asLong()) : Calendar.UNKNOWN;
   }
 
   /** The columns of each stream, by its name. */
@@ -78,13 +68,13 @@ final class Streams {
     return Field.listOf(requireNonNull(columns.get(stream)));
   }
 
-  StreamFiles reader(String stream, StreamFiles.Options options, Calendar calendar) {
+  StreamFiles reader(String stream, StreamFiles.Options options) {
     return new StreamFiles(
         stream,
         requireNonNull(known().get(stream)),
         () -> newestColumns(stream),
         options,
-        new StreamFiles.Destination(depots(), calendar));
+        depots());
   }
 
   private static Map<String, JsonNode> columnsIn(JsonNode schema) {

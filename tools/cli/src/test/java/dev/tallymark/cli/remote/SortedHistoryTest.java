@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.cli.remote.SortedRun.Dated;
 import dev.tallymark.input.Field;
-import dev.tallymark.input.TimeUnitCheck;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,7 +121,7 @@ class SortedHistoryTest {
     var newest = new ArrayList<>(Field.listOf(COLUMNS));
     newest.add(new Field("kg", Field.Type.NUMBER, true));
     var options = new StreamFiles.Options(Optional.empty(), List.of(ignored), Optional.empty());
-    var fleet = new StreamFiles.Destination(Set.of("d0", "d1"), TimeUnitCheck.Calendar.REAL);
+    var fleet = Set.of("d0", "d1");
     return new SortedHistory(
         directory,
         directory.resolve(".sorted"),
