@@ -218,7 +218,9 @@ class IngestTest {
             request.target().equals("/v1/schema")
                 ? Reply.ok(SCHEMA.formatted("'greatest_close': 5000,", ""))
                 : depot(request);
-    ingest(closedIn1970, "scan", file).exits(0);
+    assertThat(ingest(closedIn1970, "scan", file).exits(1)).contains("looks like seconds");
+    assertThat(stored).isEmpty();
+    ingest(closedIn1970, "scan", file, "--time-unit", "ms").exits(0);
     assertThat(stored).singleElement().asString().endsWith(seconds + "}");
   }
 
