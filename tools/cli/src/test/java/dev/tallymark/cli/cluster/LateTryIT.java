@@ -44,7 +44,7 @@ class LateTryIT {
       String urls = "http://localhost:" + line.getAddress().getPort() + "," + tally.url();
       String source = ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.\n";
       Path rules = Files.writeString(temp.resolve("added.dl"), source);
-      Path table = Files.writeString(temp.resolve("region"), "d000\tmistake\n");
+      Path table = Files.writeString(temp.resolve("region.facts"), "d000\tmistake\n");
       tally.insist("PUT", "/v1/programs/deleted", source);
       tally.insist("PUT", "/v1/programs/by-python", source);
 
