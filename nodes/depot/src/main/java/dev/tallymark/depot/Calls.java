@@ -5,6 +5,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +18,9 @@ final class Calls {
     boolean attempt(long id, Request request);
 
     String whyUnanswered();
+
+    /** The age of the oldest call here whose facts may not have reached the owner. */
+    void factsUnderWay(OptionalLong ageMillis);
   }
 
   private static final long DEADLINE_MILLIS = 4000;
@@ -48,6 +52,11 @@ final class Calls {
   private final Route route;
   private final Alarm sweep;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final AwaitedCalls<Depot.Upload> uploads = new AwaitedCalls<>();
+
+  /** When each call with facts came that has been forwarded, or waits for an owner. */
+  private final Map<Long, Long> forwarded = new LinkedHashMap<>();
+
   private long nextId;
   private long weight;
   private long sweepDue = Long.MAX_VALUE;
@@ -59,9 +68,36 @@ final class Calls {
     nextId = host.random().nextLong(); // so that an answer to an earlier process matches nothing
   }
 
+  Depot.Upload upload() {
+    long began = clock.steadyMillis();
+    return new Depot.Upload() {
+      @Override
+      public void progressed() {
+        long now = clock.steadyMillis();
+        uploads.reported(this, now, OptionalLong.of(now - began));
+        report();
+      }
+
+      @Override
+      public void ended() {
+        uploads.reported(this, clock.steadyMillis(), OptionalLong.empty());
+        report();
+      }
+    };
+  }
+
+  private void report() {
+    long now = clock.steadyMillis();
+    long first = forwarded.isEmpty() ? Long.MAX_VALUE : forwarded.values().iterator().next();
+    long came = Math.min(first, uploads.oldest(now).orElse(Long.MAX_VALUE));
+    route.factsUnderWay(
+        came == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(now - came));
+  }
+
   /** Returns false, and does nothing, if too much is waiting already. */
   boolean submit(Request request, Consumer<Response> done) {
-    var call = new Call(request, done, clock.steadyMillis());
+    long now = clock.steadyMillis();
+    var call = new Call(request, done, now);
     if (calls.size() >= MAX_CALLS || weight > MAX_WEIGHT) {
       return false;
     }
@@ -69,6 +105,10 @@ final class Calls {
     calls.put(id, call);
     weight += call.weight;
     attempt(id, call);
+    if (call.nextAttempt != Long.MAX_VALUE && request.hasFacts()) {
+      // It may be the oldest upload, which ends next.
+      forwarded.put(id, uploads.oldest(now).orElse(now));
+    }
     sweepLater();
     return true;
   }
@@ -82,6 +122,9 @@ final class Calls {
         sweepDue = Long.MAX_VALUE;
       }
       call.done.accept(response);
+      if (forwarded.remove(id) != null) {
+        report();
+      }
     }
   }
 
@@ -124,6 +167,7 @@ final class Calls {
                 attempt(id, call);
               }
             });
+    report();
     sweepLater();
   }
 }

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Time;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -10,7 +11,8 @@ import java.util.function.LongSupplier;
  * Closes all streams by the clock: on each second, through that second less the allowance.
  *
  * <p>The allowance is for scanners whose facts are being taken. So it does not close while facts
- * cannot be, and afterwards waits for the backlog (I2).
+ * cannot be, and afterwards waits for the backlog (I2). Nor does the time count that a call spends
+ * within the site: closes go by when the oldest call came that is still under way.
  */
 final class Closer {
   private static final long SECOND = 1000;
@@ -39,6 +41,9 @@ final class Closer {
   /** Long enough for a scanner that was told to try again in a second. */
   private static final long RETRY_GRACE_MILLIS = 1200;
 
+  /** The same on a site that is so busy that it turns calls away. */
+  private static final long BUSY_RETRY_GRACE_MILLIS = 2000;
+
   private static final long MAX_GRACE_MILLIS = 10_000;
 
   /** While the backlog keeps coming, a grace stretches to this many times its length. */
@@ -49,6 +54,7 @@ final class Closer {
   private final Clock clock;
   private final Lead lead;
   private final LongConsumer close;
+  private final AwaitedCalls<String> awaited = new AwaitedCalls<>();
   private long allowance;
   private boolean stopped;
 
@@ -73,9 +79,6 @@ final class Closer {
 
   /** The site's time of day less the steady time, when it last looked. */
   private long timeOffset;
-
-  /** Facts up to this time are backlog: but for the grace they would be late. */
-  private long backlogThrough = Time.NEVER;
 
   Closer(Clock clock, Lead lead, long allowance, LongConsumer close) {
     this.clock = clock;
@@ -106,12 +109,17 @@ final class Closer {
 
   /** A scanner has been told to try again. */
   void turnedAway() {
-    hold(RETRY_GRACE_MILLIS);
+    hold(BUSY_RETRY_GRACE_MILLIS);
   }
 
-  /** Facts were taken, the oldest with this clock. */
+  /** The age of the oldest call at that node whose facts may not be in the log yet. */
+  void factsUnderWay(String node, OptionalLong ageMillis) {
+    awaited.reported(node, clock.steadyMillis(), ageMillis);
+  }
+
+  /** Facts were taken, the oldest with this clock. Backlog is what only the grace let in. */
   void took(LongSupplier oldest) {
-    if (isHolding() && oldest.getAsLong() <= backlogThrough) {
+    if (isHolding() && oldest.getAsLong() <= lead.now() - allowance) {
       unansweredBatches++;
       // By the next task the facts are in the log.
       lead.later(0, () -> lead.whenCommitted(this::answered));
@@ -132,7 +140,10 @@ final class Closer {
       return;
     }
     long steady = clock.steadyMillis();
-    pausedMillis += steady - due > PAUSE_MILLIS ? steady - due : 0;
+    if (steady - due > PAUSE_MILLIS) {
+      pausedMillis += steady - due;
+      awaited.paused(steady - due);
+    }
     if (lead.stalledMillis() > STALL_MILLIS) {
       stalledMillis = Math.max(stalledMillis, lead.stalledMillis());
       sleep(RECHECK_MILLIS);
@@ -158,8 +169,22 @@ final class Closer {
       return;
     }
     long now = lead.now();
-    close.accept(now - Math.floorMod(now, SECOND) - allowance);
+    long came = awaited.oldest(steady).orElse(Long.MAX_VALUE);
+    // A quick call delays no close, unless it came during a grace.
+    boolean mayBringBacklog = came <= holdUntil;
+    if (mayBringBacklog || came < steady - PAUSE_MILLIS) {
+      if (!mayBringBacklog) {
+        closeAsAt(now - (steady - came));
+      }
+      sleep(SHORT_GRACE_MILLIS);
+      return;
+    }
+    closeAsAt(now);
     sleep(SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
+  }
+
+  private void closeAsAt(long timeOfDay) {
+    close.accept(timeOfDay - Math.floorMod(timeOfDay, SECOND) - allowance);
   }
 
   /** The grace starts when the stall ends, and not at the next look. */
@@ -193,11 +218,10 @@ final class Closer {
 
   private void hold(long grace) {
     long steady = clock.steadyMillis();
+    stretchMillis = Math.max(isHolding() ? stretchMillis : SHORT_GRACE_MILLIS, grace / 4);
     holdUntil = Math.max(holdUntil, steady + grace);
     holdLimit =
         Math.max(holdLimit, steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
-    stretchMillis = Math.max(SHORT_GRACE_MILLIS, grace / 4);
-    backlogThrough = lead.now() - allowance;
   }
 
   private void sleep(long millis) {

@@ -84,6 +84,22 @@ public interface Depot {
   /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
   void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
 
+  /** An append whose body is being read. While it progresses, closes by the clock wait for it. */
+  interface Upload {
+    default void progressed() {}
+
+    /** Its facts have been given to the depot, or never will be. */
+    default void ended() {}
+  }
+
+  /** An append has begun to arrive. */
+  default Upload upload() {
+    return new Upload() {};
+  }
+
+  /** An append was refused for lack of room before it got here, and will be sent again. */
+  default void turnedAway() {}
+
   void close(long through, List<Integer> streams, Consumer<Reply> done);
 
   /** A close that may be in the future. It waits a few seconds for the tally nodes to save it. */

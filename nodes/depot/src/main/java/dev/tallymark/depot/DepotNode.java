@@ -277,18 +277,34 @@ public final class DepotNode implements Depot {
   }
 
   private void submit(Request request, Consumer<Response> done) {
-    Reply refusal;
+    Consumer<Response> answer =
+        response -> {
+          if (request.hasFacts()
+              && response instanceof Response.Replied(Reply reply)
+              && (reply instanceof Overloaded || reply instanceof Unavailable)) {
+            turnedAway();
+          }
+          done.accept(response);
+        };
     if (site != null && site.member.longOutOfStep()) {
-      refusal = new Unavailable(trouble().orElseThrow());
-    } else if (calls.submit(request, done)) {
-      return;
-    } else {
-      refusal = new Overloaded();
+      answer.accept(new Response.Replied(new Unavailable(trouble().orElseThrow())));
+    } else if (!calls.submit(request, answer)) {
+      answer.accept(new Response.Replied(new Overloaded()));
     }
+  }
+
+  @Override
+  public Upload upload() {
+    return calls.upload();
+  }
+
+  @Override
+  public void turnedAway() {
     if (owner != null) {
       owner.turnedAway();
+    } else if (site != null) {
+      site.delays.turnedAway();
     }
-    done.accept(new Response.Replied(refusal));
   }
 
   private void receive(String from, byte[] body) {
@@ -336,6 +352,7 @@ public final class DepotNode implements Depot {
     final String depot;
     final Member member;
     final Forwarded forwarded;
+    final DelayReports delays;
     final DisclosureThread disclosure;
     final LaneFeeds feeds;
 
@@ -343,6 +360,7 @@ public final class DepotNode implements Depot {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
+      delays = new DelayReports(host.clock(), member);
       disclosure = new DisclosureThread(host, genesis, catalog, depot, cipher);
       BooleanSupplier isHeld = () -> requireNonNull(owner).holdsFeeds();
       var parts =
@@ -431,6 +449,20 @@ public final class DepotNode implements Depot {
     }
 
     @Override
+    public void peerHasFactsUnderWay(String from, OptionalLong ageMillis) {
+      if (owner != null) {
+        owner.factsUnderWay(from, ageMillis);
+      }
+    }
+
+    @Override
+    public void peerTurnedAway() {
+      if (owner != null) {
+        owner.turnedAway();
+      }
+    }
+
+    @Override
     public boolean holdsCalls() {
       return !calls.isEmpty();
     }
@@ -469,6 +501,15 @@ public final class DepotNode implements Depot {
         site.member.call(id, withSchemaIfNew(request).encode());
       }
       return false;
+    }
+
+    @Override
+    public void factsUnderWay(OptionalLong ageMillis) {
+      if (owner != null) {
+        owner.factsUnderWay(host.name(), ageMillis);
+      } else if (site != null) {
+        site.delays.factsUnderWay(ageMillis);
+      }
     }
 
     @Override

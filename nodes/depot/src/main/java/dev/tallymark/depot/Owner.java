@@ -125,7 +125,7 @@ final class Owner {
       adoptFleetsClock();
     }
     closeAll(joinedAt);
-    followClockSetting(log.prefix(log.length()).horizon());
+    followClockSetting(ClosesReporter.leastFinite(log.marks()));
     pause.start();
     reporter.report();
     lead.whenCommitted(clockReporter::report);
@@ -228,10 +228,18 @@ final class Owner {
     }
   }
 
+  void factsUnderWay(String node, OptionalLong ageMillis) {
+    if (closer != null) {
+      closer.factsUnderWay(node, ageMillis);
+    }
+  }
+
   /** Calls back once, or never if the session ends first. */
   void carryOut(Request request, Consumer<Response> done) {
     if (!hasRoomFor(request.weight())) {
-      turnedAway();
+      if (request.hasFacts()) {
+        turnedAway();
+      }
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
     }

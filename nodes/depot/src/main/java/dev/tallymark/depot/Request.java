@@ -36,6 +36,15 @@ sealed interface Request {
   /** With no change it only reads. */
   record ChangeSources(SourceState change) implements Request {}
 
+  default boolean hasFacts() {
+    return switch (this) {
+      case Append _ -> true;
+      case FromSource(_, AppendOrClose request) -> request.hasFacts();
+      case UnderSchema(_, Request request) -> request.hasFacts();
+      default -> false;
+    };
+  }
+
   default long weight() {
     return switch (this) {
       case Append append -> Entries.weight(append.rows());

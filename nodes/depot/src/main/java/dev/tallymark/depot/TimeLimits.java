@@ -68,8 +68,12 @@ final class TimeLimits {
         : Time.FOR_EVER;
   }
 
+  /** Of two clocks that agree, a caller may have read either. */
   long latestClose() {
-    return closesByClock() ? lead.now() : latest(AHEAD_MILLIS);
+    if (!closesByClock()) {
+      return latest(AHEAD_MILLIS);
+    }
+    return lead.time().isDisputed() ? lead.now() : lead.time().latest();
   }
 
   long latestCloseAhead() {

@@ -16,6 +16,7 @@ import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ public final class Member {
     void called(String from, long id, byte[] request);
 
     void answered(long id, byte[] result);
+
+    void peerHasFactsUnderWay(String from, OptionalLong ageMillis);
+
+    void peerTurnedAway();
 
     /** Whether any of this node's clients waits for an answer. */
     boolean holdsCalls();
@@ -188,6 +193,22 @@ public final class Member {
     expectWordIn(0);
   }
 
+  public void reportFactsUnderWay(OptionalLong ageMillis) {
+    tellOwnerIfHeard(new Message.FactsUnderWay(ageMillis));
+  }
+
+  public void reportTurnedAway() {
+    tellOwnerIfHeard(new Message.TurnedAway());
+  }
+
+  /** A node that can send but not receive fails every call, and must not stop the closes. */
+  private void tellOwnerIfHeard(Message message) {
+    if (peers.has(owner())
+        && peers.get(owner()).heardAt > self.host.clock().steadyMillis() - IN_STEP_MILLIS) {
+      self.send(owner(), message);
+    }
+  }
+
   /** The socket of another node has closed. */
   public void hungUp(String node) {
     if (peers.has(node) && peers.includeSpares() && !isRetired()) {
@@ -336,6 +357,8 @@ public final class Member {
       }
       case Message.Want want -> mending.receive(from.name, want);
       case Message.Offer offer -> mending.receive(from.name, offer);
+      case Message.FactsUnderWay(OptionalLong age) -> listener.peerHasFactsUnderWay(from.name, age);
+      case Message.TurnedAway() -> listener.peerTurnedAway();
       case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);

@@ -7,6 +7,7 @@ import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.LogPoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What the nodes of a site say to each other. Any of it may be lost, repeated or very old. */
 sealed interface Message {
@@ -101,6 +102,12 @@ sealed interface Message {
 
   /** A call of this weight is about to occupy the members, so silence means less for a while. */
   record Heavy(long weight) implements Message {}
+
+  /** To the owner: the age of the sender's oldest call whose facts are still on their way. */
+  record FactsUnderWay(OptionalLong ageMillis) implements Message {}
+
+  /** To the owner: the sender has told a scanner to try again. */
+  record TurnedAway() implements Message {}
 
   /**
    * Asks whether the receiver runs. The sender misses a word of its partner's, or of the owner's.

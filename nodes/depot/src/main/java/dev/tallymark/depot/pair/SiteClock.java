@@ -9,10 +9,10 @@ import java.util.TreeMap;
 /**
  * The time of day, such that one member's clock cannot lead the depot astray.
  *
- * <p>There are three witnesses: this member's clock, its partner's, and the steady time since one
- * of them was last confirmed. The middle one is believed. A clock is confirmed when the other
- * member's agrees with it, or else when those of half the tally nodes do. Until then the earlier
- * one is believed: a late close costs time, but an early one refuses facts for good.
+ * <p>There are three witnesses: this member's clock, its partner's, and the steady time since a
+ * time was last confirmed. The middle one is believed. It is confirmed when the members' clocks
+ * agree. If they do not, the one is that half the tally nodes side with. Until then the earlier
+ * clock is believed: a late close costs time, but an early one refuses facts for good.
  */
 public final class SiteClock {
   private static final long AGREEMENT_MILLIS = 1000;
@@ -38,7 +38,7 @@ public final class SiteClock {
   void heard(long partnerWallMillis) {
     partner = partnerWallMillis - clock.steadyMillis();
     if (!isDisputed()) {
-      agreed = OptionalLong.of(own());
+      agreed = OptionalLong.of(middle());
       witnesses.clear();
     }
   }
@@ -60,10 +60,13 @@ public final class SiteClock {
 
   /** Only once the partner has been heard. */
   long now() {
+    return clock.steadyMillis() + middle();
+  }
+
+  private long middle() {
     long own = own();
     long earlier = Math.min(own, partner);
-    return clock.steadyMillis()
-        + Math.clamp(agreed.orElse(earlier), earlier, Math.max(own, partner));
+    return Math.clamp(agreed.orElse(earlier), earlier, Math.max(own, partner));
   }
 
   /** The later of the two clocks, for whoever must not refuse a true time as being ahead. */

@@ -10,6 +10,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The binary form of a {@link Message}. */
 final class Wire {
@@ -49,6 +50,8 @@ final class Wire {
       }
       case Message.Ping _ -> out.octet(15);
       case Message.Pong _ -> out.octet(16);
+      case Message.FactsUnderWay m -> out.octet(30).natural(m.ageMillis().orElse(-1) + 1);
+      case Message.TurnedAway _ -> out.octet(31);
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
       case Message.Gone m -> out.octet(3).fixed(m.session());
@@ -130,6 +133,11 @@ final class Wire {
               in.natural(),
               in.signed());
       case 10 -> new Message.Ack(in.fixed(), in.natural(), in.natural(), in.natural(), in.signed());
+      case 30 -> {
+        long age = in.natural() - 1;
+        yield new Message.FactsUnderWay(age < 0 ? OptionalLong.empty() : OptionalLong.of(age));
+      }
+      case 31 -> new Message.TurnedAway();
       case 11 -> new Message.Heavy(in.natural());
       case 12 -> new Message.Rebase(in.fixed(), Base.read(in));
       case 13 -> {

@@ -120,11 +120,16 @@ final class DepotCalls {
                 facts.finish(),
                 late.map("keep"::equals),
                 offsets.map(OffsetsLine::step));
+    var watch = new UploadWatch(exchange, supervisor);
+    Consumer<byte[]> read = offsets.isPresent() ? offsets.get() : parse;
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
-        offsets.isPresent() ? offsets.get() : parse,
-        () -> whenParsed(exchange, schema, stream, facts, parse, store));
+        read.andThen(_ -> watch.progressed()),
+        () -> {
+          whenParsed(exchange, schema, stream, facts, parse, store);
+          watch.ended();
+        });
   }
 
   /** Whoever can move a source's offsets can make it skip records. */

@@ -1,0 +1,125 @@
+package dev.tallymark.depot;
+
+import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Closes by the clock do not overtake a scan that the depot itself has kept waiting. */
+class PunctualScansTest {
+  private static final String LARGE = "x".repeat(5000);
+
+  private final Rig rig = Rig.wall(1);
+
+  PunctualScansTest() {
+    rig.world.run(5000);
+  }
+
+  @Test
+  void aCallThatIsSlowToReachTheOwnerIsWaitedFor() {
+    Runnable mend = loseLargeMessages();
+    var replies = new ArrayList<Depot.Reply>();
+    var rows = List.of(scan(LARGE, rig.world.wallMillis()));
+    rig.b.call(node -> node.append(Scans.SCAN, rows, false, replies::add));
+    rig.world.run(3500);
+    mend.run();
+    rig.world.run(2000);
+
+    assertThat(replies).containsExactly(Rig.acked(1));
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void soIsTheRetryOfOneThatAnyNodeGaveUp() {
+    for (var asked : List.of(rig.b, rig.spare())) {
+      Runnable mend = loseLargeMessages();
+      byte[] row = scan(LARGE, rig.world.wallMillis());
+      assertThat(rig.append(asked, row)).isInstanceOf(Depot.Unavailable.class);
+      rig.world.run(1000);
+      assertThat(rig.append(asked, row)).isInstanceOf(Depot.Unavailable.class);
+      mend.run();
+      rig.world.run(1000);
+      assertThat(rig.append(asked, row)).isEqualTo(Rig.acked(1));
+      rig.world.run(3000);
+      assertThat(lagOfCloses(rig)).isLessThan(1100);
+    }
+  }
+
+  @Test
+  void anUploadIsWaitedForOnlyWhileItProgresses() {
+    for (var asked : rig.site) {
+      byte[] row = scan("P", rig.world.wallMillis());
+      Depot.Upload upload = asked.node().upload();
+      for (int piece = 0; piece < 20; piece++) {
+        asked.call(_ -> upload.progressed());
+        rig.world.run(400);
+      }
+      assertThat(rig.append(asked, row)).isEqualTo(Rig.acked(1));
+      rig.world.run(2500);
+      assertThat(lagOfCloses(rig)).isLessThan(1100);
+    }
+  }
+
+  @Test
+  void aSpareThatHearsNothingDoesNotHoldTheCloses() {
+    var _ = rig.world.network().lose(message -> message.to().equals(rig.spare().name()));
+    for (int i = 0; i < 5; i++) {
+      rig.append(rig.spare(), scan("P" + i, rig.world.wallMillis()));
+    }
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void aStreamThatIsClosedAheadLeavesTheOthersTheirGrace() {
+    Rig pair = Rig.wall(0);
+    pair.world.run(5000);
+    long out = pair.world.wallMillis();
+    pair.a.call(node -> node.closeAhead(out + 86_400_000, List.of(Scans.SCAN_LATE), _ -> {}));
+    pair.world.run(100);
+    outage(pair, 30_000);
+    pair.world.run(4000);
+    assertThat(pair.append(pair.a, scan("P", out + 1000))).isEqualTo(Rig.acked(1));
+  }
+
+  @Test
+  void scansThatQueueBehindABacklogAreBacklogToo() {
+    Rig pair = Rig.wall(0);
+    pair.world.run(5000);
+    long at = pair.world.wallMillis();
+    outage(pair, 20_000);
+    for (; at < pair.world.wallMillis(); at += 1000) {
+      assertThat(pair.append(pair.a, scan("P", at))).isEqualTo(Rig.acked(1));
+      pair.world.run(600);
+    }
+  }
+
+  @Test
+  void oneClockThatIsUnderASecondFastClosesNothingEarly() {
+    for (var member : List.of(rig.a, rig.b)) {
+      member.jumpClock(900);
+      for (int i = 0; i < 100; i++) {
+        rig.world.run(50);
+        assertThat(lagOfCloses(rig)).isBetween(0L, 1100L);
+      }
+      member.setClockRight();
+      rig.world.run(2000);
+    }
+  }
+
+  private Runnable loseLargeMessages() {
+    return rig.world.network().lose(message -> message.body().length > LARGE.length());
+  }
+
+  private static void outage(Rig pair, long millis) {
+    pair.b.crash();
+    pair.world.run(millis);
+    pair.b.start();
+    pair.serving();
+  }
+
+  private static long lagOfCloses(Rig of) {
+    return of.world.wallMillis() - Rig.ALLOWANCE - of.history.closedThrough();
+  }
+}
