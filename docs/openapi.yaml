@@ -116,7 +116,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
-        - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
+        - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
@@ -127,7 +127,7 @@ paths:
         '400': {$ref: '#/components/responses/Problem', description: 'That `line` is malformed.'}
         '403': {$ref: '#/components/responses/Problem', description: 'That `line` is another depot''s.'}
         '409': {$ref: '#/components/responses/Problem', description: 'The lines in `late` are late.'}
-        '412': {$ref: '#/components/responses/Problem', description: 'The depot lacks the offsets in `after`.'}
+        '412': {$ref: '#/components/responses/Problem', description: 'The depot lacks the offsets in `after`, or has one in `before`.'}
         '413': {$ref: '#/components/responses/Problem', description: 'The body is over 16 MiB.'}
         default: {$ref: '#/components/responses/Problem'}
     get:
@@ -213,7 +213,7 @@ paths:
     put:
       operationId: noteSource
       tags: [depot]
-      summary: 'Set a source''s note, or its offsets'
+      summary: 'Set a source''s note, its offsets or its claims'
       description: Takes this depot's token.
       parameters:
         - {$ref: '#/components/parameters/IfMatch'}
@@ -227,6 +227,7 @@ paths:
                 source: {type: string}
                 id: {type: string, description: 'The note of that `source`. An empty one removes it.'}
                 offsets: {type: object, description: 'As Offsets, where a null removes its partition.'}
+                claims: {type: object, description: 'The stream that each log feeds. A null or an empty name withdraws its claim.'}
       responses:
         '200':
           description: 'The change is durable on both members.'
@@ -1712,8 +1713,9 @@ components:
     Sources:
       type: object
       additionalProperties: false
-      required: [ids, offsets]
+      required: [ids, offsets, claims]
       properties:
+        claims: {type: object, additionalProperties: {type: string}, description: 'The stream that each log feeds, by a name such as GROUP/TOPIC.'}
         ids: {type: object, additionalProperties: {type: string}}
         offsets: {$ref: '#/components/schemas/Offsets'}
     Offsets:
@@ -1755,6 +1757,7 @@ components:
         through: {$ref: '#/components/schemas/TimeIn'}
         streams: {type: array, items: {type: string}}
         after: {$ref: '#/components/schemas/Offsets'}
+        claims: {type: array, items: {type: string}, description: 'Those that it speaks for. All others then hold it back, and the reply says how far it went.'}
         ahead: {type: boolean, description: 'Allows a time in the future. It takes the admin''s token.'}
     Held:
       type: object

@@ -52,7 +52,8 @@ class SourceOffsetsTest {
     ScriptedFleet.site("d000").forEach(node -> fleet.member(node).powerCut());
     ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
     fleet.world.run(20_000);
-    var all = new SourceState(Map.of("g/scans", "second", "g//closes", "only"), offsets, 2);
+    var all =
+        new SourceState(Map.of("g/scans", "second", "g//closes", "only"), offsets, Map.of(), 2);
     assertThat(change("d000-a", SourceState.NONE)).isEqualTo(new Depot.Sources(all));
 
     assertThat(close(Map.of("g/scans/7", new SourceOffset("id", 2, 8, HOUR))))
@@ -71,7 +72,11 @@ class SourceOffsetsTest {
   }
 
   private Depot.Reply close(Map<String, SourceOffset> after) {
-    return call("d000-b", (node, done) -> node.closeAfter(after, 101 * HOUR, List.of(0), done));
+    return call(
+        "d000-b",
+        (node, done) ->
+            node.closeFromSource(
+                SourceStep.ofClose(after, List.of()), 101 * HOUR, List.of(0), done));
   }
 
   private Depot.Reply change(String member, SourceState change) {

@@ -4,7 +4,6 @@ import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -45,8 +44,8 @@ public interface Depot {
   record FarAhead(List<Integer> lines, long latest) implements Reply {}
 
   /**
-   * Durable on both members: each stream asked for is closed through at least this time. {@code
-   * standing} is the least close that they now have, which may be later.
+   * Durable on both members: {@code standing} is the least close that the streams asked for now
+   * have. It may be later than {@code through}, and earlier only if a {@link SourceClaim} says so.
    */
   record Closed(long through, long standing) implements Reply {
     public Closed(long through) {
@@ -66,7 +65,9 @@ public interface Depot {
   /** All that the depot keeps for its sources, which is durable on both members. */
   record Sources(SourceState state) implements Reply {}
 
-  /** Nothing was done, because the log lacks offsets that the call relies on. */
+  /**
+   * Nothing was done, because the log lacks offsets that the call relies on, or has its records.
+   */
   record BehindSource() implements Reply {}
 
   /** Nothing was done, and asking again will not help. */
@@ -142,9 +143,8 @@ public interface Depot {
   void appendFromSource(
       SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
 
-  /** As {@link #close}, if the log has at least these offsets. */
-  void closeAfter(
-      Map<String, SourceOffset> offsets, long through, List<Integer> streams, Consumer<Reply> done);
+  /** As {@link #close}, if the log has the step's offsets, and as far as claims allow. */
+  void closeFromSource(SourceStep step, long through, List<Integer> streams, Consumer<Reply> done);
 
   /** What has left the whole site, by account. Empty if this node's copy may be old. */
   default void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {

@@ -25,7 +25,6 @@ import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -204,12 +203,8 @@ public final class DepotNode implements Depot {
   }
 
   @Override
-  public void closeAfter(
-      Map<String, SourceOffset> offsets,
-      long through,
-      List<Integer> closing,
-      Consumer<Reply> done) {
-    var step = new SourceStep(offsets, Map.of());
+  public void closeFromSource(
+      SourceStep step, long through, List<Integer> closing, Consumer<Reply> done) {
     submitClose(new Request.FromSource(step, new Request.Close(through, closing)), closing, done);
   }
 

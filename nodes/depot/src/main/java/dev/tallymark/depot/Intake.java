@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -127,6 +128,21 @@ final class Intake {
     return new Decision(entries, decision.reply());
   }
 
+  /** Each stream is closed only as far as all that feed it have asked for. */
+  Decision closeFromSource(SourceStep step, long through, List<Integer> named) {
+    Optional<List<Entry>> claims =
+        sources.entriesFor(
+            sources.heldBack(
+                step, through, named.equals(Depot.ALL_STREAMS) ? streams.all() : named));
+    if (claims.isEmpty()) {
+      return noRoomForSources();
+    }
+    Decision close = close(through, named, stream -> sources.latestClose(step, stream));
+    var entries = new ArrayList<>(claims.get());
+    entries.addAll(close.entries());
+    return new Decision(entries, close.reply());
+  }
+
   /** Sets notes and offsets, unless the call names a revision that is not the next. */
   Decision changeSources(SourceState asked) {
     long next = sources.state().revision() + 1;
@@ -149,8 +165,12 @@ final class Intake {
                 .formatted(LoggedSources.MAX_WEIGHT >> 20)));
   }
 
-  /** It runs cold once a second, and answers wait for it, so it uses no streams. */
   Decision close(long through, List<Integer> named) {
+    return close(through, named, _ -> Time.FOR_EVER);
+  }
+
+  /** It runs cold once a second, and answers wait for it, so it uses no streams. */
+  private Decision close(long through, List<Integer> named, IntToLongFunction latest) {
     boolean closesAll = named.equals(Depot.ALL_STREAMS);
     Mark[] marks = Mark.ofStreams(log.marks(), streams.count()).toArray(new Mark[0]);
     int count = closesAll ? streams.count() : named.size();
@@ -158,9 +178,10 @@ final class Intake {
     boolean moved = false;
     for (int i = 0; i < count; i++) {
       int stream = closesAll ? i : named.get(i);
-      moved |= advance(marks, stream, through);
+      long allowed = Math.min(through, latest.applyAsLong(stream));
+      moved |= advance(marks, stream, allowed);
       if (!closesAll && streams.lateness(stream).isPresent()) {
-        moved |= advance(marks, Streams.companionOf(stream), through);
+        moved |= advance(marks, Streams.companionOf(stream), allowed);
       }
       standing = Math.min(standing, marks[stream].through());
     }

@@ -1,11 +1,16 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The sources' offsets and notes as the whole log has them, committed or not. Nothing is ever
@@ -62,7 +67,10 @@ final class LoggedSources {
     return state;
   }
 
-  /** Whether the log has all that a call relies on, and is of the topics that it has read. */
+  /**
+   * Whether the log has all that a call relies on, none that it brings, and is of the topics that
+   * it has read.
+   */
   boolean allows(SourceStep step) {
     Map<String, SourceOffset> held = state().offsets();
     return step.after().entrySet().stream()
@@ -70,6 +78,11 @@ final class LoggedSources {
                 one ->
                     held.get(one.getKey()) instanceof SourceOffset own
                         && own.covers(one.getValue()))
+        && step.before().entrySet().stream()
+            .noneMatch(
+                one ->
+                    held.get(one.getKey()) instanceof SourceOffset own
+                        && own.hasPassed(one.getValue()))
         && step.reached().entrySet().stream()
             .allMatch(
                 one ->
@@ -88,6 +101,42 @@ final class LoggedSources {
             one ->
                 held.get(one.getKey()) instanceof SourceOffset had && had.covers(one.getValue()));
     return SourceState.ofOffsets(further);
+  }
+
+  /** How far the claims of other sources let a step close a stream. */
+  long latestClose(SourceStep step, int stream) {
+    return step.claims().isEmpty()
+        ? Time.FOR_EVER
+        : claimsOn(stream)
+            .filter(claim -> !step.claims().contains(claim.getKey()))
+            .mapToLong(claim -> claim.getValue().through())
+            .min()
+            .orElse(Time.FOR_EVER);
+  }
+
+  /** The step's own claims, where others hold its close back. Their closes can then go so far. */
+  SourceState heldBack(SourceStep step, long through, List<Integer> streams) {
+    var further = new TreeMap<String, SourceClaim>();
+    for (int stream : streams) {
+      if (through > Math.max(latestClose(step, stream), Mark.of(log.marks(), stream).through())) {
+        claimsOn(stream)
+            .filter(it -> step.claims().contains(it.getKey()) && it.getValue().through() < through)
+            .forEach(
+                it -> further.put(it.getKey(), new SourceClaim(it.getValue().stream(), through)));
+      }
+    }
+    return new SourceState(Map.of(), Map.of(), further, 0);
+  }
+
+  /** A claim on a stream is one on its companion too. */
+  private Stream<Map.Entry<String, SourceClaim>> claimsOn(int stream) {
+    Schema schema = log.streams().known().newest();
+    return state().claims().entrySet().stream()
+        .filter(
+            claim -> {
+              int fed = schema.streamNumber(claim.getValue().stream());
+              return fed == stream || (fed >= 0 && Streams.companionOf(fed) == stream);
+            });
   }
 
   /** The entries that make a change: none if it changes nothing. Empty if there is no room. */

@@ -250,12 +250,9 @@ final class Owner {
         carryOut(inner, done);
       }
       case Request.Append append -> replyWhenCommitted(take(append), done);
-      case Request.Close(long through, _) when inTheFuture(through) ->
-          done.accept(
-              new Response.Replied(
-                  new Depot.Refused(
-                      "%d is in the future: the depot's time is %d. Only the admin may close ahead, with `\"ahead\": true`"
-                          .formatted(through, lead.now()))));
+      case Request.Close(long through, _) when inTheFuture(through) -> refuseFuture(through, done);
+      case Request.FromSource(_, Request.Close(long through, _)) when inTheFuture(through) ->
+          refuseFuture(through, done);
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(intake.close(through, closing), done);
       case Request.CloseAhead close -> closeAhead(close, done);
@@ -268,6 +265,14 @@ final class Owner {
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
+  }
+
+  private void refuseFuture(long through, Consumer<Response> done) {
+    done.accept(
+        new Response.Replied(
+            new Depot.Refused(
+                "%d is in the future: the depot's time is %d. Only the admin may close ahead, with `\"ahead\": true`"
+                    .formatted(through, lead.now()))));
   }
 
   private void closeAhead(Request.CloseAhead close, Consumer<Response> done) {
@@ -339,7 +344,8 @@ final class Owner {
   private Intake.Decision take(Request.FromSource call) {
     return switch (call.request()) {
       case Request.Close(long through, List<Integer> closing) ->
-          intake.fromSource(call.step(), () -> intake.close(through, closing));
+          intake.fromSource(
+              call.step(), () -> intake.closeFromSource(call.step(), through, closing));
       case Request.Append append -> {
         boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
         yield intake.fromSource(

@@ -23,6 +23,11 @@ public record SourceOffset(String topicId, long epoch, long offset, long mark) {
         && (other.epoch < 0 || epoch == other.epoch ? offset >= other.offset : epoch > other.epoch);
   }
 
+  /** Whether the record just before another offset is among those before this one. */
+  boolean hasPassed(SourceOffset other) {
+    return offset >= other.offset && covers(other);
+  }
+
   void write(Out out) {
     out.text(topicId).signed(epoch).natural(offset).signed(mark);
   }

@@ -11,37 +11,43 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * What a depot keeps for its sources, or a change to that. In a change, an empty note or topic id
- * removes what has that name.
+ * What a depot keeps for its sources, or a change to that. In a change, an empty note, topic id or
+ * stream removes what has that name.
  *
  * @param offsets by partition, which the Kafka source names {@code GROUP/TOPIC/NUMBER}
+ * @param claims by log, which the Kafka source names {@code GROUP/TOPIC}
  * @param revision how often a caller has set some of them. A change that has one is made only if
  *     that is the next, so a delayed copy cannot undo a later change.
  */
 public record SourceState(
-    Map<String, String> notes, Map<String, SourceOffset> offsets, long revision) {
+    Map<String, String> notes,
+    Map<String, SourceOffset> offsets,
+    Map<String, SourceClaim> claims,
+    long revision) {
   public static final SourceState NONE = new SourceState(Map.of(), Map.of());
 
   private static final int NOTES = 1;
   private static final int OFFSETS = 2;
   private static final int REVISION = 3;
+  private static final int CLAIMS = 4;
   private static final int ITEM_BYTES = 32;
 
   /** They are sorted, so that an entry has one form under the log's digest. */
   public SourceState {
     notes = Collections.unmodifiableSortedMap(new TreeMap<>(notes));
     offsets = Collections.unmodifiableSortedMap(new TreeMap<>(offsets));
+    claims = Collections.unmodifiableSortedMap(new TreeMap<>(claims));
   }
 
   public SourceState(Map<String, String> notes, Map<String, SourceOffset> offsets) {
-    this(notes, offsets, 0);
+    this(notes, offsets, Map.of(), 0);
   }
 
   public SourceState atRevision(long other) {
-    return new SourceState(notes, offsets, other);
+    return new SourceState(notes, offsets, claims, other);
   }
 
-  /** Whether the change would leave all notes and offsets as they are. */
+  /** Whether the change would leave all notes, offsets and claims as they are. */
   public boolean has(SourceState change) {
     return with(List.of(change.atRevision(revision))).equals(this);
   }
@@ -56,7 +62,10 @@ public record SourceState(
 
   /** About its size in bytes. */
   public long weight() {
-    long weight = (long) ITEM_BYTES * (notes.size() + offsets.size());
+    long weight = (long) ITEM_BYTES * (notes.size() + offsets.size() + claims.size());
+    for (var claim : claims.entrySet()) {
+      weight += claim.getKey().length() + claim.getValue().stream().length();
+    }
     for (var note : notes.entrySet()) {
       weight += note.getKey().length() + note.getValue().length();
     }
@@ -70,15 +79,18 @@ public record SourceState(
   SourceState with(Iterable<SourceState> changes) {
     var allNotes = new TreeMap<>(notes);
     var allOffsets = new TreeMap<>(offsets);
+    var allClaims = new TreeMap<>(claims);
     long last = revision;
     for (SourceState change : changes) {
       last = Math.max(last, change.revision);
       allNotes.putAll(change.notes);
       allOffsets.putAll(change.offsets);
+      allClaims.putAll(change.claims);
     }
     allNotes.values().removeIf(String::isEmpty);
     allOffsets.values().removeIf(offset -> offset.topicId().isEmpty());
-    return new SourceState(allNotes, allOffsets, last);
+    allClaims.values().removeIf(claim -> claim.stream().isEmpty());
+    return new SourceState(allNotes, allOffsets, allClaims, last);
   }
 
   public void write(Out out) {
@@ -87,6 +99,9 @@ public record SourceState(
             .put(NOTES, notes, (all, o) -> write(all, (note, inner) -> inner.text(note), o))
             .put(OFFSETS, offsets, (all, o) -> write(all, SourceOffset::write, o));
     // An entry of an earlier format keeps its bytes, and so its digest.
+    if (!claims.isEmpty()) {
+      fields = fields.put(CLAIMS, claims, (all, o) -> write(all, SourceClaim::write, o));
+    }
     (revision == 0 ? fields : fields.put(REVISION, revision, (it, o) -> o.natural(it))).write(out);
   }
 
@@ -99,6 +114,7 @@ public record SourceState(
     return new SourceState(
         fields.get(NOTES, field -> read(field, In::text)).orElse(Map.of()),
         fields.get(OFFSETS, field -> read(field, SourceOffset::read)).orElse(Map.of()),
+        fields.get(CLAIMS, field -> read(field, SourceClaim::read)).orElse(Map.of()),
         fields.get(REVISION, In::natural).orElse(0L));
   }
 

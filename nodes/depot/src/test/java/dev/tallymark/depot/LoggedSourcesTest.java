@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The log says truly how far it has a source's records, and takes no call that assumes more. */
@@ -69,6 +71,46 @@ class LoggedSourcesTest {
   }
 
   @Test
+  void aRecordThatTheLogHasIsNotTakenAgainAsAnotherFact() {
+    append(Map.of(), at(0, 2), 10);
+    var other = new Request.Append(Scans.SCAN, List.of(Scans.scan("Q", 10)), false);
+    Function<Map<String, SourceOffset>, Depot.Reply> startingWith =
+        first ->
+            record(
+                intake.fromSource(
+                    new SourceStep(Map.of(), first, at(0, 3), List.of()),
+                    () -> intake.append(other, Time.NEVER, Time.FOR_EVER)));
+
+    assertThat(startingWith.apply(at(0, 2))).isEqualTo(new Depot.BehindSource());
+    assertThat(startingWith.apply(at(0, 3))).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
+  void aStreamIsClosedThroughTheLeastThatItsSourcesHaveAskedFor() {
+    var claim = new SourceClaim("scan", Time.NEVER);
+    var claims = Map.of("0", claim, "1", claim, "2", claim);
+    record(intake.changeSources(new SourceState(Map.of(), Map.of(), claims, 0)));
+    long[] asked = {Time.NEVER, Time.NEVER, Time.NEVER};
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 500; i++) {
+      int source = random.nextInt(4);
+      long through = i + random.nextInt(20);
+      // The fourth closes the stream without feeding it.
+      if (source < asked.length) {
+        asked[source] = Math.max(asked[source], through);
+      }
+      record(
+          intake.closeFromSource(
+              SourceStep.ofClose(Map.of(), List.of("" + source)), through, Scans.ALL));
+      restart();
+      for (int stream : Scans.ALL) {
+        assertThat(Mark.of(log.marks(), stream).through())
+            .isEqualTo(Math.min(asked[0], Math.min(asked[1], asked[2])));
+      }
+    }
+  }
+
+  @Test
   void offsetsThatABrokerGivesOutAgainAreNotTakenForThoseItLost() {
     append(Map.of(), at(0, 9), 10);
     assertThat(close(at(1, 3), 5)).isEqualTo(new Depot.BehindSource());
@@ -107,7 +149,8 @@ class LoggedSourcesTest {
 
     note("large", "");
     append(Map.of(), at(0, 1), 10);
-    assertThat(state()).isEqualTo(new SourceState(Map.of("g//closes", "yes"), at(0, 1), 3));
+    assertThat(state())
+        .isEqualTo(new SourceState(Map.of("g//closes", "yes"), at(0, 1), Map.of(), 3));
   }
 
   @Test

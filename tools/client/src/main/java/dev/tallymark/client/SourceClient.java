@@ -1,6 +1,7 @@
 package dev.tallymark.client;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,14 +16,22 @@ import tools.jackson.databind.node.ObjectNode;
  * the offsets, by the partitions' names, and stores them together with the facts.
  */
 public final class SourceClient {
-  /** The status of a {@link Refused} call that relied on offsets which the depot lacks. */
+  /**
+   * The status of a {@link Refused} call that relied on offsets which the depot lacks, or brought
+   * records that it has.
+   */
   public static final int DEPOT_IS_BEHIND = 412;
 
   /**
    * @param epoch of the leader that wrote the record before the offset, or -1
    * @param mark the latest that those records have declared complete, or {@code Long.MIN_VALUE}
    */
-  public record Offset(String topicId, int epoch, long offset, long mark) {}
+  public record Offset(String topicId, int epoch, long offset, long mark) {
+    /** Whether the record just before another offset is among those before this one. */
+    public boolean hasPassed(Offset other) {
+      return topicId.equals(other.topicId) && offset >= other.offset && epoch >= other.epoch;
+    }
+  }
 
   /** What came of an append. Positions are those in its list of facts. */
   public sealed interface Outcome {
@@ -78,6 +87,23 @@ public final class SourceClient {
     put(object().put("source", name).put("id", text));
   }
 
+  /** The stream that each log feeds, by the log's name. Those of all the depot's sources. */
+  public Map<String, String> claims() throws IOException, InterruptedException {
+    var claims = new TreeMap<String, String>();
+    nodes
+        .call("GET", "/v1/sources", "")
+        .path("claims")
+        .forEachEntry((name, stream) -> claims.put(name, stream.stringValue()));
+    return claims;
+  }
+
+  /** An empty stream withdraws its claim. */
+  public void setClaims(Map<String, String> streams) throws IOException, InterruptedException {
+    ObjectNode change = object();
+    streams.forEach(change.putObject("claims")::put);
+    put(change);
+  }
+
   /** All sources of a depot share one tag, so another's change is no reason to give up. */
   private void put(ObjectNode change) throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
@@ -105,8 +131,24 @@ public final class SourceClient {
       Map<String, Offset> after,
       Map<String, Offset> reached)
       throws IOException, InterruptedException {
+    return append(stream, facts, policy, after, Map.of(), reached);
+  }
+
+  /** The same, but only if the depot has none of the offsets {@code before}. */
+  public Outcome append(
+      String stream,
+      List<String> facts,
+      DepotClient.Late policy,
+      Map<String, Offset> after,
+      Map<String, Offset> before,
+      Map<String, Offset> reached)
+      throws IOException, InterruptedException {
     String path = "/v1/facts/%s?offsets=true&%s".formatted(stream, policy.asQuery());
-    ObjectNode step = object().set("after", json(after)).set("reached", json(reached));
+    ObjectNode step =
+        object()
+            .set("after", json(after))
+            .set("before", json(before))
+            .set("reached", json(reached));
     try {
       JsonNode reply = nodes.call("POST", path, step + "\n" + String.join("\n", facts));
       return new Outcome.Stored(
@@ -120,9 +162,21 @@ public final class SourceClient {
   /** Closes the streams, if the depot has at least the offsets {@code after}. */
   public void closeThrough(long time, List<String> streams, Map<String, Offset> after)
       throws IOException, InterruptedException {
+    var _ = closeThrough(time, streams, after, List.of());
+  }
+
+  /**
+   * The same for the logs with these claims. Other claims may hold a stream back.
+   *
+   * @return how far all the streams are closed, up to {@code time}
+   */
+  public long closeThrough(
+      long time, List<String> streams, Map<String, Offset> after, Collection<String> claims)
+      throws IOException, InterruptedException {
     ObjectNode body = object().put("through", time).set("after", json(after));
     streams.forEach(body.putArray("streams")::add);
-    nodes.call("POST", "/v1/close", body.toString());
+    claims.forEach(body.putArray("claims")::add);
+    return nodes.call("POST", "/v1/close", body.toString()).path("through").asLong(time);
   }
 
   private static ObjectNode json(Map<String, Offset> offsets) {

@@ -9,6 +9,7 @@ import dev.tallymark.connect.RecordReader.Bad;
 import dev.tallymark.connect.RecordReader.Fact;
 import dev.tallymark.connect.RecordReader.Mark;
 import dev.tallymark.connect.RecordReader.Read;
+import dev.tallymark.connect.RecordReader.Taken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class Delivery {
   private long late;
   private long tooLate;
   private long rejected;
+  private long takenAlready;
 
   Delivery(
       SourceClient depot,
@@ -78,16 +80,29 @@ final class Delivery {
     while (!records.isEmpty()) {
       var lines = new ArrayList<String>();
       var positions = new ArrayList<Integer>();
+      var firstFacts = new HashMap<TopicPartition, Offset>();
       var withFacts = new HashSet<TopicPartition>();
       for (int i = 0; i < records.size(); i++) {
+        var record = records.get(i).record();
         if (records.get(i).content() instanceof Fact(String line)) {
           lines.add(line);
           positions.add(i);
-          withFacts.add(partitionOf(records.get(i).record()));
+          withFacts.add(partitionOf(record));
+          firstFacts.computeIfAbsent(partitionOf(record), _ -> offsetAfter(record, Long.MIN_VALUE));
+        } else if (records.get(i).content() instanceof Taken) {
+          withFacts.add(partitionOf(record));
         }
       }
       Map<TopicPartition, Offset> reached = offsetsAfter(records);
-      Optional<Outcome> outcome = appendUnlessTooLarge(stream, lines, reached);
+      Optional<Outcome> outcome;
+      try {
+        outcome = appendUnlessTooLarge(stream, lines, firstFacts, reached);
+      } catch (DepotRetries.DepotIsBehind refusal) {
+        if (leaveOutTaken(records)) {
+          continue;
+        }
+        throw refusal;
+      }
       if (outcome.isEmpty()) {
         store(stream, records.subList(0, records.size() / 2));
         store(stream, records.subList(records.size() / 2, records.size()));
@@ -110,8 +125,30 @@ final class Delivery {
     }
   }
 
+  /**
+   * Another source may have made other facts of the same records, so they must not be sent again.
+   * Returns whether the depot has any.
+   */
+  private boolean leaveOutTaken(List<Read> records) throws InterruptedException {
+    Map<TopicPartition, Offset> held = progress.heldByDepot();
+    long before = takenAlready;
+    for (int i = 0; i < records.size(); i++) {
+      var record = records.get(i).record();
+      if (records.get(i).content() instanceof Fact
+          && held.get(partitionOf(record)) instanceof Offset offset
+          && offset.hasPassed(offsetAfter(record, Long.MIN_VALUE))) {
+        records.set(i, new Read(record, new Taken()));
+        takenAlready++;
+      }
+    }
+    return takenAlready > before;
+  }
+
   private Optional<Outcome> appendUnlessTooLarge(
-      String stream, List<String> lines, Map<TopicPartition, Offset> reached)
+      String stream,
+      List<String> lines,
+      Map<TopicPartition, Offset> firstFacts,
+      Map<TopicPartition, Offset> reached)
       throws InterruptedException {
     if (lines.size() > 1 && lines.stream().mapToLong(String::length).sum() > MAX_CALL_CHARS) {
       return Optional.empty();
@@ -120,7 +157,14 @@ final class Delivery {
     return DepotRetries.get(
         () -> {
           try {
-            return Optional.of(depot.append(stream, lines, policy, after, progress.named(reached)));
+            return Optional.of(
+                depot.append(
+                    stream,
+                    lines,
+                    policy,
+                    after,
+                    progress.named(firstFacts),
+                    progress.named(reached)));
           } catch (Refused e) {
             if (e.status() != 413 || lines.size() <= 1) {
               throw e;
@@ -136,15 +180,17 @@ final class Delivery {
       TopicPartition partition = partitionOf(read.record());
       Offset before = reached.computeIfAbsent(partition, progress::of);
       long mark = read.content() instanceof Mark(long through) ? through : Long.MIN_VALUE;
-      reached.put(
-          partition,
-          new Offset(
-              before.topicId(),
-              read.record().leaderEpoch().orElse(-1),
-              read.record().offset() + 1,
-              Math.max(before.mark(), mark)));
+      reached.put(partition, offsetAfter(read.record(), Math.max(before.mark(), mark)));
     }
     return reached;
+  }
+
+  private Offset offsetAfter(ConsumerRecord<?, ?> record, long mark) {
+    return new Offset(
+        progress.of(partitionOf(record)).topicId(),
+        record.leaderEpoch().orElse(-1),
+        record.offset() + 1,
+        mark);
   }
 
   /**
@@ -186,7 +232,7 @@ final class Delivery {
   @Override
   public String toString() {
     String ofThose = tooLate == 0 ? "" : " (%d too late to count)".formatted(tooLate);
-    return "%d facts acknowledged, %d kept as late%s, %d rejected"
-        .formatted(stored, late, ofThose, rejected);
+    return "%d facts acknowledged, %d kept as late%s, %d rejected, %d that the depot had"
+        .formatted(stored, late, ofThose, rejected, takenAlready);
   }
 }

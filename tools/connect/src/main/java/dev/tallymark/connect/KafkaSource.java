@@ -74,6 +74,7 @@ final class KafkaSource {
   private final SourceProgress progress;
   private final Delivery delivery;
   private final DepotClient depot;
+  private final ClosingClaim claim;
 
   /** By topic. */
   private final Map<String, RecordReader> readers;
@@ -86,6 +87,7 @@ final class KafkaSource {
 
   // By the steady clock.
   private long reportAt = System.nanoTime();
+  private long heldWarningAt = reportAt + STALL_NANOS;
   private long roundAt = reportAt - ROUND_NANOS;
 
   KafkaSource(
@@ -94,7 +96,9 @@ final class KafkaSource {
       Map<String, RecordReader> readers,
       Delivery delivery,
       DepotClient depot,
+      ClosingClaim claim,
       Terms terms) {
+    this.claim = claim;
     this.progress = progress;
     this.readers = readers;
     this.depot = depot;
@@ -111,6 +115,9 @@ final class KafkaSource {
         step();
       } catch (DepotRetries.DepotIsBehind _) {
         LOG.warn("the depot lacks records that it had acknowledged, so they are read again");
+        if (terms.closes != Closes.NONE) {
+          DepotRetries.run(claim::make);
+        }
         progress.forget();
         assigned = false;
         survey = null;
@@ -215,8 +222,18 @@ final class KafkaSource {
       // A topic that was made again since the survey may have outgrown its ends already.
       var _ = partitions.requireSameTopics();
       var after = progress.reliedOn(progress.partitions());
-      DepotRetries.run(() -> depot.source().closeThrough(through, terms.closing, after));
-      closed = through;
+      long before = closed;
+      closed =
+          DepotRetries.get(
+              () -> depot.source().closeThrough(through, terms.closing, after, claim.names()));
+      if (closed > before) {
+        heldWarningAt = System.nanoTime() + STALL_NANOS;
+      } else if (System.nanoTime() - heldWarningAt >= 0) {
+        heldWarningAt = System.nanoTime() + REPORT_NANOS;
+        LOG.warn(
+            "closes wait for the sources of {}. If such a GROUP/TOPIC is no longer read, start its source once with `--closes none`",
+            DepotRetries.get(() -> claim.othersOn(terms.closing)));
+      }
     }
   }
 }

@@ -123,7 +123,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     check(schema, named);
     DepotRetries.get(client::schemaAtEachNode).values().forEach(this::checkNode);
     String name = Objects.requireNonNullElse(group, "tallymark-" + depot);
-    var claim = new ClosingClaim(client.source(), name, streams.keySet());
+    var claim = new ClosingClaim(client.source(), name, streams);
     if (closes == KafkaSource.Closes.NONE) {
       DepotRetries.run(claim::withdraw);
     } else {
@@ -156,6 +156,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             readers,
             delivery,
             client,
+            claim,
             new KafkaSource.Terms(streams, closes, closing, allowance, grace))
         .run();
     return 0;
@@ -188,7 +189,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
         Thread.sleep(RECHECK);
         try {
           client.schemaAtEachNode().values().forEach(this::checkNode);
-          claim.renew();
+          claim.make();
         } catch (Stop | Refused e) {
           LOG.error("{}", e.getMessage());
         } catch (IOException _) {

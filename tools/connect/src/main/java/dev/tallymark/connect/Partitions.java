@@ -64,7 +64,7 @@ final class Partitions {
   /**
    * The leader's epoch of the last record read. By it, Kafka can tell that a log has been cut back.
    */
-  private final Map<TopicPartition, Optional<Integer>> readEpochs = new HashMap<>();
+  private final Map<TopicPartition, Integer> readEpochs = new HashMap<>();
 
   private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
@@ -108,7 +108,7 @@ final class Partitions {
     found.forEach(
         (partition, end) -> {
           ends.put(partition, end.written());
-          if (!end.epoch().equals(leaderEpochs.get(partition))) {
+          if (learnEpoch(partition, end) || !end.epoch().equals(leaderEpochs.get(partition))) {
             // The consumer may not have heard of the new leader. This has it check its position
             // before it tells it again.
             consumer.seek(partition, place(partition));
@@ -116,6 +116,17 @@ final class Partitions {
           }
         });
     return ends;
+  }
+
+  /** An operator's reset names no epoch, so Kafka is asked. Returns whether one was learned. */
+  private boolean learnEpoch(TopicPartition partition, LeaderLogs.End end) {
+    if (readEpochs.containsKey(partition)) {
+      return false;
+    }
+    Optional<Integer> epoch =
+        surveyedLogs.epochBefore(partition, end, consumer.position(partition));
+    epoch.ifPresent(it -> readEpochs.put(partition, it));
+    return epoch.isPresent();
   }
 
   /**
@@ -213,7 +224,7 @@ final class Partitions {
 
   private void seek(TopicPartition partition, OffsetAndMetadata offset) {
     consumer.seek(partition, offset);
-    readEpochs.put(partition, offset.leaderEpoch());
+    readEpochs.compute(partition, (_, _) -> offset.leaderEpoch().orElse(null));
   }
 
   ConsumerRecords<byte[], byte[]> poll() throws IOException, InterruptedException {
@@ -224,9 +235,12 @@ final class Partitions {
           .forEach(partition -> compacted.put(partition, consumer.position(partition)));
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       compacted.forEach((partition, from) -> requireNoGap(records, partition, from));
+      // A partition that the fetch found empty is listed too, with no epoch.
       records
           .nextOffsets()
-          .forEach((partition, next) -> readEpochs.put(partition, next.leaderEpoch()));
+          .forEach(
+              (partition, next) ->
+                  next.leaderEpoch().ifPresent(it -> readEpochs.put(partition, it)));
       return records;
     } catch (LogTruncationException e) {
       throw e;
@@ -266,7 +280,7 @@ final class Partitions {
 
   private OffsetAndMetadata place(TopicPartition partition) {
     return new OffsetAndMetadata(
-        consumer.position(partition), readEpochs.getOrDefault(partition, Optional.empty()), "");
+        consumer.position(partition), Optional.ofNullable(readEpochs.get(partition)), "");
   }
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */
@@ -276,17 +290,19 @@ final class Partitions {
   }
 
   /**
-   * The offsets that no record will bring to the depot: those after the ends of transactions, and
-   * the first of a partition, by which the depot knows its topic. Only when the depot has
-   * acknowledged all that {@link #poll} has handed over.
+   * The offsets that no record will bring to the depot: those after the ends of transactions, those
+   * whose epoch has been learned, and the first of a partition, by which the depot knows its topic.
+   * Only when the depot has acknowledged all that {@link #poll} has handed over.
    */
   Map<TopicPartition, Offset> offsetsWithoutRecords() {
     var reached = new HashMap<TopicPartition, Offset>();
     for (TopicPartition partition : known) {
       Offset held = progress.of(partition);
       OffsetAndMetadata place = place(partition);
-      if (place.offset() != held.offset() || !progress.isReliedOn(partition)) {
-        int epoch = place.leaderEpoch().orElse(-1);
+      int epoch = place.leaderEpoch().orElse(-1);
+      if (place.offset() != held.offset()
+          || epoch > held.epoch()
+          || !progress.isReliedOn(partition)) {
         reached.put(partition, new Offset(held.topicId(), epoch, place.offset(), held.mark()));
       }
     }

@@ -32,6 +32,9 @@ final class RecordReader {
 
   record Bad(String why) implements Content {}
 
+  /** The depot has taken this record already, from a standby or from an earlier try. */
+  record Taken() implements Content {}
+
   record Read(ConsumerRecord<byte[], byte[]> record, Content content) {}
 
   // The limits of POST /v1/facts.

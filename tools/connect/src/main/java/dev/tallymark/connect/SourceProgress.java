@@ -79,7 +79,7 @@ final class SourceProgress {
     }
   }
 
-  private Map<TopicPartition, Offset> heldByDepot() throws InterruptedException {
+  Map<TopicPartition, Offset> heldByDepot() throws InterruptedException {
     var held = new HashMap<TopicPartition, Offset>();
     DepotRetries.get(depot::offsets)
         .forEach(

@@ -160,19 +160,29 @@ record ClockCalls(
           if (!(reply instanceof Depot.Sources(SourceState sources))) {
             throw Problem.unavailable("its site cannot confirm its log now");
           }
+          if (!sources.claims().isEmpty()) {
+            ObjectNode removal = Json.object();
+            sources.claims().keySet().forEach(removal.putObject("claims")::putNull);
+            throw closedBySource(removal);
+          }
+          // Up to formats 7, a source's claim was such a note.
           sources
               .notes()
               .forEach(
                   (source, id) -> {
                     if (source.endsWith(CLOSES) && !id.isEmpty()) {
-                      throw new Problem(
-                          409,
-                          "A Kafka source closes this depot, and its clock would overtake unread records. Nothing was changed. To change that, start the source with `--closes none`. If it is gone for good, PUT %s to /v1/sources here."
-                              .formatted(Json.object().put("source", source).put("id", "")));
+                      throw closedBySource(Json.object().put("source", source).put("id", ""));
                     }
                   });
           then.run();
         });
+  }
+
+  private static Problem closedBySource(ObjectNode removal) {
+    return new Problem(
+        409,
+        "A Kafka source closes this depot, and its clock would overtake unread records. Nothing was changed. To change that, start the source with `--closes none`. If it is gone for good, PUT %s to /v1/sources here."
+            .formatted(removal));
   }
 
   private OptionalLong allowance(JsonNode body) {

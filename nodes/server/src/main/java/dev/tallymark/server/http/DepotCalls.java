@@ -1,7 +1,6 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
-import dev.tallymark.depot.SourceOffset;
 import dev.tallymark.depot.SourceStep;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
@@ -12,7 +11,6 @@ import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -316,10 +314,11 @@ final class DepotCalls {
 
   private void close(Exchange exchange, Gate gate, JsonNode body) {
     // A close cannot be taken back, so a misspelt `streams` must not close them all.
-    if (!List.of("through", "streams", "ahead", "after").containsAll(body.propertyNames())) {
+    if (!List.of("through", "streams", "ahead", "after", "claims")
+        .containsAll(body.propertyNames())) {
       throw new Problem(
           400,
-          "A close has `through` and perhaps `streams`, `ahead` and `after`, and nothing else.");
+          "A close has `through` and perhaps `streams`, `ahead`, `after` and `claims`, and nothing else.");
     }
     long through =
         Times.of(body.path("through"))
@@ -328,27 +327,32 @@ final class DepotCalls {
       throw new Problem(400, "`through` is more than 2^53 ms before 1970.");
     }
     List<Integer> streams = streams(body.path("streams"));
-    Map<String, SourceOffset> after = OffsetsJson.read(body.path("after"));
+    Optional<SourceStep> step =
+        Optional.of(
+                SourceStep.ofClose(
+                    OffsetsJson.read(body.path("after")),
+                    ClaimsJson.readNames(body.path("claims"))))
+            .filter(it -> !it.after().isEmpty() || !it.claims().isEmpty());
     if (isAhead(exchange, body)) {
-      if (!after.isEmpty()) {
-        throw new Problem(400, "A close ahead takes no `after`.");
+      if (step.isPresent()) {
+        throw new Problem(400, "A close ahead takes no `after` and no `claims`.");
       }
       closeAhead(exchange, through, streams);
     } else {
       new CloseRights(depot, supervisor, gate)
-          .require(exchange, through, () -> close(exchange, through, streams, after));
+          .require(exchange, through, () -> close(exchange, through, streams, step));
     }
   }
 
   private void close(
-      Exchange exchange, long through, List<Integer> streams, Map<String, SourceOffset> after) {
+      Exchange exchange, long through, List<Integer> streams, Optional<SourceStep> step) {
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> {
-              if (after.isEmpty()) {
+              if (step.isEmpty()) {
                 machines.role().close(through, streams, done);
               } else {
-                machines.role().closeAfter(after, through, streams, done);
+                machines.role().closeFromSource(step.get(), through, streams, done);
               }
             },
             reply -> {
@@ -388,7 +392,7 @@ final class DepotCalls {
   }
 
   private static ObjectNode json(Depot.Closed closed) {
-    ObjectNode json = Json.object().put("through", closed.through());
+    ObjectNode json = Json.object().put("through", Math.min(closed.through(), closed.standing()));
     return closed.standing() > closed.through() ? json.put("already", closed.standing()) : json;
   }
 
@@ -475,7 +479,7 @@ final class DepotCalls {
       case Depot.BehindSource _ ->
           new Problem(
               412,
-              "The depot lacks offsets that the call relies on, as it does after a restore. Nothing was done. Read again from those that GET /v1/sources gives.");
+              "The depot lacks offsets that the call relies on, as it does after a restore, or has one of those in `before`. Nothing was done. Read again from those that GET /v1/sources gives.");
       case Depot.Overloaded _ -> Problem.overloaded();
       case Depot.Unavailable(var reason) ->
           new Problem(

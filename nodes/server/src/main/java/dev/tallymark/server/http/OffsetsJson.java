@@ -18,11 +18,14 @@ final class OffsetsJson {
   private OffsetsJson() {}
 
   static SourceStep step(JsonNode json) {
-    if (json.isEmpty() || !List.of("after", "reached").containsAll(json.propertyNames())) {
+    if (json.isEmpty()
+        || !List.of("after", "before", "reached").containsAll(json.propertyNames())) {
       throw new Problem(
-          400, "With `?offsets=true` the first line has `after` or `reached`, and nothing else.");
+          400,
+          "With `?offsets=true` the first line has `after`, `before` or `reached`, and nothing else.");
     }
-    return new SourceStep(read(json.path("after")), read(json.path("reached")));
+    return new SourceStep(
+        read(json.path("after")), read(json.path("before")), read(json.path("reached")), List.of());
   }
 
   static Map<String, SourceOffset> read(JsonNode json) {

@@ -4,12 +4,13 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.SourceState;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Reads and sets the offsets and notes that a depot keeps for its sources. */
+/** Reads and sets the offsets, claims and notes that a depot keeps for its sources. */
 record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   void get(Exchange exchange) {
     call(new Session<>(exchange, supervisor), SourceState.NONE, state -> reply(exchange, state));
@@ -20,10 +21,13 @@ record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   }
 
   private static SourceState changeIn(JsonNode body) {
-    boolean hasNote = !body.has("offsets") || body.size() > 1;
+    boolean hasNote =
+        body.isEmpty() || !List.of("offsets", "claims").containsAll(body.propertyNames());
     return new SourceState(
         hasNote ? Map.of(text(body, "source"), text(body, "id")) : Map.of(),
-        OffsetsJson.readChange(body.path("offsets")));
+        OffsetsJson.readChange(body.path("offsets")),
+        ClaimsJson.readChange(body.path("claims")),
+        0);
   }
 
   private static String text(JsonNode body, String field) {
@@ -76,6 +80,8 @@ record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   private static void reply(Exchange exchange, SourceState state) {
     ObjectNode body = Json.object();
     state.notes().forEach(body.putObject("ids")::put);
+    ObjectNode claims = body.putObject("claims");
+    state.claims().forEach((name, claim) -> claims.put(name, claim.stream()));
     exchange.response().putHeader(IfMatch.ETAG, IfMatch.quoted(tagOf(state)));
     exchange.reply(200, body.set("offsets", OffsetsJson.write(state.offsets())));
   }

@@ -11,7 +11,6 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Recount;
-import dev.tallymark.depot.SourceOffset;
 import dev.tallymark.depot.SourceState;
 import dev.tallymark.depot.SourceStep;
 import dev.tallymark.engine.Values;
@@ -129,11 +128,8 @@ class ApiTest {
     }
 
     @Override
-    public void closeAfter(
-        Map<String, SourceOffset> offsets,
-        long through,
-        List<Integer> streams,
-        Consumer<Reply> done) {
+    public void closeFromSource(
+        SourceStep step, long through, List<Integer> streams, Consumer<Reply> done) {
       done.accept(new Overloaded());
     }
 

@@ -40,6 +40,15 @@ final class Connector implements AutoCloseable {
     assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
   }
 
+  void signal(String name) throws IOException, InterruptedException {
+    String command = "kill -" + name + " " + process.pid();
+    assertThat(new ProcessBuilder("bash", "-c", command).start().waitFor()).isZero();
+  }
+
+  String words() throws IOException {
+    return Files.readString(log);
+  }
+
   /** What it said, once it has stopped with an error. */
   String lastWords() throws Exception {
     Shell.eventually("a connector to stop", () -> !process.isAlive());

@@ -32,6 +32,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,12 @@ class KafkaLossIT {
   @AfterAll
   void down() throws Exception {
     site.close();
+  }
+
+  /** The tests share a depot, and an earlier one's source would hold back a later one's closes. */
+  @BeforeEach
+  void retireEarlierSources() throws Exception {
+    site.withdrawClaims("d000");
   }
 
   @Test

@@ -68,7 +68,7 @@ class KafkaRestoreIT {
       }
       Node depot = members.getFirst().as(site.cluster.adminToken());
       String wall = "{\"mode\": \"wall\"}";
-      assertThat(depot.insist("PUT", "/v1/clock", wall).is(409).text()).contains("running//closes");
+      assertThat(depot.insist("PUT", "/v1/clock", wall).is(409).text()).contains("running/running");
       Site.eventually(
           site.start(line("running", "none")),
           "the depot to be free",

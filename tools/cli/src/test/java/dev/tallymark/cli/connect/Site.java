@@ -83,6 +83,20 @@ final class Site implements AutoCloseable {
         .asLong(0);
   }
 
+  void withdrawClaims(String depot) throws Exception {
+    var node = cluster.node(depot + "-b");
+    var removal = dev.tallymark.server.Json.object();
+    node.insist("GET", "/v1/sources", "")
+        .is(200)
+        .json()
+        .path("claims")
+        .propertyNames()
+        .forEach(removal.putObject("claims")::putNull);
+    if (!removal.path("claims").isEmpty()) {
+      node.insist("PUT", "/v1/sources", removal.toString()).is(200);
+    }
+  }
+
   static void eventually(Connector needed, String what, Callable<Boolean> condition)
       throws Exception {
     Shell.eventually(
