@@ -116,6 +116,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
+        - {name: confirm, in: query, description: 'With false, the catalog is not asked about an unknown column. Such lines are refused at once, as `unconfirmed`.', schema: {type: boolean}}
         - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:
         required: true
@@ -1237,6 +1238,8 @@ components:
         detail: {type: string, description: 'What to do.'}
         line: {type: integer, format: int64, description: 'From 0.'}
         stream: {type: string}
+        refused: {type: object, additionalProperties: {type: array, items: {type: integer, format: int64}}, description: 'Lines that are malformed or another depot''s, by reason.'}
+        unconfirmed: {type: array, items: {type: integer, format: int64}, description: 'Lines with a column that the node does not know, and has not asked the catalog about.'}
         far_ahead: {type: array, items: {type: integer, format: int64}, description: 'Lines whose facts are later than `latest`.'}
         latest: {$ref: '#/components/schemas/Time'}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}

@@ -102,7 +102,7 @@ public final class DepotClient {
 
   /** For facts that come one at a time. */
   public FactWriter writer(String stream, Late policy) {
-    return new FactWriter(this, stream, policy);
+    return new FactWriter(facts -> new Offer(nodes, factsPath(stream, policy), facts));
   }
 
   /** The streams, and whether the depot closes by itself: {@code GET /v1/schema}. */

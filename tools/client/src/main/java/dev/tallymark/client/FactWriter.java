@@ -4,28 +4,39 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Takes facts one at a time, from any thread, and sends them in batches: all that came while the
  * last batch was under way. So a lone fact does not wait, and a busy caller pays for few syncs.
+ *
+ * <p>A fact with a column that the depot does not know waits for the catalog. A second thread sends
+ * those, so that the others do not become late behind them.
  */
 public final class FactWriter implements AutoCloseable {
   private static final int MAX_QUEUED = 10_000;
 
   private record Queued(String fact, CompletableFuture<DepotClient.Fate> fate) {}
 
-  private final List<Queued> queue = new ArrayList<>();
-  private final DepotClient depot;
-  private final String stream;
-  private final DepotClient.Late policy;
-  private final Thread sender;
-  private boolean closed;
+  private interface Step {
+    void take(Offer offer) throws IOException, InterruptedException;
+  }
 
-  FactWriter(DepotClient depot, String stream, DepotClient.Late policy) {
-    this.depot = depot;
-    this.stream = stream;
-    this.policy = policy;
-    sender = Thread.ofVirtual().start(this::run);
+  private final List<Queued> queue = new ArrayList<>();
+  private final List<Queued> unconfirmed = new ArrayList<>();
+  private final Function<List<String>, Offer> offers;
+  private final Thread sender;
+  private final Thread confirmer;
+  private boolean closed;
+  private boolean allSent;
+
+  FactWriter(Function<List<String>, Offer> offers) {
+    this.offers = offers;
+    sender = Thread.ofVirtual().unstarted(this::sendAll);
+    confirmer = Thread.ofVirtual().unstarted(this::confirmAll);
+    sender.start();
+    confirmer.start();
   }
 
   /**
@@ -34,7 +45,7 @@ public final class FactWriter implements AutoCloseable {
    */
   public synchronized CompletableFuture<DepotClient.Fate> add(String fact)
       throws InterruptedException {
-    // A future's callback runs on the sender's thread, which must not wait for itself.
+    // A future's callback runs on a sending thread, which must not wait for itself.
     while (queue.size() >= MAX_QUEUED && !closed && !isSender()) {
       wait();
     }
@@ -56,43 +67,80 @@ public final class FactWriter implements AutoCloseable {
     }
     if (!isSender()) {
       sender.join();
+      confirmer.join();
     }
   }
 
   private boolean isSender() {
-    return Thread.currentThread().equals(sender);
+    return Thread.currentThread().equals(sender) || Thread.currentThread().equals(confirmer);
   }
 
-  /** Empty once the writer is closed and all has been taken. */
-  private synchronized List<Queued> takeAll() throws InterruptedException {
-    while (queue.isEmpty() && !closed) {
+  /** Empty once no more will come and all has been taken. */
+  private synchronized List<Queued> takeAll(List<Queued> from, BooleanSupplier hasEnded)
+      throws InterruptedException {
+    while (from.isEmpty() && !hasEnded.getAsBoolean()) {
       wait();
     }
-    List<Queued> taken = List.copyOf(queue);
-    queue.clear();
+    List<Queued> taken = List.copyOf(from);
+    from.clear();
     notifyAll();
     return taken;
   }
 
-  private void run() {
+  private void sendAll() {
     try {
-      for (List<Queued> batch = takeAll(); !batch.isEmpty(); batch = takeAll()) {
-        send(batch);
+      for (List<Queued> batch; !(batch = takeAll(queue, () -> closed)).isEmpty(); ) {
+        for (Queued one : send(batch, Offer::settleKnown)) {
+          if (!putOff(one)) {
+            one.fate.completeExceptionally(
+                new IOException(
+                    "not stored: it has a column that the depot does not know, and too many such facts wait for the catalog"));
+          }
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      synchronized (this) {
+        allSent = true;
+        notifyAll();
+      }
+    }
+  }
+
+  private synchronized boolean putOff(Queued fact) {
+    notifyAll();
+    return unconfirmed.size() < MAX_QUEUED && unconfirmed.add(fact);
+  }
+
+  private void confirmAll() {
+    try {
+      for (List<Queued> batch; !(batch = takeAll(unconfirmed, () -> allSent)).isEmpty(); ) {
+        var _ = send(batch, Offer::settleUnconfirmed);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void send(List<Queued> batch) {
+  /** Returns those whose fates the step has left open. */
+  private List<Queued> send(List<Queued> batch, Step step) {
+    Offer offer = offers.apply(batch.stream().map(Queued::fact).toList());
     try {
-      List<DepotClient.Fate> fates =
-          depot.offer(stream, batch.stream().map(Queued::fact).toList(), policy);
-      for (int i = 0; i < batch.size(); i++) {
-        batch.get(i).fate.complete(fates.get(i));
-      }
+      step.take(offer);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      batch.forEach(one -> one.fate.completeExceptionally(e));
+      complete(batch, offer).forEach(one -> one.fate.completeExceptionally(e));
+      return List.of();
     }
+    return complete(batch, offer);
+  }
+
+  private static List<Queued> complete(List<Queued> batch, Offer offer) {
+    var open = new ArrayList<Queued>();
+    for (int i = 0; i < batch.size(); i++) {
+      Queued one = batch.get(i);
+      offer.fateOf(i).ifPresentOrElse(one.fate::complete, () -> open.add(one));
+    }
+    return open;
   }
 }

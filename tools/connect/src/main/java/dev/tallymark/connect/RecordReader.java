@@ -20,8 +20,8 @@ import org.apache.kafka.common.header.Header;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Tells what the records of one stream hold. A depot names only the first malformed line of a call,
- * so all such records are found here. What must be asked of the depot is asked once for a batch.
+ * Tells what the records of one stream hold. Malformed ones are found here, before they cost a
+ * call. What must be asked of the depot is asked once for a batch.
  */
 final class RecordReader {
   sealed interface Content {}

@@ -106,6 +106,11 @@ final class DepotCalls {
     }
     Relation relation = schema.streams().get(stream);
     var facts = new FactLines(relation, schema.layout(relation), depot);
+    switch (exchange.query("confirm").orElse("true")) {
+      case "true" -> {}
+      case "false" -> facts.askForNoColumns();
+      default -> throw new Problem(400, "`confirm` can only be `true` or `false`.");
+    }
     Consumer<byte[]> parse = withinFactMemory(exchange, facts);
     Optional<OffsetsLine> offsets =
         hasOffsets(exchange) ? Optional.of(new OffsetsLine(parse)) : Optional.empty();

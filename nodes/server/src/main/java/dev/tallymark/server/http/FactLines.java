@@ -32,6 +32,13 @@ final class FactLines {
 
   private static final int MAX_KEPT_CHARS = 1 << 10;
 
+  /** Whether the catalog may know more columns of the stream. */
+  private enum Columns {
+    TO_BE_ASKED_FOR,
+    UNCONFIRMED,
+    CONFIRMED
+  }
+
   private PlainFactParser plain;
   private Relation stream;
   private ColumnLayout layout;
@@ -45,7 +52,10 @@ final class FactLines {
   private int line;
 
   // Kept until the end, so that a body that is also too large is refused for that.
-  private @Nullable Problem firstProblem;
+  private final BadLines bad = new BadLines();
+
+  private Columns columns = Columns.TO_BE_ASKED_FOR;
+  private boolean isPartialTooLong;
 
   /**
    * The body from the first line with an unknown column on. The schema may have gained that column
@@ -67,14 +77,17 @@ final class FactLines {
 
   void accept(byte[] piece) {
     int start = 0;
-    while (firstProblem == null) {
+    while (isParsing()) {
       // Most lines are plain and within one piece. Those are read in one pass.
       int limit = Math.min(piece.length, start + MAX_LINE_BYTES);
       int end = partial.size() == 0 ? plain.parse(piece, start, limit) : PlainFactParser.NOT_PLAIN;
       if (end != PlainFactParser.NOT_PLAIN && end < limit && piece[end] == '\n') {
-        plain.addTo(rows, piece);
-        lines.add(line++);
-        requireRoom();
+        if (bad.isEmpty()) {
+          plain.addTo(rows, piece);
+          lines.add(line);
+          requireRoom();
+        }
+        line++;
       } else {
         end = endOfLine(piece, start);
         if (end == piece.length) {
@@ -84,11 +97,20 @@ final class FactLines {
       }
       start = end + 1;
     }
-    if (firstProblem == null) {
+    if (isParsing()) {
       keep(piece, start);
     } else if (unparsed != null) {
       unparsed.add(piece, start, piece.length - start);
     }
+  }
+
+  private boolean isParsing() {
+    return unparsed == null && !bad.isFull();
+  }
+
+  /** Has lines with unknown columns refused at once, for a sender that will send them apart. */
+  void askForNoColumns() {
+    columns = Columns.UNCONFIRMED;
   }
 
   /** At the end of the body: whether only a column that the schema lacks has stopped it. */
@@ -107,13 +129,12 @@ final class FactLines {
     layout = grownLayout;
     plain = new PlainFactParser(stream, layout, depot);
     parser = null;
-    firstProblem = null;
     unparsed = null;
     return rest;
   }
 
   private void endBody() {
-    if (firstProblem == null && partial.size() > 0) {
+    if (isParsing() && partial.size() > 0) {
       endLine(ByteBuffer.wrap(partial.takeJoined()));
     }
   }
@@ -132,9 +153,7 @@ final class FactLines {
   private void keep(byte[] piece, int start) {
     ByteBuffer text = trim(ByteBuffer.wrap(piece, start, piece.length - start));
     if (partial.size() > MAX_LINE_BYTES) {
-      if (text.hasRemaining()) {
-        refuse(tooLong());
-      }
+      isPartialTooLong |= text.hasRemaining();
     } else if (partial.size() > 0) {
       partial.add(piece, start, piece.length - start);
     } else {
@@ -146,16 +165,15 @@ final class FactLines {
     return FactParser.malformed(line, "is longer than " + MAX_LINE_BYTES + " bytes");
   }
 
-  private void refuse(Problem problem) {
-    firstProblem = problem;
-    rows = new FactBatch.Builder();
-  }
-
-  /** All the facts, or else it throws the first {@link Problem}. */
+  /** All the facts, or else it throws a {@link Problem} that names the bad lines. */
   List<byte[]> finish() {
-    endBody();
-    if (firstProblem != null) {
-      throw firstProblem;
+    if (lacksColumn()) {
+      columns = Columns.CONFIRMED;
+      resume(stream, layout).forEach(this::accept);
+      endBody();
+    }
+    if (!bad.isEmpty()) {
+      throw bad.problem();
     }
     return rows.build();
   }
@@ -193,7 +211,7 @@ final class FactLines {
     int length = bytes.remaining();
     try {
       if (trim(bytes).hasRemaining()) {
-        if (bytes.remaining() > MAX_LINE_BYTES) {
+        if (isPartialTooLong || bytes.remaining() > MAX_LINE_BYTES) {
           throw tooLong();
         }
         if (plain.parse(bytes.array(), bytes.position(), bytes.limit()) == bytes.limit()) {
@@ -205,12 +223,18 @@ final class FactLines {
       }
       line++;
     } catch (Problem problem) {
-      if (parser != null && parser.metUnknownColumn()) {
-        firstProblem = problem;
-        unparsed = new BodyPieces().add(bytes.array(), from, length).add(new byte[] {'\n'}, 0, 1);
+      if (parser == null || !parser.metUnknownColumnIn(line) || columns == Columns.CONFIRMED) {
+        bad.add(line++, problem);
+      } else if (columns == Columns.UNCONFIRMED || !bad.isEmpty()) {
+        bad.addUnconfirmed(line++, problem);
       } else {
-        refuse(problem);
+        unparsed = new BodyPieces().add(bytes.array(), from, length).add(new byte[] {'\n'}, 0, 1);
       }
+    }
+    isPartialTooLong = false;
+    if (!bad.isEmpty() && rows.size() > 0) {
+      rows = new FactBatch.Builder();
+      lines.clear();
     }
     // It keeps copies of the line's values.
     parser = length > MAX_KEPT_CHARS ? null : parser;

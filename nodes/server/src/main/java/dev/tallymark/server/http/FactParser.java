@@ -33,6 +33,8 @@ final class FactParser {
   /** In UTF-8. A value is copied into every tuple, key and answer that it takes part in. */
   static final int MAX_SYMBOL_BYTES = 64 << 10;
 
+  private static final String COUNTING = " (counting from 0) ";
+  private static final String NOTHING_STORED = " Nothing was stored.";
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern NAME = Pattern.compile("\\w{1,64}");
 
@@ -45,7 +47,7 @@ final class FactParser {
   private final long[] numbers;
   private final String[] symbols;
   private final Out row = new Out();
-  private boolean metUnknownColumn;
+  private int lineWithUnknownColumn = -1;
 
   /** For a stream with no defaults. */
   FactParser(Relation stream, String depot) {
@@ -83,9 +85,9 @@ final class FactParser {
     return encode(line);
   }
 
-  /** Whether it has refused a line that a later revision of the schema might allow. */
-  boolean metUnknownColumn() {
-    return metUnknownColumn;
+  /** Whether it has just refused this line, which a later revision of the schema might allow. */
+  boolean metUnknownColumnIn(int line) {
+    return lineWithUnknownColumn == line;
   }
 
   static Problem malformed(int line, String what) {
@@ -93,9 +95,17 @@ final class FactParser {
   }
 
   private static Problem refused(int status, int line, String what) {
-    return new Problem(
-            status, "Line " + line + " (counting from 0) " + what + ". Nothing was stored.")
+    return new Problem(status, "Line " + line + COUNTING + what + "." + NOTHING_STORED)
         .with("line", line);
+  }
+
+  /** What a refusal says of its line, as a sentence with no number. */
+  static String reasonOf(Problem refusal) {
+    String detail = refusal.body().path("detail").asString();
+    return "It "
+        + detail.substring(
+            detail.indexOf(COUNTING) + COUNTING.length(),
+            detail.length() - NOTHING_STORED.length());
   }
 
   private int position(String name, int line) {
@@ -103,7 +113,7 @@ final class FactParser {
     if (position == null) {
       String known = columns.stream().map(Column::name).collect(Collectors.joining(", "));
       String which = NAME.matcher(name).matches() ? " `" + name + "`" : "";
-      metUnknownColumn = true;
+      lineWithUnknownColumn = line;
       throw malformed(
           line, "has an unknown column" + which + "; `" + stream.name() + "` has " + known);
     }

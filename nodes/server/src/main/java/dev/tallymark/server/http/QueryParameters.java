@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 final class QueryParameters {
   private static final Map<String, List<String>> KNOWN =
       Map.of(
-          "POST /v1/facts/:stream", List.of("late", "offsets"),
+          "POST /v1/facts/:stream", List.of("late", "offsets", "confirm"),
           "POST /v1/ask", List.of("start", "since", "through", "progress", "schema_of"),
           "PUT /v1/programs/:name",
               List.of(

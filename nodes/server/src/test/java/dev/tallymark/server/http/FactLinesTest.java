@@ -109,6 +109,23 @@ class FactLinesTest {
     assertThat(lines.linesOf(List.of(4))).containsExactly(4);
   }
 
+  @Property(tries = 90, seed = "1")
+  void everyBadLineIsNamed(@ForAll @IntRange(min = 1, max = 90) int pieceBytes) {
+    String wider = GOOD.replace("}", ",\"m\":1}");
+    String body = String.join("\n", wider, GOOD, "[]", wider, with("depot", "\"d001\""), "[]");
+    var confirmed =
+        catchThrowableOfType(Problem.class, fed(body.getBytes(UTF_8), pieceBytes)::finish).body();
+    assertThat(confirmed.get("refused").valueStream().map(Object::toString))
+        .containsExactly("[0,3]", "[2,5]", "[4]");
+
+    var unasked =
+        catchThrowableOfType(
+                Problem.class, fed(("[]\n" + body).getBytes(UTF_8), pieceBytes)::finish)
+            .body();
+    assertThat(unasked.get("refused").get("It is not a JSON object.")).hasToString("[0,3,6]");
+    assertThat(unasked.get("unconfirmed")).hasToString("[1,4]");
+  }
+
   @Test
   void blankLinesCountAsLines() {
     var lines = fed(("\n" + GOOD + "\r\n \t\r\n" + GOOD + "\n\n").getBytes(UTF_8), 7);
