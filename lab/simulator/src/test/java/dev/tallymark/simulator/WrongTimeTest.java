@@ -66,6 +66,21 @@ class WrongTimeTest {
   }
 
   @Test
+  void norDoesAWrongCloseWhileTheOthersHaveNothingYet() {
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.world.run(10_000);
+    fleet.scan("P", "d000", HOUR, "arrive");
+    fleet.close(YEAR, "d000");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+
+    fleet.scan("Q", "d000", YEAR + HOUR, "arrive");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(HOUR);
+  }
+
+  @Test
   void theAgreementOfTheDepotsTakesNoFurtherTicks() {
     retain(7 * DAY);
     for (int round = 1; round <= 8; round++) {

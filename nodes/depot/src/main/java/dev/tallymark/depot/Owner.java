@@ -101,11 +101,11 @@ final class Owner {
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause);
-    sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);
     limits = new TimeLimits(genesis, catalog, log, lead, () -> closer != null);
+    sponsor = new Sponsor(depot, catalog, log, lead, limits);
     reaper =
         new Reaper(
             host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);

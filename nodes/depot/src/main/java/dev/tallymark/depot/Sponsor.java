@@ -6,13 +6,16 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Carries the news of new depots in this depot's log, and then has the catalog admit them (I7).
@@ -32,9 +35,11 @@ final class Sponsor {
   private final Catalog catalog;
   private final Log log;
   private final Lead lead;
+  private final TimeLimits limits;
   private final Set<String> underWay = new HashSet<>();
 
-  Sponsor(String depot, Catalog catalog, Log log, Lead lead) {
+  Sponsor(String depot, Catalog catalog, Log log, Lead lead, TimeLimits limits) {
+    this.limits = limits;
     this.depot = depot;
     this.catalog = catalog;
     this.log = log;
@@ -83,7 +88,7 @@ final class Sponsor {
       if (ended > 0 && ended == all.marks().size()) {
         return; // It has left, and no time is above its closes.
       }
-      if (!othersHaveEnded(ended)) {
+      if (!othersHaveEnded(ended) || anotherOpensSooner(all.horizon(), ended)) {
         lead.later(TURN_MILLIS, () -> sponsor(newcomer));
         return;
       }
@@ -97,10 +102,30 @@ final class Sponsor {
    * cannot be undone, so a depot that has ended fewer is waited for, even if it is silent.
    */
   private boolean othersHaveEnded(int streams) {
+    return others().allMatch(site -> site.status().closes().endedStreams().size() >= streams);
+  }
+
+  /**
+   * A close ahead would pass to the newcomer for good. So a depot that opens sooner is waited for,
+   * even if it is switched off, but not one that must itself wait for this one.
+   */
+  private boolean anotherOpensSooner(long horizon, int endedStreams) {
+    long own = opensAt(requireNonNull(catalog.current().sites().get(depot)));
+    // The catalog may have missed a close ahead. Under a wall clock no other goes so far.
+    long opens = limits.followsTimeOfDay() && horizon > limits.latestClose() ? horizon : own;
+    return others()
+        .filter(site -> site.status().closes().endedStreams().size() <= endedStreams)
+        .anyMatch(site -> Math.max(opensAt(site), lead.now()) < opens);
+  }
+
+  private static long opensAt(Site site) {
+    return site.status().closedAhead().map(ClosedAhead::horizon).orElse(Time.NEVER);
+  }
+
+  private Stream<Site> others() {
     return catalog.current().sites().values().stream()
         .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
-        .filter(site -> !site.depot().equals(depot))
-        .allMatch(site -> site.status().closes().endedStreams().size() >= streams);
+        .filter(site -> !site.depot().equals(depot));
   }
 
   private static Optional<Entry.Join> newsIn(CommittedLog.Prefix prefix, String newcomer) {

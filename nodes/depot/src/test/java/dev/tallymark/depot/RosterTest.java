@@ -114,6 +114,22 @@ class RosterTest {
   }
 
   @Test
+  void aNewcomerWaitsForTheDepotThatOpensFirstThoughThatIsSwitchedOff() {
+    var rig = new Rig(1, 2, 0, true).serving();
+    long morning = rig.world.wallMillis() + 600_000;
+    rig.a.call(node -> node.closeAhead(morning + 90 * 86_400_000L, Scans.ALL, _ -> {}));
+    rig.machine("d001-a").call(node -> node.closeAhead(morning, Scans.ALL, _ -> {}));
+    rig.world.run(5_000);
+    rig.machine("d001-a").crash();
+    add(rig);
+    rig.world.run(60_000);
+    rig.machine("d001-a").start();
+    rig.world.run(30_000);
+
+    assertThat(rig.listed(NEW).joinedAt()).hasValue(morning);
+  }
+
+  @Test
   void aDepotThatIsDownOrHasLeftIsPassedOver() {
     var rig = new Rig(1, 3, 0, false).serving();
     rig.a.crash();
