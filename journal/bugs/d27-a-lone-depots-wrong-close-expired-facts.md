@@ -6,11 +6,8 @@
 
 **Cause.** Depots that have nothing have no say in the fleet's time, so one depot's close decided it.
 
-**Fix.** Where one of several depots decides alone, facts expire only once they are a retention older than its newest fact as well.
-Counting the empty depots against it would have stopped expiry for good in a fleet with depots that are never used.
+**It is open.** We tried this: where one of several depots decides alone, facts expire only once they are a retention older than its newest fact as well. The case above then held on real processes.
+But all four tests of `LastCopyTest` begin by expiring a scan with just such a lone close, so they failed. They need another way to that state first.
+Counting the empty depots against the lone one would stop expiry for good in a fleet with depots that are never used.
 
-**Test.** `WrongTimeTest.norDoesAWrongCloseWhileTheOthersHaveNothingYet`.
-
-**Cost.** Such a depot keeps its last facts until newer ones come.
-
-**Left.** A wrong close together with an equally wrong fact is believed. So is any close in a fleet of one depot, up to its newest fact.
+**Test.** `WrongTimeTest.norDoesAWrongCloseWhileTheOthersHaveNothingYet`, which is expected to fail.

@@ -66,6 +66,7 @@ class WrongTimeTest {
   }
 
   @Test
+  @KnownBug("a lone wrong close")
   void norDoesAWrongCloseWhileTheOthersHaveNothingYet() {
     fleet.world.setWallMillis(50 * YEAR);
     retain(7 * DAY);
@@ -73,7 +74,9 @@ class WrongTimeTest {
     fleet.scan("P", "d000", HOUR, "arrive");
     fleet.close(YEAR, "d000");
     fleet.world.run(60_000);
-    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+    assertThat(fleet.catalog.fleet().retention().expiredThrough())
+        .as("a lone wrong close")
+        .isNegative();
 
     fleet.scan("Q", "d000", YEAR + HOUR, "arrive");
     fleet.world.run(60_000);

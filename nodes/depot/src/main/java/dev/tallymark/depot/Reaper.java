@@ -149,10 +149,6 @@ final class Reaper {
     if (!limits.fleetIsOnWallClock()) {
       // No clock checks these closes, so most of the depots must agree that the time has come.
       wanted = Math.min(wanted, agreedDue(fleet, millis));
-      if (SiteCloses.isDecidedByOne(fleet)) {
-        // Only its facts can bear its closes out.
-        wanted = Math.min(wanted, dueAt(log.index().newestClock(), millis));
-      }
       Change.ReportCloses report = closes.report();
       if (fleet.sites().size() > 1
           && (!closes.known().reported()

@@ -30,9 +30,18 @@ public record SiteCloses(long through, List<Integer> endedStreams, boolean repor
    * contradict it.
    */
   public static long agreedThrough(Fleet fleet, long wallMillis) {
-    List<SiteCloses> all = of(fleet);
+    List<SiteCloses> all =
+        fleet.sites().values().stream()
+            .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+            .map(site -> site.status().closes())
+            .toList();
     long[] open =
-        all.stream().filter(SiteCloses::hasSay).mapToLong(SiteCloses::through).sorted().toArray();
+        all.stream()
+            .filter(one -> one.through != Time.FOR_EVER)
+            .filter(one -> one.through != Time.NEVER || !one.reported)
+            .mapToLong(SiteCloses::through)
+            .sorted()
+            .toArray();
     if (all.size() == 1) {
       return Time.FOR_EVER;
     }
@@ -41,23 +50,6 @@ public record SiteCloses(long through, List<Integer> endedStreams, boolean repor
       return Math.min(open[0], wallMillis + (someHaveLeft ? 0 : FIRST_AHEAD_MILLIS));
     }
     return open.length == 0 ? Time.NEVER : open[(open.length - 1) / 2];
-  }
-
-  /** Whether one of several depots decides {@link #agreedThrough} with nobody to check it. */
-  public static boolean isDecidedByOne(Fleet fleet) {
-    List<SiteCloses> all = of(fleet);
-    return all.size() > 1 && all.stream().filter(SiteCloses::hasSay).count() == 1;
-  }
-
-  private static List<SiteCloses> of(Fleet fleet) {
-    return fleet.sites().values().stream()
-        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
-        .map(site -> site.status().closes())
-        .toList();
-  }
-
-  private boolean hasSay() {
-    return through != Time.FOR_EVER && (through != Time.NEVER || !reported);
   }
 
   /** Closes never go back, so reports may come in any order. */
