@@ -101,11 +101,11 @@ final class Owner {
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause);
-    sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);
     limits = new TimeLimits(genesis, catalog, log, lead, () -> closer != null);
+    sponsor = new Sponsor(depot, catalog, log, lead, limits);
     reaper =
         new Reaper(
             host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
@@ -125,7 +125,7 @@ final class Owner {
       adoptFleetsClock();
     }
     closeAll(joinedAt);
-    followClockSetting(log.prefix(log.length()).horizon());
+    followClockSetting(ClosesReporter.leastFinite(log.marks()));
     pause.start();
     reporter.report();
     lead.whenCommitted(clockReporter::report);
@@ -228,10 +228,18 @@ final class Owner {
     }
   }
 
+  void factsUnderWay(String node, OptionalLong ageMillis) {
+    if (closer != null) {
+      closer.factsUnderWay(node, ageMillis);
+    }
+  }
+
   /** Calls back once, or never if the session ends first. */
   void carryOut(Request request, Consumer<Response> done) {
     if (!hasRoomFor(request.weight())) {
-      turnedAway();
+      if (request.hasFacts()) {
+        turnedAway();
+      }
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
     }
@@ -242,12 +250,9 @@ final class Owner {
         carryOut(inner, done);
       }
       case Request.Append append -> replyWhenCommitted(take(append), done);
-      case Request.Close(long through, _) when inTheFuture(through) ->
-          done.accept(
-              new Response.Replied(
-                  new Depot.Refused(
-                      "%d is in the future: the depot's time is %d. Only the admin may close ahead, with `\"ahead\": true`"
-                          .formatted(through, lead.now()))));
+      case Request.Close(long through, _) when inTheFuture(through) -> refuseFuture(through, done);
+      case Request.FromSource(_, Request.Close(long through, _)) when inTheFuture(through) ->
+          refuseFuture(through, done);
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(intake.close(through, closing), done);
       case Request.CloseAhead close -> closeAhead(close, done);
@@ -260,6 +265,14 @@ final class Owner {
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
+  }
+
+  private void refuseFuture(long through, Consumer<Response> done) {
+    done.accept(
+        new Response.Replied(
+            new Depot.Refused(
+                "%d is in the future: the depot's time is %d. Only the admin may close ahead, with `\"ahead\": true`"
+                    .formatted(through, lead.now()))));
   }
 
   private void closeAhead(Request.CloseAhead close, Consumer<Response> done) {
@@ -331,7 +344,8 @@ final class Owner {
   private Intake.Decision take(Request.FromSource call) {
     return switch (call.request()) {
       case Request.Close(long through, List<Integer> closing) ->
-          intake.fromSource(call.step(), () -> intake.close(through, closing));
+          intake.fromSource(
+              call.step(), () -> intake.closeFromSource(call.step(), through, closing));
       case Request.Append append -> {
         boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
         yield intake.fromSource(

@@ -20,8 +20,8 @@ import org.apache.kafka.common.header.Header;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Tells what the records of one stream hold. A depot names only the first malformed line of a call,
- * so all such records are found here. What must be asked of the depot is asked once for a batch.
+ * Tells what the records of one stream hold. Malformed ones are found here, before they cost a
+ * call. What must be asked of the depot is asked once for a batch.
  */
 final class RecordReader {
   sealed interface Content {}
@@ -31,6 +31,9 @@ final class RecordReader {
   record Mark(long through) implements Content {}
 
   record Bad(String why) implements Content {}
+
+  /** The depot has taken this record already, from a standby or from an earlier try. */
+  record Taken() implements Content {}
 
   record Read(ConsumerRecord<byte[], byte[]> record, Content content) {}
 
