@@ -1,7 +1,6 @@
 package dev.tallymark.engine;
 
 import dev.tallymark.engine.store.Words;
-import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 
 /**
@@ -12,12 +11,12 @@ public interface Pages {
   Pages HEAP =
       new Pages() {
         @Override
-        public MemorySegment take() {
-          return MemorySegment.ofArray(new long[Words.inAPage()]);
+        public Page take() {
+          return Page.onHeap();
         }
 
         @Override
-        public void give(MemorySegment page) {}
+        public void give(Page page) {}
       };
 
   static long pageBytes() {
@@ -26,16 +25,15 @@ public interface Pages {
 
   /**
    * A page of zeros. This never fails, since an engine cannot stop halfway through a change:
-   * whoever gives it pages stops it between two runs. One that wraps a {@code long[]} is the
-   * fastest.
+   * whoever gives it pages stops it between two runs.
    */
-  MemorySegment take();
+  Page take();
 
   /**
    * The same, for a page that may be moved between two runs. {@code moved} is then given a copy,
    * which takes its place.
    */
-  default MemorySegment take(Consumer<MemorySegment> moved) {
+  default Page take(Consumer<Page> moved) {
     return take();
   }
 
@@ -43,5 +41,5 @@ public interface Pages {
   default void countSmallArrays(long bytes) {}
 
   /** The engine has done with a page. One that is dropped gives nothing back. */
-  void give(MemorySegment page);
+  void give(Page page);
 }

@@ -1,27 +1,28 @@
 package dev.tallymark.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Pages that an engine reaches as it does a file's. One that is given back turns to rubbish. */
 final class FilePages implements Pages {
-  private final Set<MemorySegment> out = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<Page, MemorySegment> out = new HashMap<>();
 
   @Override
-  public MemorySegment take() {
-    MemorySegment page = MemorySegment.ofArray(new double[(int) Pages.pageBytes() / Long.BYTES]);
-    out.add(page);
+  public Page take() {
+    MemorySegment memory = MemorySegment.ofArray(new double[(int) Pages.pageBytes() / Long.BYTES]);
+    Page page = Page.inFile(memory);
+    out.put(page, memory);
     return page;
   }
 
   @Override
-  public void give(MemorySegment page) {
-    assertThat(out.remove(page)).isTrue();
-    page.fill((byte) 0x5A);
+  public void give(Page page) {
+    assertThat(out).containsKey(page);
+    requireNonNull(out.remove(page)).fill((byte) 0x5A);
   }
 
   long bytes() {

@@ -2,6 +2,7 @@ package dev.tallymark.node;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.node.fleet.Deployment;
@@ -286,7 +287,7 @@ public final class Leash {
             : room.heapBytes() + Math.max(room.smallArrayBytes(), unpaged.getAsLong());
     kennel.weigh(
         this,
-        onHeap + weighedRuleBytes,
+        onHeap + weighedRuleBytes + Page.checksumBytes(onDisk),
         onDisk,
         bytes + weighedRuleBytes - explainedBytes,
         Math.max(0, onHeap + onDisk - bytes));

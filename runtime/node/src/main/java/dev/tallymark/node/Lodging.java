@@ -2,13 +2,11 @@ package dev.tallymark.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import java.lang.foreign.MemorySegment;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,10 +45,10 @@ final class Lodging {
   final class Room implements Pages {
     private final LongSupplier allOnHeap;
     private final BooleanSupplier maySpill;
-    private final Set<MemorySegment> spilled = Collections.newSetFromMap(new IdentityHashMap<>(1));
+    private final Map<Page, MemorySegment> spilled = new LinkedHashMap<>(0);
 
     /** The pages on the heap that can be moved, oldest first, and whom to tell. */
-    private final Map<MemorySegment, Consumer<MemorySegment>> movable = new LinkedHashMap<>(0);
+    private final Map<Page, Consumer<Page>> movable = new LinkedHashMap<>(0);
 
     private long heapBytes;
     private long smallArrayBytes;
@@ -61,13 +59,11 @@ final class Lodging {
     }
 
     @Override
-    public MemorySegment take() {
+    public Page take() {
       if (Math.max(onHeap.get(), allOnHeap.getAsLong()) >= heapBudget
           && maySpill.getAsBoolean()
-          && scratch.take().orElse(null) instanceof MemorySegment page) {
-        spilled.add(page);
-        onDisk.addAndGet(Pages.pageBytes());
-        return page;
+          && scratch.take().orElse(null) instanceof MemorySegment zeros) {
+        return spill(zeros);
       }
       heapBytes += Pages.pageBytes();
       onHeap.addAndGet(Pages.pageBytes());
@@ -75,11 +71,18 @@ final class Lodging {
     }
 
     @Override
-    public MemorySegment take(Consumer<MemorySegment> moved) {
-      MemorySegment page = take();
-      if (!spilled.contains(page)) {
+    public Page take(Consumer<Page> moved) {
+      Page page = take();
+      if (!spilled.containsKey(page)) {
         movable.put(page, moved);
       }
+      return page;
+    }
+
+    private Page spill(MemorySegment zeros) {
+      Page page = Page.inFile(zeros);
+      spilled.put(page, zeros);
+      onDisk.addAndGet(Pages.pageBytes());
       return page;
     }
 
@@ -89,22 +92,22 @@ final class Lodging {
           left > 0
               && !movable.isEmpty()
               && maySpill.getAsBoolean()
-              && scratch.take().orElse(null) instanceof MemorySegment copy;
+              && scratch.take().orElse(null) instanceof MemorySegment zeros;
           left -= Pages.pageBytes()) {
-        MemorySegment page = movable.keySet().iterator().next();
-        spilled.add(copy);
-        onDisk.addAndGet(Pages.pageBytes());
-        requireNonNull(movable.get(page)).accept(copy.copyFrom(page));
+        Page page = movable.keySet().iterator().next();
+        Page copy = spill(zeros);
+        copy.write(page.array());
+        requireNonNull(movable.get(page)).accept(copy);
         give(page);
       }
     }
 
     @Override
-    public void give(MemorySegment page) {
+    public void give(Page page) {
       movable.remove(page);
-      if (spilled.remove(page)) {
+      if (spilled.remove(page) instanceof MemorySegment memory) {
         onDisk.addAndGet(-Pages.pageBytes());
-        scratch.give(page);
+        scratch.give(memory);
       } else {
         heapBytes -= Pages.pageBytes();
         onHeap.addAndGet(-Pages.pageBytes());
@@ -139,7 +142,7 @@ final class Lodging {
       onDisk.addAndGet(-diskBytes());
       heapBytes = 0;
       smallArrayBytes = 0;
-      spilled.forEach(scratch::give);
+      spilled.values().forEach(scratch::give);
       spilled.clear();
       movable.clear();
     }

@@ -24,7 +24,10 @@ public interface Scratch {
         }
       };
 
-  /** A page of zeros, as {@link dev.tallymark.engine.Pages} has them. Empty if the disk is full. */
+  /**
+   * Zeros, to be used only through a {@link dev.tallymark.engine.Page}, which checks what it reads.
+   * Empty if the disk is full.
+   */
   Optional<MemorySegment> take();
 
   /** Nobody touches the page again. */

@@ -1,13 +1,17 @@
 package dev.tallymark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.engine.DamagedPage;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.store.Words;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +21,7 @@ class EarlyPagesTest {
 
   @Test
   void pagesThatWereTakenEarlyMakeRoomForWhatCannotSpill() {
-    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy());
+    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy(new ArrayList<>()));
     Leash leash = kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
     leash.fed(MIB);
     var words = new Words(leash.pages());
@@ -31,10 +35,32 @@ class EarlyPagesTest {
     assertThat(LongStream.range(0, count).allMatch(at -> words.get(at) == at)).isTrue();
   }
 
-  private record Roomy() implements Scratch {
+  @Test
+  void whatTheDiskChangesInSpilledOrMovedPagesIsNeverRead() {
+    var files = new ArrayList<MemorySegment>();
+    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy(files));
+    Leash leash = kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+    leash.fed(MIB);
+    var words = new Words(leash.pages());
+    long count = 8 * MIB / Long.BYTES;
+    LongStream.range(0, count).forEach(at -> words.set(at, at));
+    for (long unpaged = 0; unpaged <= 8 * MIB; unpaged += MIB) {
+      leash.weigh(8 * MIB + unpaged);
+    }
+    assertThat(files).hasSize((int) (count / Words.inAPage()));
+
+    files.forEach(file -> file.asSlice(0, 1).fill((byte) 1));
+    for (long at = 0; at < count; at += Words.inAPage()) {
+      long first = at;
+      assertThatThrownBy(() -> words.get(first)).isInstanceOf(DamagedPage.class);
+    }
+  }
+
+  private record Roomy(List<MemorySegment> given) implements Scratch {
     @Override
     public Optional<MemorySegment> take() {
-      return Optional.of(Arena.ofAuto().allocate(Pages.pageBytes(), Long.BYTES));
+      given.add(Arena.ofAuto().allocate(Pages.pageBytes(), Long.BYTES));
+      return Optional.of(given.getLast());
     }
 
     @Override

@@ -1,11 +1,14 @@
 package dev.tallymark.workbench.window;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
@@ -21,6 +24,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -172,15 +176,19 @@ public final class FullWindow {
 
   private static Pages mapped(Path directory) {
     var scratch = new MappedScratch(directory);
+    var taken = new HashMap<Page, MemorySegment>();
     return new Pages() {
       @Override
-      public MemorySegment take() {
-        return scratch.take().orElseThrow();
+      public Page take() {
+        MemorySegment zeros = scratch.take().orElseThrow();
+        Page page = Page.inFile(zeros);
+        taken.put(page, zeros);
+        return page;
       }
 
       @Override
-      public void give(MemorySegment page) {
-        scratch.give(page);
+      public void give(Page page) {
+        scratch.give(requireNonNull(taken.remove(page)));
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Page;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
@@ -292,6 +293,7 @@ final class HistorySpool {
   private static long heapBytesOf(HistoryJob job, SpooledBytes spooled) {
     return BYTES_A_JOB
         + spooled.heapBytes()
+        + Page.checksumBytes(spooled.diskBytes())
         + job.pieces().stream().mapToLong(HistoryPiece::heapBytes).sum();
   }
 }

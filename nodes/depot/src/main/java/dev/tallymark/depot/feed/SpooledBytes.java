@@ -1,9 +1,9 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.node.Scratch;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,8 @@ final class SpooledBytes {
   private static final byte[] NONE = {};
 
   private final Scratch scratch;
-  private final List<MemorySegment> pages = new ArrayList<>();
+  private final List<MemorySegment> taken = new ArrayList<>();
+  private final List<Page> pages = new ArrayList<>();
 
   /** What follows the pages. */
   private byte[] rest;
@@ -36,9 +37,11 @@ final class SpooledBytes {
     int pageBytes = (int) Pages.pageBytes();
     int moved = 0;
     while (4L * (rest.length - moved) >= pageBytes
-        && scratch.take().orElse(null) instanceof MemorySegment page) {
+        && scratch.take().orElse(null) instanceof MemorySegment zeros) {
       int length = Math.min(pageBytes, rest.length - moved);
-      MemorySegment.copy(rest, moved, page, ValueLayout.JAVA_BYTE, 0, length);
+      taken.add(zeros);
+      Page page = Page.inFile(zeros);
+      page.write(rest, moved, length);
       pages.add(page);
       moved += length;
     }
@@ -52,8 +55,7 @@ final class SpooledBytes {
     while (done < length && from + done < diskBytes()) {
       int offset = (from + done) % pageBytes;
       int some = Math.min(length - done, pageBytes - offset);
-      MemorySegment page = pages.get((from + done) / pageBytes);
-      MemorySegment.copy(page, ValueLayout.JAVA_BYTE, offset, bytes, done, some);
+      pages.get((from + done) / pageBytes).read(offset, bytes, done, some);
       done += some;
     }
     if (done < length) {
@@ -64,7 +66,8 @@ final class SpooledBytes {
 
   /** Nothing may be read afterwards. */
   void free() {
-    pages.forEach(scratch::give);
+    taken.forEach(scratch::give);
+    taken.clear();
     pages.clear();
     rest = NONE;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.engine.DamagedPage;
 import dev.tallymark.node.Disk;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,10 @@ public final class Life {
     } catch (Disk.Failure failure) {
       end();
       diskFailed.accept(failure);
+    } catch (DamagedPage damage) {
+      end();
+      diskFailed.accept(
+          new Disk.Failure(Disk.Failure.Kind.IO_ERROR, String.valueOf(damage.getMessage())));
     } catch (Throwable unexpected) {
       halt.accept(unexpected);
       end();

@@ -3,6 +3,8 @@ package dev.tallymark.server.host;
 import static dev.tallymark.server.Waits.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Page;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
@@ -13,9 +15,12 @@ import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.wire.Loop;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,6 +81,29 @@ class SupervisorTest {
     assertThat(store.calls).containsExactly("open", "write", "sync", "close", "open", "open");
     assertThat(lives.getLast().random().nextLong()).isNotEqualTo(first.random().nextLong());
     assertThat(halts).isEmpty();
+  }
+
+  @Test
+  void aDamagedScratchPageOnAnyThreadStartsTheNodeAgainFromItsStore() throws Exception {
+    Host first = started();
+    MemorySegment file = Arena.ofAuto().allocate(Pages.pageBytes(), Long.BYTES);
+    Page page = Page.inFile(file);
+    file.fill((byte) 1);
+    first
+        .clock()
+        .after(
+            0,
+            () ->
+                first
+                    .threads()
+                    .start("twin", Lane.NORMAL)
+                    .clock()
+                    .after(0, () -> heard.add("read " + page.get(0))));
+    until(() -> lives.size() == 2 || !halts.isEmpty() || !heard.isEmpty());
+
+    assertThat(heard).isEmpty();
+    assertThat(halts).isEmpty();
+    assertThat(store.calls).containsExactly("open", "close", "open");
   }
 
   @Test

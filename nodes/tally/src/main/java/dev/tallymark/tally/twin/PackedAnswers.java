@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
@@ -14,7 +13,6 @@ import dev.tallymark.tally.twin.Notary.Held;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -41,7 +39,7 @@ final class PackedAnswers {
 
   /** Some answers that were packed together. */
   private static final class Bundle {
-    final List<MemorySegment> pages = new ArrayList<>();
+    final List<Page> pages = new ArrayList<>();
 
     /** No answer of it can leave until one of these closes has come. Empty if that is not known. */
     final Map<Gate, Long> awaited = new LinkedHashMap<>();
@@ -176,8 +174,7 @@ final class PackedAnswers {
     for (int at = 0; at < bytes.length; at += pageBytes) {
       int number = bundle.pages.size();
       bundle.pages.add(pages.take(copy -> bundle.pages.set(number, copy)));
-      MemorySegment.copy(
-          bytes, at, bundle.pages.getLast(), JAVA_BYTE, 0, Math.min(pageBytes, bytes.length - at));
+      bundle.pages.getLast().write(bytes, at, Math.min(pageBytes, bytes.length - at));
     }
     bundles.add(bundle);
     pagedBytes += bundle.pages.size() * Pages.pageBytes();
@@ -190,13 +187,7 @@ final class PackedAnswers {
     byte[] bytes = new byte[bundle.length];
     int pageBytes = (int) Pages.pageBytes();
     for (int at = 0; at < bytes.length; at += pageBytes) {
-      MemorySegment.copy(
-          bundle.pages.get(at / pageBytes),
-          JAVA_BYTE,
-          0,
-          bytes,
-          at,
-          Math.min(pageBytes, bytes.length - at));
+      bundle.pages.get(at / pageBytes).read(0, bytes, at, Math.min(pageBytes, bytes.length - at));
     }
     return bytes;
   }

@@ -1,9 +1,7 @@
 package dev.tallymark.engine.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +15,13 @@ public final class Words {
   private static final int PAGE = 1 << SHIFT;
   private static final long[] ELSEWHERE = {};
   private static final long[][] NO_ARRAYS = {};
-  private static final @Nullable MemorySegment[] NONE_TAKEN = {};
+  private static final @Nullable Page[] NONE_TAKEN = {};
 
   private final Pages pages;
 
   // A page that is not on the heap has an empty array, so the check of bounds is the only check.
   private long[][] arrays = NO_ARRAYS;
-  private @Nullable MemorySegment[] taken = NONE_TAKEN;
+  private @Nullable Page[] taken = NONE_TAKEN;
   private int pagesTaken;
 
   /** The length of the first page's own array, while it has one. */
@@ -128,15 +126,15 @@ public final class Words {
 
   private long getElsewhere(long at) {
     int page = (int) (at >>> SHIFT);
-    MemorySegment segment = page < taken.length ? taken[page] : null;
-    return segment == null ? 0 : segment.getAtIndex(JAVA_LONG, offset(at));
+    Page held = page < taken.length ? taken[page] : null;
+    return held == null ? 0 : held.get(offset(at));
   }
 
   private void setElsewhere(long at, long value) {
     int page = (int) (at >>> SHIFT);
-    MemorySegment segment = page < taken.length ? taken[page] : null;
-    if (segment != null) {
-      segment.setAtIndex(JAVA_LONG, offset(at), value);
+    Page held = page < taken.length ? taken[page] : null;
+    if (held != null) {
+      held.set(offset(at), value);
     } else {
       makeRoom(page, offset(at));
       set(at, value);
@@ -158,9 +156,9 @@ public final class Words {
     if (page >= taken.length) {
       taken = Arrays.copyOf(taken, arrays.length);
     }
-    MemorySegment segment = pages.take(copy -> place(page, copy));
-    MemorySegment.copy(arrays[page], 0, segment, JAVA_LONG, 0, arrays[page].length);
-    place(page, segment);
+    Page held = pages.take(copy -> place(page, copy));
+    held.write(arrays[page]);
+    place(page, held);
     pagesTaken++;
     if (page == 0) {
       countSmall(0);
@@ -172,17 +170,17 @@ public final class Words {
     smallLength = length;
   }
 
-  private void place(int page, MemorySegment segment) {
-    arrays[page] = segment.heapBase().orElse(null) instanceof long[] array ? array : ELSEWHERE;
-    taken[page] = segment;
+  private void place(int page, Page held) {
+    arrays[page] = held.array();
+    taken[page] = held;
   }
 
   private void giveBack(int page) {
-    if (taken[page] instanceof MemorySegment segment) {
+    if (taken[page] instanceof Page held) {
       taken[page] = null;
       arrays[page] = ELSEWHERE;
       pagesTaken--;
-      pages.give(segment);
+      pages.give(held);
     }
   }
 }

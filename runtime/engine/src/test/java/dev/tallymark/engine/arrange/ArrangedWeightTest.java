@@ -3,9 +3,9 @@ package dev.tallymark.engine.arrange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Page;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Values;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -46,13 +46,13 @@ class ArrangedWeightTest {
     var pages =
         new Pages() {
           @Override
-          public MemorySegment take() {
+          public Page take() {
             taken[0] += Pages.pageBytes();
             return Pages.HEAP.take();
           }
 
           @Override
-          public void give(MemorySegment page) {
+          public void give(Page page) {
             taken[0] -= Pages.pageBytes();
           }
         };
