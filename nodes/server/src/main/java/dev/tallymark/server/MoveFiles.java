@@ -21,11 +21,12 @@ final class MoveFiles {
 
   private MoveFiles() {}
 
-  static Moves open(FleetDir dir, Endpoint self, Path data, Predicate<String> mayRetireThisNode)
+  static Moves open(
+      FleetDir dir, String fleet, Endpoint self, Path data, Predicate<String> mayRetireThisNode)
       throws IOException {
     Path heardFile = data.resolve(MovedNodes.FILE);
-    var configured = new TreeMap<>(MovedNodes.read(dir.movesFile()).movedAt());
-    var heard = new TreeMap<>(readOrForget(heardFile));
+    var configured = new TreeMap<>(read(dir.movesFile(), fleet, true));
+    var heard = new TreeMap<>(readOrForget(heardFile, fleet, self));
     if (configured.containsKey(self.name()) && isAnotherHost(dir, self.host())) {
       // The old machine has got the new configuration. To it that is news of the move.
       heard.merge(self.name(), configured.remove(self.name()), Math::max);
@@ -35,13 +36,30 @@ final class MoveFiles {
         configured,
         heard,
         mayRetireThisNode,
-        known -> FleetDir.writeJson(heardFile, new MovedNodes(known)));
+        known -> FleetDir.writeJson(heardFile, MovedNodes.of(known, fleet)));
+  }
+
+  /** A file from before the upgrade gets its checksum now. */
+  private static SortedMap<String, Long> read(Path file, String fleet, boolean mayLackChecksum)
+      throws IOException {
+    MovedNodes moved = MovedNodes.read(file, fleet);
+    if (moved.checksum().isEmpty()) {
+      if (!mayLackChecksum) {
+        throw new BadConfig(file + " is from before this node came here");
+      }
+      try {
+        FleetDir.writeJson(file, MovedNodes.of(moved.movedAt(), fleet));
+      } catch (IOException e) {
+        LOG.warn("cannot give {} a checksum until the next start: {}", file, e.toString());
+      }
+    }
+    return moved.movedAt();
   }
 
   /** The node then knows as much as one on an empty disk, and each greeting tells it again. */
-  private static SortedMap<String, Long> readOrForget(Path file) {
+  private static SortedMap<String, Long> readOrForget(Path file, String fleet, Endpoint self) {
     try {
-      return MovedNodes.read(file).movedAt();
+      return read(file, fleet, self.mayHaveUnstampedData());
     } catch (IOException | BadConfig e) {
       LOG.warn("goes on without the moves that it had heard of: {}", e.toString());
       return new TreeMap<>();
@@ -49,16 +67,11 @@ final class MoveFiles {
   }
 
   /** It goes by the last {@code up --host} on this machine. */
-  private static boolean isAnotherHost(FleetDir dir, String host) {
+  private static boolean isAnotherHost(FleetDir dir, String host) throws IOException {
     if (!Files.exists(dir.shareFile())) {
       return false;
     }
-    try {
-      JsonNode here = FleetDir.read(dir.shareFile(), JsonNode.class).path("host");
-      return here.isString() && !here.asString().equals(host);
-    } catch (IOException | BadConfig e) {
-      LOG.warn("cannot tell which host this is: {}", e.toString());
-      return false;
-    }
+    JsonNode here = FleetDir.read(dir.shareFile(), JsonNode.class).path("host");
+    return here.isString() && !here.asString().equals(host);
   }
 }

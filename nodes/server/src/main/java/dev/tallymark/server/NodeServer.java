@@ -20,6 +20,7 @@ import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.SamplingWatchdog;
+import dev.tallymark.server.host.StoreOwner;
 import dev.tallymark.server.host.StoreWitness;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.http.Api;
@@ -114,7 +115,7 @@ final class NodeServer {
         loops
             .map(own -> new Switchboard(own, credentials, unsent, Switchboard.TICK_MILLIS))
             .toList();
-    moves = MoveFiles.open(dir, self, data, this::isTallyOrOfThisSite);
+    moves = MoveFiles.open(dir, config.fingerprint(), self, data, this::isTallyOrOfThisSite);
     for (Switchboard board : boards) {
       board.heed(moves);
     }
@@ -200,7 +201,8 @@ final class NodeServer {
             settings,
             upgrade::objection,
             Optional.of(witness),
-            Optional.of(PermitFile.of(dir, config, self.name()))),
+            Optional.of(PermitFile.of(dir, config, self.name())),
+            Optional.of(StoreOwner.of(config, self))),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }

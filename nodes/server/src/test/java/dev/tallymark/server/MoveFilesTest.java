@@ -1,6 +1,7 @@
 package dev.tallymark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetDir;
@@ -10,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,13 +22,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The configuration says that the node {@code t1} has been moved to the host {@code new}. */
 class MoveFilesTest {
+  private static final String FLEET = "ours";
+
   @TempDir Path temp;
+  private OptionalLong placedInFormat = OptionalLong.of(8);
   private FleetDir dir;
 
   @BeforeEach
   void move() throws IOException {
     dir = new FleetDir(temp);
-    FleetDir.writeJson(dir.movesFile(), MovedNodes.read(dir.movesFile()).with("t1", 5));
+    FleetDir.writeJson(dir.movesFile(), moved(5, FLEET));
   }
 
   @Test
@@ -51,9 +57,54 @@ class MoveFilesTest {
     assertThat(startsRetired()).isFalse();
   }
 
+  @Test
+  void noFlippedBitInWhatItHeardRetiresIt() throws IOException {
+    Path heard = temp.resolve(MovedNodes.FILE);
+    FleetDir.writeJson(heard, moved(5, FLEET));
+    byte[] good = Files.readAllBytes(heard);
+    for (int bit = 0; bit < 8 * good.length; bit++) {
+      byte[] bad = good.clone();
+      bad[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(heard, bad);
+      assertThat(startsRetired()).as("bit %d", bit).isFalse();
+    }
+  }
+
+  @Test
+  void aChangedTimeInTheConfigurationIsRefused() throws IOException {
+    Files.writeString(dir.movesFile(), Files.readString(dir.movesFile()).replace(": 5", ": 7"));
+    assertThatThrownBy(this::startsRetired).hasMessageContaining("fails its checksum");
+  }
+
+  @Test
+  void whatAnotherFleetsNodeHeardDoesNotCount() throws IOException {
+    FleetDir.writeJson(temp.resolve(MovedNodes.FILE), moved(9, "a trial"));
+    assertThat(startsRetired()).isFalse();
+    Files.writeString(temp.resolve(MovedNodes.FILE), "{\"movedAt\": {\"t1\": 9}}");
+    assertThat(startsRetired()).isFalse();
+  }
+
+  @Test
+  void aMachineThatWasRetiredBeforeTheUpgradeStaysSo() throws IOException {
+    placedInFormat = OptionalLong.empty();
+    Files.writeString(temp.resolve(MovedNodes.FILE), "{\"movedAt\": {\"t1\": 9}}");
+    assertThat(startsRetired()).isTrue();
+    assertThat(temp.resolve(MovedNodes.FILE)).content().contains("checksum");
+    assertThat(startsRetired()).isTrue();
+  }
+
+  private static MovedNodes moved(long time, String fleet) {
+    return MovedNodes.of(new TreeMap<>(Map.of("t1", time)), fleet);
+  }
+
   private boolean startsRetired() throws IOException {
     var retired = new AtomicBoolean();
-    MoveFiles.open(dir, new Endpoint("t1", Optional.empty(), "new", 1, 2), temp, _ -> true)
+    MoveFiles.open(
+            dir,
+            FLEET,
+            new Endpoint("t1", Optional.empty(), "new", 1, 2, placedInFormat),
+            temp,
+            _ -> true)
         .whenSuperseded(() -> retired.set(true));
     return retired.get();
   }

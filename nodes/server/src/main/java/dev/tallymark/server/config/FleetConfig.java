@@ -1,5 +1,6 @@
 package dev.tallymark.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Bearer;
@@ -18,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +52,11 @@ public record FleetConfig(
   /** A file from before nodes could be removed or moved has no changes. */
   public FleetConfig {
     changes = Objects.requireNonNullElse(changes, NodeChanges.NONE);
+  }
+
+  /** Tells this fleet from any other, even one that the same script has set up. */
+  public String fingerprint() {
+    return UUID.nameUUIDFromBytes(secret.getBytes(UTF_8)).toString();
   }
 
   /** The proxy, if there is one, and then the nodes. */

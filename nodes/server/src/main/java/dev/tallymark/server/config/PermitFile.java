@@ -11,8 +11,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,9 +23,12 @@ import org.slf4j.LoggerFactory;
  * @param fleet tells this fleet from an earlier one in the same directory
  */
 public record PermitFile(Path file, String fleet) {
+  private static final Pattern TEXT =
+      Pattern.compile("[A-Z_]+ (\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})\n");
+
   public static PermitFile of(FleetDir dir, FleetConfig config, String node) {
-    String fleet = UUID.nameUUIDFromBytes(config.secret().getBytes(UTF_8)).toString();
-    return new PermitFile(dir.root().resolve("permits").resolve(node), fleet);
+
+    return new PermitFile(dir.root().resolve("permits").resolve(node), config.fingerprint());
   }
 
   /** Only the nodes of sites and the catalog's voters begin logs. */
@@ -47,10 +51,20 @@ public record PermitFile(Path file, String fleet) {
    */
   public static void grantAtFirstStart(FleetDir dir, FleetConfig config, List<Endpoint> nodes)
       throws IOException {
-    if (!isOnOneHost(config)) {
-      Set<String> moved = MovedNodes.read(dir.movesFile()).movedAt().keySet();
-      grantOnce(dir, config, nodes.stream().filter(node -> !moved.contains(node.name())).toList());
+    for (Endpoint node : nodes) {
+      if (isGivenAtFirstStart(dir, config, node)) {
+        grantOnce(dir, config, List.of(node));
+      }
     }
+  }
+
+  public static boolean isGivenAtFirstStart(FleetDir dir, FleetConfig config, Endpoint node)
+      throws IOException {
+    return !isOnOneHost(config)
+        && isHeededBy(config, node)
+        && !MovedNodes.read(dir.movesFile(), config.fingerprint())
+            .movedAt()
+            .containsKey(node.name());
   }
 
   public void write(Permit permit) throws IOException {
@@ -91,11 +105,36 @@ public record PermitFile(Path file, String fleet) {
     return config.nodes().stream().map(Endpoint::host).distinct().count() == 1;
   }
 
-  /** Empty if the node has never had a permit of this fleet here. */
+  /** Whether a node of this name was last here for another fleet. */
+  public boolean isOfAnotherFleet() throws IOException {
+    return text().filter(this::namesAnotherFleet).isPresent();
+  }
+
+  /** Empty if the node has never had a permit of this fleet here. A damaged one counts as used. */
   private Optional<Permit> saved() throws IOException {
+    return text().filter(text -> !namesAnotherFleet(text)).map(this::permitIn);
+  }
+
+  private Permit permitIn(String text) {
+    return Arrays.stream(Permit.values())
+        .filter(permit -> textOf(permit).equals(text))
+        .findAny()
+        .orElse(Permit.NONE);
+  }
+
+  /** Two fleets' fingerprints differ in most places, and a damaged one from itself in few. */
+  private boolean namesAnotherFleet(String text) {
+    Matcher parts = TEXT.matcher(text);
+    return parts.matches()
+        && IntStream.range(0, fleet.length())
+                .filter(i -> parts.group(1).charAt(i) != fleet.charAt(i))
+                .count()
+            > fleet.length() / 3;
+  }
+
+  private Optional<String> text() throws IOException {
     try {
-      String text = new String(Files.readAllBytes(file), UTF_8);
-      return Arrays.stream(Permit.values()).filter(permit -> textOf(permit).equals(text)).findAny();
+      return Optional.of(new String(Files.readAllBytes(file), UTF_8));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }

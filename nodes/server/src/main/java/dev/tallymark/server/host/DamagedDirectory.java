@@ -75,7 +75,7 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     try {
       if (damagedTables == null) {
         damagedTables =
-            filesEndingIn(".sst", RocksPlace.namesIn(directory)).stream()
+            filesEndingIn(directory, ".sst", RocksPlace.namesIn(directory)).stream()
                 .filter(file -> !new TableFiles(List.of(file)).areIntact())
                 .map(TableBlocks::new)
                 .toList();
@@ -100,14 +100,20 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
 
   @Override
   public List<byte[]> readableUnder(byte[] prefix) {
+    return Files.notExists(directory.resolve(SUPERSEDED))
+        ? valuesUnder(directory, prefix)
+        : List.of();
+  }
+
+  /** All that passes its checksum, in any of the files. */
+  static List<byte[]> valuesUnder(Path directory, byte[] prefix) {
     var values = new ArrayList<byte[]>();
     try {
       List<String> names = RocksPlace.namesIn(directory);
-      if (!names.contains(SUPERSEDED)) {
-        filesEndingIn(".sst", names)
-            .forEach(file -> values.addAll(TableFiles.valuesIn(file, prefix)));
-        logsAmong(names).forEach(file -> values.addAll(LoggedWrites.valuesIn(file, prefix)));
-      }
+
+      filesEndingIn(directory, ".sst", names)
+          .forEach(file -> values.addAll(TableFiles.valuesIn(file, prefix)));
+      logsAmong(directory, names).forEach(file -> values.addAll(LoggedWrites.valuesIn(file, prefix)));
     } catch (IOException _) {
       // It then has nothing to give.
     }
@@ -157,11 +163,11 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     } catch (IOException _) {
       // It then has nothing to give, or nothing that is certain.
     }
-    logsAmong(names).forEach(logged::read);
+    logsAmong(directory, names).forEach(logged::read);
     openInOrder();
     // A manifest that has lost its end opens, but has forgotten the newest files.
     if (ordered == null || !logged.hasAll(lastFlushed(), firstWriteAfterFlushed())) {
-      var files = new TableFiles(filesEndingIn(".sst", names));
+      var files = new TableFiles(filesEndingIn(directory, ".sst", names));
       if (ordered == null || files.lastWrite() > lastFlushed()) {
         close();
         unordered = files;
@@ -186,12 +192,12 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     }
   }
 
-  private Stream<Path> logsAmong(List<String> names) {
+  private static Stream<Path> logsAmong(Path directory, List<String> names) {
     return Stream.of(".log", ".log" + RecordHeaders.UNCUT)
-        .flatMap(suffix -> filesEndingIn(suffix, names).stream());
+        .flatMap(suffix -> filesEndingIn(directory, suffix, names).stream());
   }
 
-  private List<Path> filesEndingIn(String suffix, List<String> names) {
+  private static List<Path> filesEndingIn(Path directory, String suffix, List<String> names) {
     return names.stream().filter(name -> name.endsWith(suffix)).map(directory::resolve).toList();
   }
 }

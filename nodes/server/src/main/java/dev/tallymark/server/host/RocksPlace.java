@@ -30,13 +30,15 @@ import org.slf4j.LoggerFactory;
  * A node's data directory: {@code store}, and beside it any that were found damaged.
  *
  * @param objection says why a store of version 1 must stay as it is, if it must
+ * @param owner a store of any other is refused before it is opened for writing
  */
 public record RocksPlace(
     Path data,
     RocksSettings settings,
     Function<Disk, Optional<String>> objection,
     Optional<StoreWitness> witness,
-    Optional<PermitFile> permit)
+    Optional<PermitFile> permit,
+    Optional<StoreOwner> owner)
     implements Store.Place {
   private static final Logger LOG = LoggerFactory.getLogger(RocksPlace.class);
 
@@ -45,7 +47,11 @@ public record RocksPlace(
   }
 
   public RocksPlace(Path data, RocksSettings settings, Function<Disk, Optional<String>> objection) {
-    this(data, settings, objection, Optional.empty(), Optional.empty());
+    this(data, settings, objection, Optional.empty(), Optional.empty(), Optional.empty());
+  }
+
+  public RocksPlace ownedBy(StoreOwner expected) {
+    return new RocksPlace(data, settings, objection, witness, permit, Optional.of(expected));
   }
 
   @Override
@@ -69,6 +75,7 @@ public record RocksPlace(
       opened.markSyncs(store);
       opened.standBeside(damaged);
       opened.requireFormat(store, objection);
+      owner.ifPresent(it -> it.claim(opened));
       witness.ifPresent(it -> opened.showTo(it, store));
       permit.ifPresent(opened::heed);
       return opened;
@@ -78,12 +85,19 @@ public record RocksPlace(
     }
   }
 
-  /** The stores that have been set aside here. */
+  /** The stores that have been set aside here, but for those that name another owner. */
   public List<Path> damagedDirectories() throws IOException {
     return namesIn(data).stream()
         .filter(name -> name.startsWith(DamagedDirectory.PREFIX))
         .map(data.toAbsolutePath()::resolve)
+        .filter(this::mayBeOwn)
         .toList();
+  }
+
+  private boolean mayBeOwn(Path damaged) {
+    return owner.isEmpty()
+        || DamagedDirectory.valuesUnder(damaged, StoreOwner.KEY).stream()
+            .allMatch(owner.get()::owns);
   }
 
   /**
@@ -108,6 +122,7 @@ public record RocksPlace(
     Map<Long, byte[]> copies = synced.isPresent() ? SyncMark.copies(store) : Map.of();
     boolean endsEarly;
     try (RocksStore read = RocksStore.openToRead(store, settings, options)) {
+      owner.ifPresent(it -> it.refuseAnothers(read, data));
       read.requireNoHole();
       long expected = synced.isPresent() ? synced.getAsLong() : lastLoggedWrite(store);
       endsEarly = read.lastWrite() < expected;
@@ -117,6 +132,7 @@ public record RocksPlace(
             "the store ends at write %d, although it has had write %d"
                 .formatted(read.lastWrite(), expected));
       }
+      owner.ifPresent(it -> it.refuseUnstamped(read, data));
       if (everyBlock) {
         read.verify();
       }

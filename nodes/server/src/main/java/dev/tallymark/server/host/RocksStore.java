@@ -180,13 +180,18 @@ final class RocksStore implements Store {
     }
   }
 
+  /** Whether no state machine has anything in it. */
+  boolean isEmpty() {
+    return scan(new byte[0], FORMAT, 1, 1).isEmpty();
+  }
+
   /**
    * Refuses a store that this build cannot read. Any other is stamped with this build's format, so
    * that an older build will not misread what is written from now on.
    */
   void requireFormat(Path directory, Function<Disk, Optional<String>> objection) {
     byte[] stamp = get(FORMAT);
-    boolean empty = stamp == null && scan(new byte[0], FORMAT, 1, 1).isEmpty();
+    boolean empty = stamp == null && isEmpty();
     long version = stamp == null ? 0 : new In(stamp).natural();
     if (!empty && !Format.STORE.reads(version)) {
       throw new Foreign(

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Permit;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,9 +31,23 @@ class PermitFileTest {
   @Test
   void butNotANodeThatWasMovedThere() throws IOException {
     Path moves = new FleetDir(root).movesFile();
-    FleetDir.writeJson(moves, MovedNodes.read(moves).with("t0", 1));
+    FleetConfig fleet = fleetOn("one", "two");
+    FleetDir.writeJson(moves, MovedNodes.of(new TreeMap<>(Map.of("t0", 1L)), fleet.fingerprint()));
+    assertThat(permitAfterAStart(fleet, "t0")).isEqualTo(Permit.NONE);
+  }
 
-    assertThat(permitAfterAStart(fleetOn("one", "two"), "t0")).isEqualTo(Permit.NONE);
+  @Test
+  void aUsedPermitWithAFlippedBitIsNotGrantedAgain() throws IOException {
+    FleetConfig fleet = fleetOn("one", "two");
+    PermitFile permit = PermitFile.of(new FleetDir(root), fleet, "t0");
+    permit.write(Permit.NONE);
+    byte[] good = Files.readAllBytes(permit.file());
+    for (int bit = 0; bit < 8 * good.length; bit++) {
+      byte[] bad = good.clone();
+      bad[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(permit.file(), bad);
+      assertThat(permitAfterAStart(fleet, "t0")).as("bit %d", bit).isEqualTo(Permit.NONE);
+    }
   }
 
   @Test

@@ -245,7 +245,12 @@ class StoreWitnessTest {
   private Store open() {
     var watching = Optional.of(new StoreWitness(witness));
     return new RocksPlace(
-            data, RocksSettings.DEPOT, _ -> Optional.empty(), watching, Optional.empty())
+            data,
+            RocksSettings.DEPOT,
+            _ -> Optional.empty(),
+            watching,
+            Optional.empty(),
+            Optional.empty())
         .open();
   }
 

@@ -10,6 +10,8 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -142,10 +144,21 @@ record Admin(FleetDir dir) {
     }
   }
 
-  /** Revokes every certificate of the node that is older than the one in its file. */
-  void revokeOlderCertificates(Endpoint node) throws IOException, InterruptedException {
+  /** Whether its port takes connections, as that of a paused or very slow process does. */
+  static boolean listens(Endpoint node) {
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(node.host(), node.httpPort()), (int) HEALTH_PATIENCE.toMillis());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** When the certificate in the node's key file was issued. */
+  long certifiedAt(Endpoint node) throws IOException {
     try {
-      revoke(node.name(), new Keys(dir).of(node).orElseThrow().issuedAt());
+      return new Keys(dir).of(node).orElseThrow().issuedAt();
     } catch (CertificateException e) {
       throw new BadConfig("The key file of " + node.name() + " is damaged: " + e.getMessage());
     }

@@ -19,6 +19,7 @@ import dev.tallymark.server.host.MappedFiles;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.Store;
+import dev.tallymark.server.host.StoreOwner;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -73,7 +74,7 @@ public final class BackupCommand extends FleetCommand {
       Folders.delete(claimed);
       try {
         snapshot(dir, node, data, claimed);
-        copy(claimed, node);
+        copy(claimed, node, StoreOwner.of(config, node));
       } finally {
         Folders.delete(claimed);
       }
@@ -129,8 +130,8 @@ public final class BackupCommand extends FleetCommand {
     }
   }
 
-  private void copy(Path snapshot, Endpoint node) throws IOException {
-    var place = new RocksPlace(snapshot, RocksSettings.DEPOT);
+  private void copy(Path snapshot, Endpoint node, StoreOwner owner) throws IOException {
+    var place = new RocksPlace(snapshot, RocksSettings.DEPOT).ownedBy(owner);
     if (node.depot().isPresent()) {
       place.verify();
       try (Store store = place.openToRead()) {
@@ -142,7 +143,7 @@ public final class BackupCommand extends FleetCommand {
       Backup.copyStore(snapshot, to);
     } else {
       place.requireWhole();
-      copyCatalog(snapshot);
+      copyCatalog(snapshot, owner.wholeFleet());
     }
     try (Store copy = new RocksPlace(to, RocksSettings.DEPOT).openToRead()) {
       copy.verify();
@@ -150,10 +151,10 @@ public final class BackupCommand extends FleetCommand {
   }
 
   /** The node's copy of the catalog, without its vote. Voters go on from the newest such copy. */
-  private void copyCatalog(Path snapshot) {
+  private void copyCatalog(Path snapshot, StoreOwner owner) {
     byte[] prefix = Space.CATALOG.key().toBytes();
     try (Store all = new RocksPlace(snapshot, RocksSettings.DEPOT).openToRead();
-        Store copy = new RocksPlace(to, RocksSettings.DEPOT).open()) {
+        Store copy = new RocksPlace(to, RocksSettings.DEPOT).ownedBy(owner).open()) {
       var batch = new Batch();
       all.scan(prefix, Space.after(prefix), Integer.MAX_VALUE, Integer.MAX_VALUE)
           .forEach(item -> batch.put(item.key(), item.value()));

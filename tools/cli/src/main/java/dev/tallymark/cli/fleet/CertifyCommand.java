@@ -61,7 +61,7 @@ public final class CertifyCommand extends FleetCommand {
     }
     Endpoint node = dir.config().process(name);
     authority.certifyAnew(node);
-    admin.revokeOlderCertificates(node);
+    admin.revoke(name, admin.certifiedAt(node));
     System.out.printf(
         "The earlier certificates of %s are revoked. To let it in again, copy %s to its host.%n",
         name, keys.fileOf(node.host(), name));

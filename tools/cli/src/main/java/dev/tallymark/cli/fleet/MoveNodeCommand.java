@@ -9,7 +9,9 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.MovedNodes;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,27 +29,79 @@ public final class MoveNodeCommand extends FleetCommand {
   @Parameters(paramLabel = "NODE", description = "Such as t1 or d007-a. It must not be running.")
   private String name;
 
-  @Option(names = "--host", required = true, paramLabel = "HOST", description = "Its new machine.")
+  @Option(
+      names = "--host",
+      required = true,
+      paramLabel = "HOST",
+      description = "Its new machine, which may have the name of the old one.")
   private String host;
+
+  // Moves a node whose port takes connections but gives no reply. It is off because a paused node
+  // looks like that, and would serve on. Turn it on when something else has the old address. See
+  // journal/bugs/x15-move-node-revoked-nothing-or-the-live-node.md.
+  @Option(
+      names = "--force",
+      description =
+          "Moves it although something silent listens on its port. You know that it is not the node.")
+  private boolean force;
 
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var admin = new Admin(dir);
-    var keys = new Keys(dir);
+    Optional<UnfinishedMove> unfinished;
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
-      if (!dir.config().process(name).host().equals(host)) {
-        move(dir, admin, dir.config());
-      }
+      moveUnlessRepeated(dir, admin, dir.config());
       Newcomers.rewriteClusterFile(dir);
+      unfinished = UnfinishedMove.find(dir, dir.config().process(name));
     }
-    System.out.printf(
-        "%s is to run on %s. Copy config and keys/%s there, and run `tallymark up --host %s`. Its old machine is shut out by every node that has heard the new one.%n",
-        name, host, host, host);
-    if (keys.useTls()) {
+
+    if (unfinished.isPresent()) {
       // This fails if the catalog waits for this very node. It is then run again once that is up.
-      admin.revokeOlderCertificates(dir.config().process(name));
-      System.out.println("The old machine's certificate is revoked.");
+      admin.revoke(name, unfinished.get().certifiedAt());
+      UnfinishedMove.finish(dir, name);
+      System.out.printf(
+          "The old machine's certificate is revoked, like all of %s from before %s.%n",
+          name, Instant.ofEpochMilli(unfinished.get().certifiedAt()));
     }
+  }
+
+  private void moveUnlessRepeated(FleetDir dir, Admin admin, FleetConfig config)
+      throws IOException, InterruptedException {
+    if (Newcomers.isOnLoopback(config)) {
+      throw new BadConfig("This fleet is on one machine, so no node can move.");
+    }
+
+    Endpoint old = config.process(name);
+    boolean sameHost = old.host().equals(host);
+    if (sameHost && UnfinishedMove.find(dir, old).isPresent()) {
+      System.out.printf(
+          "This finishes the last move of %s to %s, whose config and keys/%s stay good. If that move's machine is lost too, run this once more when it has succeeded.%n",
+          name, host, host);
+      return;
+    }
+
+    MovedNodes moves = MovedNodes.read(dir.movesFile(), config.fingerprint());
+    if (admin.health(old).isPresent()) {
+      if (sameHost && moves.movedAt().containsKey(name)) {
+        System.out.printf(
+            "%s already runs on %s, so nothing is changed. To replace that machine, stop it first.%n",
+            name, host);
+        return;
+      }
+      throw new BadConfig(
+          "%s still runs on %s. Stop it first: two nodes must never have one name."
+              .formatted(name, old.host()));
+    }
+    if (!force && Admin.listens(old)) {
+      throw new BadConfig(
+          "%s may still run on %s, paused or very slow: its port takes connections. Stop it first, or add --force if something else listens there."
+              .formatted(name, old.host()));
+    }
+
+    move(dir, admin, config, moves);
+    System.out.printf(
+        "%s is to run on %s. Copy config and keys/%s there, in place of any earlier copy, and run `tallymark up --host %s`. Its old machine is shut out by every node that has heard the new one.%n",
+        name, host, host, host);
   }
 
   private void requireTwinsApart(Admin admin, FleetConfig next)
@@ -80,20 +134,12 @@ public final class MoveNodeCommand extends FleetCommand {
     }
   }
 
-  private void move(FleetDir dir, Admin admin, FleetConfig config)
+  private void move(FleetDir dir, Admin admin, FleetConfig config, MovedNodes moves)
       throws IOException, InterruptedException {
-    if (Newcomers.isOnLoopback(config)) {
-      throw new BadConfig("This fleet is on one machine, so no node can move.");
-    }
     Endpoint old = config.process(name);
-    if (admin.health(old).isPresent()) {
-      throw new BadConfig(
-          name
-              + " still runs on "
-              + old.host()
-              + ". Stop it first: two nodes must never have one name.");
-    }
-    Endpoint moved = Newcomers.placed(dir, config, name, old.depot(), host);
+    boolean sameHost = old.host().equals(host);
+    Endpoint moved =
+        sameHost ? old.onNewMachine() : Newcomers.placed(dir, config, name, old.depot(), host);
     FleetConfig next = config.withMoved(moved);
     if (old.depot().isEmpty()) {
       requireTwinsApart(admin, next);
@@ -104,8 +150,13 @@ public final class MoveNodeCommand extends FleetCommand {
     }
     new BlindingKeys(dir).distribute(next.nodes());
     FleetDir.writeJson(
-        dir.movesFile(), MovedNodes.read(dir.movesFile()).with(name, System.currentTimeMillis()));
+        dir.movesFile(), moves.with(name, System.currentTimeMillis(), config.fingerprint()));
+    if (keys.useTls()) {
+      UnfinishedMove.begin(dir, moved, admin.certifiedAt(moved));
+    }
     FleetDir.writeJson(dir.fleetFile(), next);
-    Files.deleteIfExists(keys.fileOf(old.host(), name));
+    if (!sameHost) {
+      Files.deleteIfExists(keys.fileOf(old.host(), name));
+    }
   }
 }

@@ -4,7 +4,6 @@ import dev.tallymark.server.NodeMain;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
-import dev.tallymark.server.config.PermitFile;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,7 +24,7 @@ public final class NodeCommand extends FleetCommand {
     if (StartLines.role(config.process(name)).equals("proxy")) {
       throw new BadConfig("The proxy is no node. Run it with `tallymark proxy`.");
     }
-    PermitFile.grantAtFirstStart(dir, config, List.of(config.process(name)));
+    Share.remembered(dir).admit(dir, config, List.of(config.process(name)));
     System.out.println(name + " logs to " + dir.log(name));
     NodeMain.run(dir, name, Share.remembered(dir).dataOf(dir, name));
   }

@@ -1,6 +1,7 @@
 package dev.tallymark.cli.fleet;
 
 import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import dev.tallymark.server.config.BadConfig;
@@ -11,6 +12,7 @@ import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.Store;
+import dev.tallymark.server.host.StoreOwner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +81,9 @@ public final class RestoreCommand extends FleetCommand {
     if (dir.config().process(name).depot().isEmpty()) {
       throw new BadConfig(name + " is no node of a depot.");
     }
-    var place = new RocksPlace(Share.remembered(dir).dataOf(dir, name), RocksSettings.DEPOT);
+    var place =
+        new RocksPlace(Share.remembered(dir).dataOf(dir, name), RocksSettings.DEPOT)
+            .ownedBy(StoreOwner.of(dir.config(), dir.config().process(name)));
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       requireStopped(dir);
       if (!Files.isDirectory(Backup.storeIn(place.data()))
@@ -92,7 +96,7 @@ public final class RestoreCommand extends FleetCommand {
         }
       }
       place.amend(_ -> SiteBackup.restoringFromDamagedStores());
-    } catch (Disk.Failure failure) {
+    } catch (Disk.Failure | Store.Foreign failure) {
       throw new BadConfig("Nothing was restored: " + failure.getMessage());
     }
     System.out.printf(
@@ -123,7 +127,7 @@ public final class RestoreCommand extends FleetCommand {
             name
                 + " has a store, which may be newer than the backup. Add --replace to move it aside.");
       }
-      install(backup, from, data);
+      install(backup, from, data, StoreOwner.of(config, config.process(name)));
       if (backup.depot().isEmpty() && PermitFile.isHeededBy(config, config.process(name))) {
         PermitFile.of(dir, config, name).write(Permit.LOSS_ACCEPTED);
       }
@@ -138,17 +142,20 @@ public final class RestoreCommand extends FleetCommand {
   }
 
   /** The node never sees half a store, wherever this is cut short. */
-  private static void install(Backup backup, Path from, Path data) throws IOException {
+  private static void install(Backup backup, Path from, Path data, StoreOwner owner)
+      throws IOException {
     Path draft = data.resolve(DRAFT);
     Folders.delete(draft);
     Backup.copyStore(from, draft);
     backup.requireIntact(draft);
-    if (backup.depot().isPresent()) {
-      try {
-        new RocksPlace(draft, RocksSettings.DEPOT).amend(store -> SiteBackup.restoring(store::get));
-      } catch (Disk.Failure failure) {
-        throw new BadConfig("Nothing was restored: " + failure.getMessage());
-      }
+    try {
+      new RocksPlace(draft, RocksSettings.DEPOT)
+          .amend(
+              store ->
+                  owner.stamp(
+                      backup.depot().isPresent() ? SiteBackup.restoring(store::get) : new Batch()));
+    } catch (Disk.Failure failure) {
+      throw new BadConfig("Nothing was restored: " + failure.getMessage());
     }
     if (Files.exists(Backup.storeIn(data))) {
       Path aside = data.resolve("replaced-" + System.currentTimeMillis());

@@ -4,11 +4,13 @@ import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.config.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -110,6 +112,27 @@ record Share(
     Files.move(Backup.storeIn(from), copied, StandardCopyOption.ATOMIC_MOVE);
     Folders.delete(copied);
     System.out.printf("Moved the store of %s from %s to %s.%n", name, from, to);
+  }
+
+  /**
+   * Gives their permits to the nodes that are new here. Such a node would adopt a store with no
+   * stamp, if an earlier build placed it, and the permit that it finds is the last sign of whose
+   * that store is.
+   */
+  void admit(FleetDir dir, FleetConfig config, List<Endpoint> nodes) throws IOException {
+    for (Endpoint node : nodes) {
+      PermitFile permit = PermitFile.of(dir, config, node.name());
+      Path store = Backup.storeIn(dataOf(dir, node.name()));
+      if (node.mayHaveUnstampedData()
+          && Files.exists(store)
+          && PermitFile.isGivenAtFirstStart(dir, config, node)
+          && permit.isOfAnotherFleet()) {
+        throw new BadConfig(
+            "%s last ran here for another fleet. Move %s away. If you have put this fleet's store there, delete %s instead."
+                .formatted(node.name(), dataOf(dir, node.name()), permit.file()));
+      }
+    }
+    PermitFile.grantAtFirstStart(dir, config, nodes);
   }
 
   static Path file(FleetDir dir) {

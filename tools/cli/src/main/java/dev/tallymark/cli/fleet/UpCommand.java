@@ -6,7 +6,6 @@ import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.FoundingDigests;
-import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,7 +153,7 @@ public final class UpCommand extends FleetCommand {
       }
       Share share = askedShare().remember(dir, config);
       List<Endpoint> processes = config.processes().stream().filter(share::has).toList();
-      PermitFile.grantAtFirstStart(dir, config, processes);
+      share.admit(dir, config, processes);
       Image image = Image.install(dir);
       var lines = new StartLines(dir, share);
       lines.writeOptions(config, image);

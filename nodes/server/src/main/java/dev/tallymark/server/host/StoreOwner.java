@@ -1,0 +1,70 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Whose a store is. Every fleet names its nodes alike, so a store's place says nothing of that. A
+ * stamp in the store does, under the store's checksums, and goes with every copy of it.
+ *
+ * @param holder a tally node, or a site, whose nodes may use each other's disks
+ * @param adoptsUnstamped whether the node may have run here under a build that stamped nothing
+ */
+public record StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
+  /** Above every {@code Space}. */
+  static final byte[] KEY = {-1, -1, 4};
+
+  private static final String ANY_HOLDER = "";
+
+  public static StoreOwner of(FleetConfig config, Endpoint node) {
+    return new StoreOwner(
+        config.fingerprint(), node.depot().orElse(node.name()), node.mayHaveUnstampedData());
+  }
+
+  /** For a store that is not known to be, or not meant to be, one holder's alone. */
+  public StoreOwner wholeFleet() {
+    return new StoreOwner(fleet, ANY_HOLDER, adoptsUnstamped);
+  }
+
+  public Batch stamp(Batch batch) {
+    return batch.put(KEY, new Out().text(fleet).text(holder).toBytes());
+  }
+
+  /** Stamps a store that has been accepted, unless it has its stamp. */
+  void claim(RocksStore store) {
+    if (store.get(KEY) == null) {
+      store.write((store.isEmpty() ? this : wholeFleet()).stamp(new Batch()));
+    }
+  }
+
+  boolean owns(byte[] stamp) {
+    var in = new In(stamp);
+    return in.text().equals(fleet) && List.of(holder, ANY_HOLDER).contains(in.text());
+  }
+
+  void refuseAnothers(RocksStore store, Path data) {
+    if (store.get(KEY) instanceof byte[] stamp && !owns(stamp)) {
+      var in = new In(stamp);
+      throw refusal(
+          data, in.text().equals(fleet) ? in.text() + ", not of " + holder : "another fleet");
+    }
+  }
+
+  /** For a store that is whole, since damage could have taken its stamp. */
+  void refuseUnstamped(RocksStore store, Path data) {
+    if (!adoptsUnstamped && store.get(KEY) == null && !store.isEmpty()) {
+      throw refusal(data, "an earlier node, perhaps of another fleet");
+    }
+  }
+
+  private static Store.Foreign refusal(Path data, String whose) {
+    return new Store.Foreign(
+        "%s has the data of %s. Nothing has been changed. Put this node's own disk there, or move the directory away to start on an empty one."
+            .formatted(data, whose));
+  }
+}

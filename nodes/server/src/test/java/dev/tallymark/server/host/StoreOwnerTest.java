@@ -1,0 +1,85 @@
+package dev.tallymark.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.node.Batch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreOwnerTest {
+  private static final byte[] KEY = {1};
+  private static final StoreOwner OURS = new StoreOwner("ours", "d000", false);
+  private static final StoreOwner TRIAL = new StoreOwner("trial", "d000", true);
+
+  @TempDir Path data;
+
+  @Test
+  void anotherFleetsOrSitesStoreIsRefusedAndLeftAsItIs() throws IOException {
+    fill(place().ownedBy(OURS));
+    Map<String, Integer> before = files();
+
+    assertThatThrownBy(place().ownedBy(TRIAL)::open)
+        .isInstanceOf(Store.Foreign.class)
+        .hasMessageContaining("data of another fleet");
+    assertThatThrownBy(place().ownedBy(new StoreOwner("ours", "d001", true))::open)
+        .hasMessageContaining("data of d000, not of d001");
+    assertThat(files()).isEqualTo(before);
+    assertFilled(OURS);
+  }
+
+  @Test
+  void aStoreWithNoStampIsAdoptedOnlyInAnUpgradeAndOnlyOnce() {
+    fill(place());
+    assertThatThrownBy(place().ownedBy(OURS)::open).isInstanceOf(Store.Foreign.class);
+
+    assertFilled(new StoreOwner("ours", "d000", true));
+    assertThatThrownBy(place().ownedBy(TRIAL)::open).isInstanceOf(Store.Foreign.class);
+    assertFilled(OURS);
+  }
+
+  @Test
+  void nothingIsMendedFromAnotherFleetsDamagedStore() {
+    fill(place().ownedBy(TRIAL));
+    place().setAside();
+    try (Store store = place().ownedBy(OURS).open()) {
+      assertThat(store.damagedStores()).isEmpty();
+    }
+
+    place().setAside();
+    try (Store store = place().ownedBy(OURS).open()) {
+      assertThat(store.damagedStores()).hasSize(1);
+    }
+  }
+
+  private RocksPlace place() {
+    return new RocksPlace(data, RocksSettings.DEPOT);
+  }
+
+  private static void fill(RocksPlace place) {
+    try (Store store = place.open()) {
+      store.write(new Batch().put(KEY, KEY));
+      store.sync();
+    }
+  }
+
+  private void assertFilled(StoreOwner owner) {
+    try (Store store = place().ownedBy(owner).open()) {
+      assertThat(store.get(KEY)).isEqualTo(KEY);
+    }
+  }
+
+  private Map<String, Integer> files() throws IOException {
+    var hashes = new TreeMap<String, Integer>();
+    for (String name : RocksPlace.namesIn(data.resolve("store"))) {
+      hashes.put(name, Arrays.hashCode(Files.readAllBytes(data.resolve("store").resolve(name))));
+    }
+    return hashes;
+  }
+}
