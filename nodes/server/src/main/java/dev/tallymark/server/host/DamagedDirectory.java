@@ -113,7 +113,8 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
 
       filesEndingIn(directory, ".sst", names)
           .forEach(file -> values.addAll(TableFiles.valuesIn(file, prefix)));
-      logsAmong(directory, names).forEach(file -> values.addAll(LoggedWrites.valuesIn(file, prefix)));
+      logsAmong(directory, names)
+          .forEach(file -> values.addAll(LoggedWrites.valuesIn(file, prefix)));
     } catch (IOException _) {
       // It then has nothing to give.
     }

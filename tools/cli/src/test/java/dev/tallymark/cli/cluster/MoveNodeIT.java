@@ -68,18 +68,22 @@ class MoveNodeIT {
     takesAScan("first");
 
     succeed(tallymark("certify", "--dir", dir()));
-    
 
     succeed(tallymark("down", "--dir", fresh));
     start(old, REPLICA);
-Shell.eventually("the old machine to retire", () -> Files.exists(old.resolve("logs/d000-b.log")) && Files.readString(old.resolve("logs/d000-b.log")).contains("moved to another machine"));
+    Shell.eventually(
+        "the old machine to retire",
+        () ->
+            Files.exists(old.resolve("logs/d000-b.log"))
+                && Files.readString(old.resolve("logs/d000-b.log"))
+                    .contains("moved to another machine"));
     succeed(tallymark("down", "--dir", old));
 
     assertThat(repeat()).contains("is revoked");
-start(fresh, REPLICA);
-takesAScan("second");
-assertThat(repeat()).contains("nothing is changed").doesNotContain("revoked");
-takesAScan("third");
+    start(fresh, REPLICA);
+    takesAScan("second");
+    assertThat(repeat()).contains("nothing is changed").doesNotContain("revoked");
+    takesAScan("third");
   }
 
   private void takesAScan(String parcel) throws Exception {

@@ -1,0 +1,22 @@
+# D22: a node opened another fleet's store
+
+**Found by** an independent, model-written test of the operator's tools.
+
+**How it showed.** A dead `t1` was moved to a machine that had been `t1` of a trial, and an intact site stopped for good as an old copy.
+A fleet that was founded again on the same hosts read the old facts by its new schema, put a private value in an answer, and let the old admin in.
+
+**Cause.** Every fleet names its nodes alike, and a store was stamped only with its format.
+
+**Fix.** `StoreOwner` stamps a store with its fleet, and with its tally node or site. The stamp is a key of the store, so it has a checksum and is in every copy.
+A store of another owner is refused while it is open only for reading: the node exits with 1. `backup` refuses it too, `restore` stamps anew, and nothing is mended from a damaged store that names another owner.
+
+A store of formats 1 to 7 has no stamp. The first idea was to tell its fleet by its catalog, but that holds only what differs from the founding.
+So `fleet.json` now says in which format each node got its machine. One that was founded, added or moved since stamps began refuses unstamped data. Any other adopts it, once.
+Adoption stamps only the fleet, or two disks that were swapped during an upgrade could never go back.
+
+**What is left.** If earlier builds made both the foreign store and the node's place, only the host's permit can tell, and `up` refuses if that names another fleet. With no such permit the store is adopted.
+Log points still do not name their log. A foreign one came only from a foreign store.
+
+**Test.** `StoreOwnerTest` and `ForeignDiskIT`. `StoredFleetsIT` covers adoption.
+
+**Cost.** One key in each store, and one field for each node in `fleet.json`. A tally node no longer starts on another tally node's disk.
