@@ -49,6 +49,7 @@ class MoveNodeIT {
             "--tallies=1",
             "--spares=0",
             "--clock=manual",
+            "--tls",
             "--hosts=" + OWNER + "," + REPLICA,
             "--tally-hosts=" + TALLY));
     Path old = install("old", REPLICA);
