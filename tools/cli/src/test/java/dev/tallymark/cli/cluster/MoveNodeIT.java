@@ -53,6 +53,14 @@ class MoveNodeIT {
             "--hosts=" + OWNER + "," + REPLICA,
             "--tally-hosts=" + TALLY));
     Path old = install("old", REPLICA);
+    Path tally = install("tally", TALLY);
+    start(old, REPLICA);
+    start(install("owner", OWNER), OWNER);
+    start(tally, TALLY);
+    takesAScan("before");
+    succeed(tallymark("down", "--dir", old));
+    succeed(tallymark("down", "--dir", tally));
+
     Endpoint replica = new FleetDir(dir()).config().process("d000-b");
     try (var _ = new ServerSocket(replica.httpPort(), 50, InetAddress.ofLiteral(REPLICA))) {
       Shell.Outcome ofPaused = move();
@@ -64,8 +72,7 @@ class MoveNodeIT {
     assertThat(move().output()).contains("No tally node confirmed the revocation");
     Path fresh = install("new", REPLICA);
     start(fresh, REPLICA);
-    start(install("owner", OWNER), OWNER);
-    start(install("tally", TALLY), TALLY);
+    start(tally, TALLY);
     takesAScan("first");
 
     succeed(tallymark("certify", "--dir", dir()));
