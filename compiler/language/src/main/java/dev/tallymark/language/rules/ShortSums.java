@@ -1,13 +1,16 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +53,10 @@ public final class ShortSums {
   public static List<Diagnostic> in(Program program) {
     var found = new LinkedHashMap<Span, Diagnostic>();
     for (Aggregate sum : program.rules().stream().flatMap(rule -> sums(rule.body())).toList()) {
-      new ShortSums(sum).refusal(program).ifPresent(error -> found.putIfAbsent(sum.span(), error));
+      var check = new ShortSums(sum);
+      check
+          .undercounted(program)
+          .ifPresent(atom -> found.putIfAbsent(sum.span(), check.refusal(atom, program)));
     }
     return List.copyOf(found.values());
   }
@@ -68,7 +74,8 @@ public final class ShortSums {
                 });
   }
 
-  private Optional<Diagnostic> refusal(Program program) {
+  /** An atom of which several rows may count as one. */
+  private Optional<Atom> undercounted(Program program) {
     List<Atom> leavingOut = atoms.stream().filter(this::leavesOut).toList();
     if (leavingOut.isEmpty()) {
       return Optional.empty();
@@ -76,26 +83,46 @@ public final class ShortSums {
     Set<Term> value = valueVariables();
     List<Atom> givers =
         atoms.stream().filter(atom -> atom.arguments().stream().anyMatch(value::contains)).toList();
-    if (givers.isEmpty() || givers.stream().anyMatch(atom -> hasOwnVariable(atom, value))) {
-      return Optional.empty();
+    if (givers.isEmpty()) {
+      boolean countsOtherRows =
+          atoms.stream().anyMatch(atom -> !isTable(atom, program) && namesItsRows(atom, program));
+      return leavingOut.stream()
+          .filter(atom -> !namesItsRows(atom, program))
+          .filter(atom -> !(countsOtherRows && isTable(atom, program)))
+          .findFirst();
     }
-    Atom blamed = givers.stream().filter(this::leavesOut).findFirst().orElse(leavingOut.getFirst());
+    return givers.stream().flatMap(this::ownVariables).allMatch(value::contains)
+        ? Stream.concat(givers.stream().filter(this::leavesOut), leavingOut.stream()).findFirst()
+        : Optional.empty();
+  }
+
+  /** A time does not do that where all values are equal, since a batch of facts shares one. */
+  private boolean namesItsRows(Atom atom, Program program) {
+    List<Column> columns = program.relation(atom.relation()).columns();
+    return !leavesOut(atom)
+        || ownVariables(atom)
+            .anyMatch(own -> columns.get(atom.arguments().indexOf(own)).type() != Type.TIME);
+  }
+
+  private static boolean isTable(Atom atom, Program program) {
+    return program.relation(atom.relation()).kind() instanceof Relation.Static;
+  }
+
+  private Diagnostic refusal(Atom blamed, Program program) {
     String word = sum.fold().name().toLowerCase(Locale.ROOT);
     String once = "once(" + writtenVariables() + ")";
-    return Optional.of(
-        Diagnostic.error(
-                "uncounted-wildcard",
-                "this `%s` would count rows of `%s` once if they differ only in the columns left out"
-                    .formatted(word, LateUnions.writtenName(blamed.relation())),
-                blamed.span(),
-                "two rows with equal values count as one")
-            .note(
-                "`_` counts as a variable in a body with one atom, and not in a body with several")
-            .help(
-                ("to count every row, give a variable to the columns that tell rows apart: `%s`. To"
-                        + " count equal values once, derive them first, by `%s :- ...` with this"
-                        + " body, and take the `%s` over `{ %s }`")
-                    .formatted(withEveryColumn(blamed, program), once, word, once)));
+    return Diagnostic.error(
+            "uncounted-wildcard",
+            "this `%s` would count rows of `%s` once if they differ only in the columns left out"
+                .formatted(word, LateUnions.writtenName(blamed.relation())),
+            blamed.span(),
+            "two rows with equal values count as one")
+        .note("`_` counts as a variable in a body with one atom, and not in a body with several")
+        .help(
+            ("to count every row, give a variable to the columns that tell rows apart: `%s`. To"
+                    + " count equal values once, derive them first, by `%s :- ...` with this"
+                    + " body, and take the `%s` over `{ %s }`")
+                .formatted(withEveryColumn(blamed, program), once, word, once));
   }
 
   private boolean leavesOut(Atom atom) {
@@ -125,14 +152,14 @@ public final class ShortSums {
     return reached;
   }
 
-  /** One that neither another atom nor the enclosing rule fixes, by an equality either. */
-  private boolean hasOwnVariable(Atom atom, Set<Term> value) {
+  /** Those that neither another atom nor the enclosing rule fixes, by an equality either. */
+  private Stream<Variable> ownVariables(Atom atom) {
     Set<Term> fixed = argumentsOf(atoms.stream().filter(other -> !other.equals(atom)));
     fixed.addAll(sum.outer());
     return sum.over().stream()
         .filter(atom.arguments()::contains)
-        .filter(variable -> !value.contains(variable) && !fixed.contains(variable))
-        .anyMatch(
+        .filter(variable -> !fixed.contains(variable))
+        .filter(
             variable ->
                 equals.getOrDefault(variable, List.of()).stream()
                     .noneMatch(term -> variables(term).allMatch(fixed::contains)));
