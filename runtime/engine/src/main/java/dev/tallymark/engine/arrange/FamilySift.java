@@ -32,7 +32,6 @@ final class FamilySift {
   private final boolean verdictsLast;
   private final @Nullable ConstantGuards guards;
   private final LongArrayList loosest = new LongArrayList();
-  private final LongArrayList tightest = new LongArrayList();
 
   /** By their numbers, in the order of their last use. */
   private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>(0);
@@ -87,15 +86,13 @@ final class FamilySift {
             });
     if (members++ == 0) {
       loosest.addAll(own);
-      tightest.addAll(own);
     }
     for (int i = 0; i < own.size(); i++) {
-      LongArrayList greatest = directions.getInt(i) > 0 ? loosest : tightest;
-      LongArrayList least = directions.getInt(i) > 0 ? tightest : loosest;
-      greatest.set(i, Math.max(greatest.getLong(i), own.getLong(i)));
-      least.set(i, Math.min(least.getLong(i), own.getLong(i)));
+      if ((own.getLong(i) > loosest.getLong(i)) == (directions.getInt(i) > 0)) {
+        loosest.set(i, own.getLong(i));
+      }
     }
-    List<List<BatchOperator>> widened = Thresholds.envelope(with(loosest), with(tightest));
+    List<List<BatchOperator>> widened = with(loosest);
     if (!widened.equals(envelope)) {
       envelope = widened;
       forgetPages();

@@ -2,21 +2,25 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
+import dev.tallymark.engine.arrange.BatchExpression.Joined;
+import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
+import dev.tallymark.engine.arrange.BatchExpression.PartnerColumn;
 import dev.tallymark.engine.arrange.BatchOperator.EarlierRows;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
 import dev.tallymark.language.core.Functor;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Finds and replaces the <i>thresholds</i> of some pipelines: the constants that let ever more rows
  * pass as they move in one direction. The 24h in {@code u <= t + 24h} is one, and the depot in
- * {@code d = "d017"} is not.
+ * {@code d = "d017"} is not. Nor is a constant in a sum that may overflow, since no order holds
+ * there.
  */
 final class Thresholds {
+  /** No clock is greater. An expression has too few terms for a sum of such to leave 64 bits. */
+  private static final long SMALL = 1L << 53;
+
   interface Replacement {
     /** {@code direction} is 1 if a greater threshold lets more rows pass, and otherwise -1. */
     long of(long threshold, int direction);
@@ -63,7 +67,7 @@ final class Thresholds {
     return switch (term) {
       case Constant(long value) when direction != 0 -> new Constant(with.of(value, direction));
       case Arithmetic(Functor functor, var left, var right)
-          when functor == Functor.ADD || functor == Functor.SUBTRACT ->
+          when (functor == Functor.ADD || functor == Functor.SUBTRACT) && isSmall(term) ->
           new Arithmetic(
               functor,
               replace(left, direction, with),
@@ -72,37 +76,24 @@ final class Thresholds {
     };
   }
 
-  /**
-   * The loosest pipelines, in which a witness must also have a value for each sum of the tightest.
-   * It then has one under every threshold in between.
-   */
-  static List<List<BatchOperator>> envelope(
-      List<List<BatchOperator>> loosest, List<List<BatchOperator>> tightest) {
-    var pipelines = new ArrayList<List<BatchOperator>>();
-    for (int i = 0; i < loosest.size(); i++) {
-      Iterator<BatchOperator> tight = tightest.get(i).iterator();
-      pipelines.add(loosest.get(i).stream().map(loose -> envelope(loose, tight.next())).toList());
-    }
-    return pipelines;
-  }
-
-  private static BatchOperator envelope(BatchOperator loose, BatchOperator tight) {
-    if (!(loose instanceof KeyLookup lookup)) {
-      return loose;
-    }
-    if (!lookup.negated()) {
-      Iterator<KeyLookup> nested = ((KeyLookup) tight).unless().iterator();
-      return lookup.with(
-          lookup.conditions(),
-          lookup.unless().stream().map(one -> (KeyLookup) envelope(one, nested.next())).toList());
-    }
-    Stream<Filter> haveValues =
-        ((KeyLookup) tight)
-            .conditions().stream()
-                .filter(condition -> !lookup.conditions().contains(condition))
-                .flatMap(condition -> Stream.of(condition.left(), condition.right()))
-                .filter(term -> term instanceof Arithmetic)
-                .map(Filter::hasValue);
-    return lookup.with(Stream.concat(lookup.conditions().stream(), haveValues).toList(), List.of());
+  /** Whether it has a value in every row, whichever small numbers its thresholds are. */
+  private static boolean isSmall(BatchExpression term) {
+    return switch (term) {
+      case Constant(long value) -> -SMALL <= value && value <= SMALL;
+      case OwnColumn(Arrangement rows, int column) -> column == rows.clockColumn();
+      case PartnerColumn(Arrangement rows, int column) -> column == rows.clockColumn();
+      case Joined(BatchExpression outer) -> isSmall(outer);
+      case Arithmetic(Functor functor, var left, var right) ->
+          switch (functor) {
+            case ADD, SUBTRACT, MIN, MAX -> isSmall(left) && isSmall(right);
+            case BUCKET ->
+                isSmall(left)
+                    && right instanceof Constant(long width)
+                    && 0 < width
+                    && width <= SMALL;
+            default -> false;
+          };
+      default -> false;
+    };
   }
 }

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows the programs on one arrangement sift, alone and in families. */
 class TriggerFilterTest {
@@ -92,6 +94,19 @@ class TriggerFilterTest {
 
     assertThat(survivorsOf(fitting)).containsExactly(1L);
     assertThat(survivorsOf(overflowing)).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x > w + %s", "w + %s < 0", "w + %s < u", "w + %s + 1 < x + 1"})
+  void aSumThatWrapsAroundForOneProgramKeepsItsRowBesideAnother(String test) {
+    String body =
+        "scan{parcel: p, at: t, weight: w}, scan{parcel: p, at: u, weight: x}, t < u, u <= t + 9, "
+            + test;
+    scan("a", "d0", 10, Long.MAX_VALUE - 15);
+    scan("a", "d0", 11, Long.MAX_VALUE - 15);
+    var _ = filterOf(body.formatted(10), 0);
+
+    assertThat(survivorsOf(filterOf(body.formatted(20), 0))).contains(0L);
   }
 
   @Test
