@@ -13,6 +13,7 @@ import dev.tallymark.language.declare.Schemas;
 import dev.tallymark.language.link.Imports;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
+import dev.tallymark.language.rules.InputUnions;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
@@ -71,6 +72,6 @@ public final class Language {
             .distinct()
             .toList();
     var written = new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
-    return LateUnions.expand(written, Lateness.check(tree, written, findings));
+    return InputUnions.expand(LateUnions.expand(written, Lateness.check(tree, written, findings)));
   }
 }

@@ -198,6 +198,29 @@ class EvalCommandTest {
     assertThat(answers("a")).containsExactlyInAnyOrder("x", "\"b\" ");
   }
 
+  @Test
+  void aRuleThatAddsWholeHoursToAnInputSaysNothingOfTheRowsOfItsFile() throws IOException {
+    write("event.facts", "2000000\n4000000\n");
+    write("window.facts", "1800000\n");
+    write("more.txt", "9000000\n");
+    String program =
+        """
+        .decl event, window, empty(at: time)
+        .decl total(start: time, events: number)
+        .input event, window
+        .input window(filename="more.txt")
+        .output window, total, empty
+        window(w) :- event(t), w = bucket(t, 1h).
+        total(w, n) :- window(w), n = count : { event(t), w <= t, t < w + 1h }.
+        empty(w) :- window(w), !{ event(t), w <= t, t < w + 1h }.
+        """;
+    assertThat(eval(write("p.dl", program).toString())).isZero();
+    assertThat(answers("total"))
+        .containsExactlyInAnyOrder("0\t1", "1800000\t2", "3600000\t1", "9000000\t0");
+    assertThat(answers("empty")).containsExactly("9000000");
+    assertThat(answers("window")).containsExactlyInAnyOrder("0", "1800000", "3600000", "9000000");
+  }
+
   private int northgate(String program, String... options) {
     var arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--schema", NORTHGATE.resolve("schema.dl").toString()));
