@@ -34,6 +34,17 @@ class LimitedTicksTest {
       busy(d, w) :- probe(d, w), !idle(_, d, w).
       """;
 
+  /** Its rows pass from the stage that makes the ticks to another. */
+  private static final String QUIET_LINES =
+      """
+      .decl line(route: symbol, depot: symbol)
+      line(to_string(n), d) :- n = range(0, %1$d), (d = "d000" ; d = "d001").
+      .decl quiet(route: symbol, depot: symbol, from: time)
+      .output quiet
+      quiet(r, d, w) :- line(r, d), tick(%2$s, w),
+                        !{ scan{route: r, depot: d, at: t}, w <= t, t < w + %2$s }.
+      """;
+
   private final ScriptedFleet fleet = new ScriptedFleet(3, 2, 2);
 
   @Test
@@ -74,6 +85,43 @@ class LimitedTicksTest {
     fleet.close(18 * HOUR - 1, "d001");
 
     assertThat(fleet.answers("t0", idle)).hasSize(2 * 18 * 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWhenClosesComeJustBeforeAndAfterEachTick(boolean restarts) {
+    Deployment quiet = fleet.deploy("quiet", QUIET_LINES.formatted(20, "1h"));
+    fleet.close(1, "d000", "d001", "d002");
+
+    for (int hour = 1; hour <= 12; hour++) {
+      for (int millis = -2; millis <= 1; millis++) {
+        fleet.close(hour * HOUR + millis, "d000");
+        fleet.world.run(300);
+        if (restarts && hour == 8 && millis == -1) {
+          fleet.world.run(45_000);
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+          fleet.settle();
+        }
+      }
+    }
+
+    assertThat(fleet.answers("t0", quiet)).hasSize(20 * 12);
+  }
+
+  @Test
+  void waitingNamesTheDepotThatIsBehindWhileTicksWaitForRoom() {
+    Deployment quiet = fleet.deploy("quiet", QUIET_LINES.formatted(100, "1m"));
+    fleet.close(1, "d001");
+    fleet.close(1, "d002");
+    fleet.close(30 * 24 * HOUR, "d000");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", quiet)).hasSizeBetween(1, 100 * 24 * 60 * 15);
+    assertThat(waiting(quiet))
+        .extracting(Tally.Waiting::depot)
+        .contains("d001", "d002")
+        .doesNotContain("d000");
   }
 
   /** The later stage waits for the row's own depot too, so it could decide ahead of the ticks. */

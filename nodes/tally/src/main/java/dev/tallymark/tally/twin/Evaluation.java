@@ -311,8 +311,11 @@ final class Evaluation implements InputOwner {
     return requireNonNull(stages.get(stage)).limit(cut);
   }
 
-  TickLimit ticks() {
-    return ticks;
+  /** The depots for whose sake ticks have not been made. */
+  List<Engine.Holdup> tickHoldups(Cut cut) {
+    var holdups = new ArrayList<>(ticks.holdups(cut));
+    stages.values().forEach(stage -> holdups.addAll(stage.tickHoldups(cut)));
+    return holdups;
   }
 
   /** Of these finished cuts, the parts that the later stages may count on. */

@@ -108,6 +108,10 @@ final class TallyStage {
     return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
   }
 
+  List<Engine.Holdup> tickHoldups(Cut cut) {
+    return ticks.holdupsForRoom(cut, ticksReached(), engine, passed);
+  }
+
   private boolean hasTicksLeft(Cut cut) {
     return ticks.hasStepLeft(cut, ticksReached(), engine, passed);
   }

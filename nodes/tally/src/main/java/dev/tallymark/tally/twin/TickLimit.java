@@ -104,7 +104,9 @@ final class TickLimit {
     }
     long limit = lastOfUse(cut);
     if (stepMillis != Time.FOR_EVER && reached < limit) {
-      long due = Math.max(reached, Math.min(madeAtOnce(cut), Math.max(firstTick, furthest(cut))));
+      long atOnce = madeAtOnce(cut);
+      passed.forgetBefore(atOnce);
+      long due = Math.max(reached, Math.min(atOnce, Math.max(firstTick, furthest(cut))));
       boolean hasRoom = due < limit && hasRoom(cut, reached, engine, passed);
       limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
     }
@@ -121,7 +123,7 @@ final class TickLimit {
   private boolean hasRoom(Cut cut, long reached, Engine engine, TickYield passed) {
     long present = present(cut);
     boolean isPast = reached < present && !closesByClock.getAsBoolean();
-    double tuplesAhead = passed.between(isPast ? madeAtOnce(cut) : present, reached);
+    double tuplesAhead = passed.since(isPast ? madeAtOnce(cut) : present);
     return (engine.stateBytes() < MAX_BYTES_AHEAD && tuplesAhead < MAX_TUPLES_AHEAD)
         || (isPast
             && reached < furthest(cut)
@@ -159,7 +161,8 @@ final class TickLimit {
         sends.set(send, passesOn(own.sends().get(send), derived));
       }
     }
-    return new TickYield(sends);
+    return new TickYield(
+        sends, ticksOf(plan).stream().mapToLong(Relation.Tick::period).max().orElse(1));
   }
 
   /** Whether a stage may have finished a cut, and yet owe a later stage what follows from ticks. */
@@ -205,6 +208,25 @@ final class TickLimit {
             .filter(time -> time <= cut.horizon())
             .min()
             .ifPresent(time -> holdups.add(new Engine.Holdup(depot, stream, time)));
+      }
+    }
+    return holdups;
+  }
+
+  /** The slowest depots, which hold back the ticks of a stage that has no room to go further. */
+  List<Engine.Holdup> holdupsForRoom(Cut cut, long reached, Engine engine, TickYield passed) {
+    if (stepMillis == Time.FOR_EVER
+        || reached >= Math.min(cut.horizon(), furthest(cut))
+        || apply(cut, reached, engine, passed).horizon() > reached) {
+      return List.of();
+    }
+    var holdups = new ArrayList<Engine.Holdup>();
+    for (Wait.Close close : closes) {
+      int stream = plan.schema().streamNumber(close.stream());
+      for (String depot : variesByRow(close) ? cut.roster().names() : alwaysAwaited(close, cut)) {
+        if (cut.through(stream, depot) <= reached) {
+          holdups.add(new Engine.Holdup(depot, stream, reached + 1));
+        }
       }
     }
     return holdups;

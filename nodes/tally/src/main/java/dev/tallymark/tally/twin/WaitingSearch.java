@@ -72,7 +72,7 @@ final class WaitingSearch implements WaitingReplies.Search {
                 .flatMap(
                     search ->
                         attempt(() -> search.holdups(cut), List.<Engine.Holdup>of()).stream()),
-            evaluations.get(program).stream().flatMap(one -> one.ticks().holdups(cut).stream()),
+            evaluations.get(program).stream().flatMap(one -> one.tickHoldups(cut).stream()),
             evaluations.get(program).stream().flatMap(one -> budgets.holdups(one).stream()),
             frontier.remarks().holdups(program).stream())
         .flatMap(holdups -> holdups)
