@@ -205,11 +205,9 @@ final class AnswerLog {
     earlierPlans = theirPlans;
   }
 
-  /** Says whether the answer was new. To be followed by {@link #wake()}. See {@link Tail#offer}. */
-  boolean add(int output, Tuple tuple, int ofVersion, boolean isCovered) {
-    return !hasExpired(tuple.stamp())
-        && !isSecondGuess(tuple)
-        && offer(output, tuple, ofVersion, isCovered);
+  /** Says whether the answer was new. To be followed by {@link #wake()}. */
+  boolean add(int output, Tuple tuple, int ofVersion) {
+    return !hasExpired(tuple.stamp()) && !isSecondGuess(tuple) && offer(output, tuple, ofVersion);
   }
 
   /**
@@ -259,7 +257,7 @@ final class AnswerLog {
         early.read(
             waiting,
             entries -> {
-              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version, false));
+              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version));
               tail.write();
             });
         early.remove(waiting);
@@ -283,7 +281,7 @@ final class AnswerLog {
 
   /** From another node's log. One that has expired is taken too, for its identity. */
   void addCopies(List<Entry> copies) {
-    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version, false));
+    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version));
     tail.write();
     wake();
   }
@@ -382,7 +380,7 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  private boolean offer(int output, Tuple tuple, int ofVersion, boolean isCovered) {
+  private boolean offer(int output, Tuple tuple, int ofVersion) {
     if (tuple.stamp() == Time.NEVER && !hasBegun(ofVersion, progress())) {
       early.add(output, tuple, ofVersion);
       return false;
@@ -390,10 +388,10 @@ final class AnswerLog {
     if (tuple.stamp() == Time.NEVER) {
       giveEarlyAnswers(); // A row bears the first version that gives it.
     }
-    return append(output, tuple, ofVersion, isCovered && tuple.stamp() != Time.NEVER);
+    return append(output, tuple, ofVersion);
   }
 
-  private boolean append(int output, Tuple tuple, int ofVersion, boolean isCovered) {
+  private boolean append(int output, Tuple tuple, int ofVersion) {
     boolean isNew =
         tail.offer(
             identityOf(output, tuple),
@@ -401,8 +399,7 @@ final class AnswerLog {
             planned().plan().outputs().get(output),
             tuple,
             ofVersion,
-            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp(),
-            isCovered);
+            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
     if (!isNew && ofVersion < version) {
       tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
     }

@@ -33,11 +33,6 @@ final class Clerk {
   private static final int ABANDONED_KEPT = 256;
   private static final long FILTER_BYTES = 64 << 20;
 
-  /** Of the repeats that only the disk could confirm, so many are looked up, and then one in 64. */
-  private static final int FIRST_REPEATS_READ = 4_096;
-
-  private static final int REPEATS_A_READ = 64;
-
   private record Promise(Set<Tail> tails, Runnable then) {}
 
   final Disk disk;
@@ -61,7 +56,6 @@ final class Clerk {
 
   private @Nullable Promise promise;
   private long unwritten;
-  private long repeats;
 
   private boolean listening;
   private boolean wallClock;
@@ -137,11 +131,6 @@ final class Clerk {
 
   long latestTimeOfDay() {
     return Math.max(clock.wallMillis(), sitesTime.get().orElse(VersionStarts.FIRST_CLOCK));
-  }
-
-  /** Whether an answer that some progress has covered is worth a read, to notice a defect. */
-  boolean samplesRepeat() {
-    return ++repeats <= FIRST_REPEATS_READ || repeats % REPEATS_A_READ == 0;
   }
 
   /** A tail has so many more answers to write. */

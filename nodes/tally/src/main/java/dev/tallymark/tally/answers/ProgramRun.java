@@ -159,7 +159,7 @@ final class ProgramRun {
         continue;
       }
       int output = planned().outputOf(answer.stage(), answer.send());
-      if (log.add(output, answer.tuple(), tenure.version(), isCovered(answer.tuple()))) {
+      if (log.add(output, answer.tuple(), tenure.version())) {
         checkIsAboveProgress(answer.tuple());
         added = true;
       }

@@ -96,7 +96,7 @@ final class Sightings {
   }
 
   /** Whether a filter has the row. Each takes about one stranger in 250 for one of its own. */
-  boolean recalls(long hash, long date) {
+  private boolean recalls(long hash, long date) {
     long bits = bitsOf(hash);
     for (Filter filter : filters) {
       if (date <= filter.latest && (filter.words[filter.place(hash)] & bits) == bits) {

@@ -96,21 +96,9 @@ final class Tail {
     return sum;
   }
 
-  /**
-   * Says whether the answer was new.
-   *
-   * @param isCovered whether a progress has promised that the log has it. It is then looked for
-   *     only to notice a defect, for which a filter is enough. A twin that lags sends nothing else.
-   *     Where the filters have forgotten, as after a restart, only a sample is looked up.
-   */
+  /** Says whether the answer was new. It is taken for a repeat only if its identity is found. */
   boolean offer(
-      byte[] identity,
-      int output,
-      Relation relation,
-      Tuple tuple,
-      int version,
-      long time,
-      boolean isCovered) {
+      byte[] identity, int output, Relation relation, Tuple tuple, int version, long time) {
     long hash = Sightings.hash(identity);
     if (clerk.recent.find(identity, hash) instanceof Recent.Arrival first) {
       if (tuple.stamp() != Time.NEVER && tuple.stamp() < first.stamp()) {
@@ -119,9 +107,6 @@ final class Tail {
       return false;
     }
     long date = Sightings.dateOf(relation, tuple.values());
-    if (isCovered && passesForRepeat(hash, date)) {
-      return false;
-    }
     clerk.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
       return false;
@@ -137,11 +122,6 @@ final class Tail {
     unwrittenWeight += weight;
     clerk.note(this, weight);
     return true;
-  }
-
-  private boolean passesForRepeat(long hash, long date) {
-    return sightings.recalls(hash, date)
-        || (sightings.mayHave(hash, date) && !clerk.samplesRepeat());
   }
 
   /** The disk is about to get identities that have not passed through here. */

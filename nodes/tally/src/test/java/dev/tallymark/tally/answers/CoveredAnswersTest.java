@@ -8,7 +8,6 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.seal.Need;
 import java.util.List;
@@ -33,34 +32,25 @@ class CoveredAnswersTest {
 
   @Test
   void anAnswerThatNoProgressCoversIsNeverLostToAFilter() {
-    assertThat(countNew(0, false)).isEqualTo(ANSWERS);
+    assertThat(countNew(0)).isEqualTo(ANSWERS);
   }
 
   @Test
-  void aLateRepeatThatAProgressCoversNeedsNoRead() {
-    var _ = countNew(0, false);
-    tail.write();
-    host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().toBytes()));
+  void everyAnswerThatTheLogLacksIsNoticedAmongRepeats() {
+    var _ = countNew(0);
 
-    assertThat(countNew(0, true)).isZero();
+    assertThat(countNew(0)).isZero();
+    assertThat(countNew(ANSWERS)).isEqualTo(ANSWERS);
   }
 
   @Test
-  void oneThatTheLogLacksIsStillNoticed() {
-    var _ = countNew(0, false);
-
-    assertThat(countNew(ANSWERS, true)).isGreaterThan(ANSWERS * 95 / 100);
-  }
-
-  @Test
-  void afterARestartOnlyASampleOfThemIsRead() {
-    var _ = countNew(0, false);
+  void soItIsAfterARestart() {
+    var _ = countNew(0);
     tail.write();
     tail = start();
-    // Each one that is read now passes for new.
-    host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().toBytes()));
 
-    assertThat(countNew(0, true)).isBetween(4_200L, 4_500L);
+    assertThat(countNew(0)).isZero();
+    assertThat(countNew(ANSWERS)).isEqualTo(ANSWERS);
   }
 
   private Tail start() {
@@ -68,15 +58,13 @@ class CoveredAnswersTest {
         new Clerk(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
   }
 
-  private long countNew(long first, boolean isCovered) {
-    return LongStream.range(first, first + ANSWERS)
-        .filter(number -> offer(number, isCovered))
-        .count();
+  private long countNew(long first) {
+    return LongStream.range(first, first + ANSWERS).filter(number -> offer(number)).count();
   }
 
-  private boolean offer(long number, boolean isCovered) {
+  private boolean offer(long number) {
     byte[] row = Values.encode(List.of(number + PADDING, "d", 1L));
     byte[] identity = AnswerLog.prefix().octet(2).raw(row).toBytes();
-    return tail.offer(identity, 0, RELATION, new Tuple(row, 1, Need.NOTHING), 1, 1, isCovered);
+    return tail.offer(identity, 0, RELATION, new Tuple(row, 1, Need.NOTHING), 1, 1);
   }
 }
