@@ -7,8 +7,8 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.LaneShard;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLane;
+import dev.tallymark.tally.answers.LogContents;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Patience;
@@ -18,7 +18,6 @@ import dev.tallymark.tally.exchange.Trails;
 import dev.tallymark.tally.exchange.Verdict;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +41,7 @@ final class AnswerMender {
   private final Search search;
   private final Patience patience;
   private final AnswerMerger merger;
+  private final PeerAnswers peers;
   private List<Deployment> withGaps = List.of();
   private @Nullable Fetch fetch;
   private long looks;
@@ -55,6 +55,7 @@ final class AnswerMender {
     patience = new Patience(host.clock());
     search = new Search(host, place);
     merger = new AnswerMerger(host, catalog, answers);
+    peers = new PeerAnswers(host, catalog, answers);
     host.clock().after(LOOK_MILLIS, this::look);
   }
 
@@ -63,8 +64,13 @@ final class AnswerMender {
     return Optional.ofNullable(fetch).map(Fetch::lender);
   }
 
+  PeerAnswers peers() {
+    return peers;
+  }
+
   void receive(String from, Note note) {
     merger.receive(from, note);
+    peers.receive(from, note);
     switch (note) {
       case Note.Ask(long name) ->
           new Note.Offer(
@@ -95,11 +101,12 @@ final class AnswerMender {
   private boolean isHelpful(Note.Offer offer) {
     AnswerSummary summary = AnswerSummary.read(offer.summary());
     Trails places = summary.places();
-    Map<Long, Long> progress = summary.progress();
     return answers.inbox().isHelpedBy(places)
         || withGaps.stream()
             .anyMatch(
-                one -> progress.getOrDefault(one.origin(), Time.NEVER) >= answers.endOfGap(one));
+                one ->
+                    summary.logs().get(one.origin()) instanceof LogContents log
+                        && log.progress() >= answers.endOfGap(one));
   }
 
   /** Answers that no node has any more are derived again, if their facts are still there. */
@@ -144,6 +151,7 @@ final class AnswerMender {
       search.ask(fleet.tallies());
     }
     merger.look();
+    peers.look(fetch == null && !inbox.isRefused() && inbox.hasHeardEveryShard());
     if (++looks % LOOKS_A_CURE == 0) {
       fillGaps(fleet);
       Losses.cures(fleet, answers.lost()).forEach(cure -> catalog.propose(cure, _ -> {}));

@@ -81,7 +81,7 @@ final class AnswerMerger {
       copiedEarly.clear();
       search.restart();
     }
-    List<String> left = answers.progress().isEmpty() ? List.of() : unmerged(fleet);
+    List<String> left = answers.hasPrograms() ? unmerged(fleet) : List.of();
     if (!merge.hasPassed(round) && (copiedEarly.containsAll(left) || copiedRound == round)) {
       merge.pass(round, lost.depots());
       answers.inbox().resume();

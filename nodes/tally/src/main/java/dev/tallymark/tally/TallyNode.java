@@ -374,6 +374,7 @@ public final class TallyNode implements Tally {
   public boolean isWhole() {
     List<List<String>> twins = catalog.current().shards();
     return answers.areWhole()
+        && menders.values().stream().allMatch(mender -> mender.peers().areAllHere())
         && shards.entrySet().stream()
             .allMatch(
                 one ->
@@ -498,8 +499,12 @@ public final class TallyNode implements Tally {
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
   }
 
+  /** With no progress, a program would give up its past. So it first gets what a peer has. */
   private void resume(Deployment program) {
-    restarts.resume(program);
+    if (answers.progress(program) > program.requestedStart().start()
+        || !requireNonNull(menders.get(program.priority())).peers().haveMoreOf(program.origin())) {
+      restarts.resume(program);
+    }
   }
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {

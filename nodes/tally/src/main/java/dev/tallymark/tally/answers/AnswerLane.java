@@ -42,6 +42,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,11 +203,30 @@ public final class AnswerLane {
     return runs.get(run.id()) instanceof ProgramRun known ? known.log().endOfGap() : Time.FOR_EVER;
   }
 
-  /** The progress of each log, by its program's origin. */
-  public SortedMap<Long, Long> progress() {
-    var progress = new TreeMap<Long, Long>();
-    runs.values().forEach(run -> progress.put(run.log().program(), run.log().progress()));
-    return progress;
+  /** What some logs have, by their programs' origins. */
+  public SortedMap<Long, LogContents> contents(LongPredicate ofOrigin) {
+    var contents = new TreeMap<Long, LogContents>();
+    runs.values().stream()
+        .map(ProgramRun::log)
+        .filter(log -> ofOrigin.test(log.program()))
+        .forEach(log -> contents.put(log.program(), LogContents.of(log)));
+    return contents;
+  }
+
+  /** Why each suspended program is, by its origin. */
+  public SortedMap<Long, String> suspended() {
+    var reasons = new TreeMap<Long, String>();
+    if (clerk.suspended.isEmpty()) {
+      return reasons;
+    }
+    for (ProgramRun run : runs.values()) {
+      run.log().suspended().ifPresent(reason -> reasons.put(run.log().program(), reason));
+    }
+    return reasons;
+  }
+
+  public boolean hasPrograms() {
+    return !runs.isEmpty();
   }
 
   /** No node has the answers that would fill this run's gap, and its facts are missing. */

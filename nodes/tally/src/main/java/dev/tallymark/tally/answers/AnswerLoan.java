@@ -86,27 +86,41 @@ public final class AnswerLoan {
 
   public Note lend(Note.Pull pull) {
     var in = new In(pull.cursor());
+    List<Long> only = in.list(In::natural);
     if (in.hasMore() ? in.fixed() != run : !answers.releaseHeld()) {
       return new Note.Withdrawn(pull.name());
     }
     Cursor cursor = in.hasMore() ? Cursor.read(in) : Cursor.at(Part.PLACES, START);
     NavigableMap<Long, AnswerLog> logs = answers.byOrigin();
+    if (!only.isEmpty()) {
+      logs.keySet().retainAll(new HashSet<>(only));
+    }
     Out piece = new Out().natural(answers.version());
     do {
       cursor = write(cursor, logs, piece);
     } while (cursor.part != Part.END && piece.size() < PIECE_BYTES);
-    byte[] next = cursor.part == Part.END ? START : cursor.write(new Out().fixed(run)).toBytes();
+    byte[] next =
+        cursor.part == Part.END ? START : cursor.write(request(only).fixed(run)).toBytes();
     return new Note.Piece(pull.name(), piece.toBytes(), next);
   }
 
   /** Merges the pieces into this node's answers. */
   public Fetch.Taker borrower(Consumer<Boolean> ended) {
-    return new Borrower(ended, false);
+    return new Borrower(ended, false, List.of());
   }
 
   /** The same, but it takes all the lender's progress, and neither its places nor its losses. */
   public Fetch.Taker merger(Consumer<Boolean> ended) {
-    return new Borrower(ended, true);
+    return merger(List.of(), ended);
+  }
+
+  /** The same, for only the programs with these origins, if any are given. */
+  public Fetch.Taker merger(List<Long> only, Consumer<Boolean> ended) {
+    return new Borrower(ended, true, only);
+  }
+
+  private static Out request(List<Long> only) {
+    return new Out().list(only, (origin, out) -> out.natural(origin));
   }
 
   private Cursor write(Cursor at, NavigableMap<Long, AnswerLog> logs, Out out) {
@@ -173,10 +187,17 @@ public final class AnswerLoan {
     private long lostThrough;
 
     private final boolean merging;
+    private final List<Long> only;
 
-    Borrower(Consumer<Boolean> ended, boolean merging) {
+    Borrower(Consumer<Boolean> ended, boolean merging, List<Long> only) {
+      this.only = only;
       this.merging = merging;
       this.ended = ended;
+    }
+
+    @Override
+    public byte[] firstCursor() {
+      return request(only).toBytes();
     }
 
     @Override

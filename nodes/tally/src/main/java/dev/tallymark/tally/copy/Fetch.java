@@ -15,6 +15,11 @@ public final class Fetch {
 
     /** Called once. If the copy is not whole, the lender has changed or gone silent. */
     void ended(boolean whole);
+
+    /** What it asks for first. With nothing, that is the start of everything. */
+    default byte[] firstCursor() {
+      return new byte[0];
+    }
   }
 
   private static final long BREATH_MILLIS = 1;
@@ -28,13 +33,14 @@ public final class Fetch {
   private final long since;
   private final Patience patience;
   private long waitMillis;
-  private byte[] cursor = new byte[0];
+  private byte[] cursor;
   private long name;
   private int tries;
   private long bytes;
   private boolean over;
 
   public Fetch(Host host, LaneShard part, String lender, Patience patience, Taker taker) {
+    cursor = taker.firstCursor();
     this.patience = patience;
     waitMillis = patience.millisAfter(0);
     this.host = host;

@@ -1,0 +1,27 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/**
+ * Enough of one answer log for another node to tell whether it lacks something.
+ *
+ * @param sum of the hashes of its rows. Logs that have had the same rows have the same.
+ */
+public record LogContents(long progress, long highWater, long sum) {
+  static LogContents of(AnswerLog log) {
+    return new LogContents(log.progress(), log.highWater(), log.sumOfFirst(log.length()));
+  }
+
+  public boolean isBehind(LogContents other) {
+    return progress < other.progress || highWater < other.highWater;
+  }
+
+  public Out write(Out out) {
+    return out.signed(progress).signed(highWater).fixed(sum);
+  }
+
+  public static LogContents read(In in) {
+    return new LogContents(in.signed(), in.signed(), in.fixed());
+  }
+}
