@@ -6,6 +6,7 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
