@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -44,7 +45,13 @@ class PeersAnswersTest {
     allowCopies.run();
     assertWholeWith(missing, List.of(List.of("early", "d000", HOUR)));
 
-    fleet.world.run(120_000);
+    var saved = new ArrayList<Long>();
+    fleet.tally("t2").call(node -> node.savedProgress(missing, saved::add));
+    fleet.settle();
+    assertThat(saved).containsExactly(100 * HOUR);
+    var plan = CompiledProgram.compile(missing, fleet.genesis(), missing.startAfter(100 * HOUR));
+    fleet.catalog.apply(new Change.ResumeProgram(missing.id(), 1, plan));
+    fleet.settle();
     fleet.close(130 * HOUR, "d000");
     assertThat(fleet.answers("t0", missing)).contains(List.of("pending", "d000", 90 * HOUR));
   }
