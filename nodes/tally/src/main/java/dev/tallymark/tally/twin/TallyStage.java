@@ -6,6 +6,7 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,10 @@ final class TallyStage {
       return !couldGoFurther;
     }
     return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
+  }
+
+  List<Engine.Holdup> tickHoldups(Cut cut) {
+    return ticks.holdupsForRoom(cut, ticksReached(), engine, passed);
   }
 
   private boolean hasTicksLeft(Cut cut) {
