@@ -271,7 +271,7 @@ paths:
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: readers, in: query, description: 'The groups that may read it, with commas between them.', schema: {type: string}}
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
-        - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
+        - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose, and a replacement keeps the place.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: replace, in: query, description: 'Makes it a new version of the program of that name, from `start` on: by default the earliest time that no subscriber has passed.', schema: {type: boolean}}
         - {name: handover, in: query, description: '`false` gives up the rows that the earlier versions are still waiting on. Only for a replacement.', schema: {type: boolean}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
@@ -683,6 +683,8 @@ paths:
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: through, in: query, description: 'By default, how far every depot has closed the streams that it reads.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: schema_of, in: query, description: 'A running program. The text is read under its schema, and not under the newest.', schema: {type: string}}
+        - {name: about, in: query, description: 'A running program, whose `local_work` and cap also bind the question. By default it is that of `schema_of`.', schema: {type: string}}
+        - {name: local_work, in: query, description: 'As for a program.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: progress, in: query, description: 'Adds a `question` line, and a `progress` line each second.', schema: {type: boolean}}
       requestBody:
         required: true
@@ -1574,7 +1576,7 @@ components:
           items: {type: object, required: [program, author, blinded_tests], properties: {program: {type: string}, author: {type: string}, blinded_tests: {$ref: '#/components/schemas/BlindedTests'}}}
         caps:
           type: array
-          items: {type: object, required: [values, drawn], properties: {program: {type: string}, author: {type: string}, values: {type: integer}, drawn: {type: integer}}}
+          items: {type: object, required: [values, drawn], properties: {program: {type: string}, author: {type: string}, values: {type: integer}, drawn: {type: integer}, drawn_by_questions: {type: integer}}}
         guesses:
           type: array
           items: {type: object, required: [author, guesses, made], properties: {author: {type: string}, guesses: {type: integer}, made: {type: integer}}}

@@ -71,6 +71,9 @@ final class QuestionFleet implements Caller {
   /** If not, every question is deployed. */
   boolean allowsLookups = true;
 
+  /** Where the work of a question runs that leaves this to the fleet. */
+  LocalWork estimatesChoose = LocalWork.AT_DEPOTS;
+
   private final int shards;
   private final LookupPlanner lookupPlanner = new LookupPlanner();
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
@@ -271,10 +274,11 @@ final class QuestionFleet implements Caller {
   public Optional<LookupPlan> planLookup(
       Source source,
       Program program,
+      Optional<LocalWork> localWork,
       Object settings,
       BiFunction<Program, Layout, Result<QuestionPlan>> planner) {
     return allowsLookups
-        ? Caller.super.planLookup(source, program, settings, planner)
+        ? Caller.super.planLookup(source, program, localWork, settings, planner)
         : Optional.empty();
   }
 
@@ -299,13 +303,17 @@ final class QuestionFleet implements Caller {
   }
 
   @Override
-  public Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner) {
+  public Accepted accept(
+      Source source,
+      Optional<LocalWork> localWork,
+      Function<Layout, Result<QuestionPlan>> planner) {
     deployablePlans++;
-    QuestionPlan plan = compute(source, () -> planner.apply(new Layout.Fleet(shards)));
+    LocalWork where = localWork.orElse(estimatesChoose);
+    QuestionPlan plan = compute(source, () -> planner.apply(new Layout.Fleet(shards, where)));
     CompiledProgram compiled =
         CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())
             .orElseThrow();
-    return new Accepted(plan, compiled, LocalWork.AT_DEPOTS);
+    return new Accepted(plan, compiled, where);
   }
 
   private void call(String depot, BiConsumer<Depot, Consumer<Depot.Reply>> request) {

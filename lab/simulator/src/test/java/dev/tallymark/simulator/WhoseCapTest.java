@@ -65,6 +65,22 @@ class WhoseCapTest {
     assertThat(fleet.answers("t0", missing)).hasSize(40);
   }
 
+  @Test
+  void questionsAboutAProgramShareOneAllowanceOfItsCapsSize() {
+    cap(MISSING, 10);
+    assertThat(held().capped()).get().asString().contains("cap of 10 on questions about missing");
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).isZero();
+
+    cap(MISSING, 200);
+    long served = IntStream.range(0, 8).filter(i -> held("reader " + i).capped().isEmpty()).count();
+    assertThat(served).isBetween(1L, 200L / 40);
+    fleet.close(30 * HOUR, "d001");
+    assertThat(fleet.answers("t0", missing)).hasSize(40);
+
+    fleet.catalog.apply(new Change.CapDisclosures(MISSING, OptionalLong.empty()));
+    assertThat(fleet.catalog.fleet().blinding().caps()).isEmpty();
+  }
+
   private void cap(String scope, long values) {
     fleet.catalog.apply(new Change.CapDisclosures(scope, OptionalLong.of(values)));
     fleet.settle();
@@ -75,8 +91,12 @@ class WhoseCapTest {
   }
 
   private Tally.Held held() {
+    return held("eve");
+  }
+
+  private Tally.Held held(String asker) {
     List<Optional<Tally.Held>> replies = new ArrayList<>();
-    fleet.tally("t1").call(node -> node.held(missing, "eve", replies::add));
+    fleet.tally("t1").call(node -> node.held(missing, asker, replies::add));
     fleet.settle();
     return replies.getFirst().orElseThrow();
   }

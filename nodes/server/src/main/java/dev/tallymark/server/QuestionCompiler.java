@@ -74,12 +74,18 @@ public final class QuestionCompiler {
 
   /**
    * It is placed as a program is, but counts on no rows that others keep, since questions soon end.
+   *
+   * @param localWork empty if the estimates are to choose
    */
   public Caller.Accepted accept(
       Client client,
       Source source,
+      Optional<LocalWork> localWork,
       FleetProfile fleet,
       Function<Layout, Result<QuestionPlan>> planner) {
+    if (localWork.isPresent()) {
+      return compute(client, source, () -> accept(source, localWork.get(), planner));
+    }
     Caller.Accepted atDepots =
         compute(client, source, () -> accept(source, LocalWork.AT_DEPOTS, planner));
     if (fleet.depots().isEmpty()) {

@@ -22,13 +22,15 @@ import tools.jackson.databind.json.JsonMapper;
  * @param since hides the facts before it, which may change the answers
  * @param through by default, how far every depot has closed
  * @param schemaOf a running program, under whose schema the source is read instead of the newest
+ * @param about a running program, whose {@code local_work} and cap also bind the question
  */
 public record Question(
     String source,
     OptionalLong start,
     OptionalLong since,
     OptionalLong through,
-    Optional<String> schemaOf) {
+    Optional<String> schemaOf,
+    Optional<String> about) {
   /** A question that has broken off this often is not asked again. */
   private static final int MAX_TRIES = 3;
 
@@ -57,16 +59,29 @@ public record Question(
     this(source, start, since, through, Optional.empty());
   }
 
+  public Question(
+      String source,
+      OptionalLong start,
+      OptionalLong since,
+      OptionalLong through,
+      Optional<String> schemaOf) {
+    this(source, start, since, through, schemaOf, Optional.empty());
+  }
+
   public static Question of(String source) {
     return new Question(source, OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty());
   }
 
   public Question startingAt(long time) {
-    return new Question(source, OptionalLong.of(time), since, through, schemaOf);
+    return new Question(source, OptionalLong.of(time), since, through, schemaOf, about);
   }
 
   public Question through(long time) {
-    return new Question(source, start, since, OptionalLong.of(time), schemaOf);
+    return new Question(source, start, since, OptionalLong.of(time), schemaOf, about);
+  }
+
+  public Question about(String program) {
+    return new Question(source, start, since, through, schemaOf, Optional.of(program));
   }
 
   /** If a node is lost, it asks another about the same times, and passes on only what is new. */
@@ -93,6 +108,7 @@ public record Question(
     since.ifPresent(time -> path.append("&since=").append(time));
     through.ifPresent(time -> path.append("&through=").append(time));
     schemaOf.ifPresent(name -> path.append("&schema_of=").append(URLEncoder.encode(name, UTF_8)));
+    about.ifPresent(name -> path.append("&about=").append(URLEncoder.encode(name, UTF_8)));
     return nodes.post(node, path.toString(), source);
   }
 
@@ -150,7 +166,8 @@ public record Question(
                 start,
                 since,
                 json.path("through").longValueOpt(),
-                question.schemaOf);
+                question.schemaOf,
+                question.about);
         listener.started(json);
       } else if (isLater(start, question.start) || isLater(since, question.since)) {
         // A question with neither is narrowed to the facts that are left, and not refused.

@@ -26,4 +26,12 @@ public record LookupPlan(
   public boolean isStatelessAtDepots() {
     return plan.stages().getFirst().stateless();
   }
+
+  /** The values that its links give leave the depots, even those of a join that stays there. */
+  public boolean maySendKeysOfLocalJoins() {
+    return !isStatelessAtDepots()
+        && selectors.stream()
+            .flatMap(selector -> selector.conditions().stream())
+            .anyMatch(condition -> !condition.links().isEmpty());
+  }
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.plan;
 
+import java.util.Optional;
+
 /**
  * Where a plan runs the joins, negations and distinct counts that one depot could decide alone. The
  * answers and their needs are the same either way.
@@ -28,6 +30,11 @@ public enum LocalWork {
 
   public boolean offloads() {
     return this != AT_DEPOTS;
+  }
+
+  /** What binds the questions about a program that works here. Empty if nothing does. */
+  public Optional<LocalWork> forQuestions() {
+    return offloads() ? Optional.empty() : Optional.of(this);
   }
 
   /** As clients write it. */

@@ -1,20 +1,14 @@
 package dev.tallymark.depot.disclose;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.DisclosureCap;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,10 +24,10 @@ final class CapAllowances {
   /**
    * Whose caps a request draws on, besides the fleet's.
    *
-   * @param program empty if somebody asks about a program, which is not that program's doing
+   * @param scope that of a program, or of the questions about it
    * @param yields whether it must leave the last part of the fleet's cap to the critical lane
    */
-  record Payer(Optional<String> program, String author, boolean yields) {}
+  record Payer(String scope, String author, boolean yields) {}
 
   sealed interface Verdict {}
 
@@ -50,6 +44,9 @@ final class CapAllowances {
   /** One part in so many of the fleet's cap is kept for critical programs, if there are any. */
   private static final int CRITICAL_PART = 4;
 
+  /** A cap that is lifted and set again has another id. */
+  private record Key(String scope, long id) {}
+
   private static final class Allowance {
     long left;
     long used;
@@ -60,10 +57,9 @@ final class CapAllowances {
   private final Proposer catalog;
   private final Runnable drawn;
 
-  /** By the cap's id. */
-  private final Map<Long, Allowance> allowances = new HashMap<>();
+  private final Map<Key, Allowance> allowances = new HashMap<>();
 
-  private SortedMap<String, DisclosureCap> caps = Collections.emptySortedMap();
+  private Blinding blinding = Blinding.NONE;
 
   CapAllowances(Host host, Proposer catalog, Runnable drawn) {
     this.host = host;
@@ -71,20 +67,18 @@ final class CapAllowances {
     this.drawn = drawn;
   }
 
-  void follow(Blinding blinding) {
-    caps = blinding.caps();
-    if (!allowances.isEmpty()) {
-      allowances
-          .keySet()
-          .retainAll(caps.values().stream().map(DisclosureCap::id).collect(Collectors.toSet()));
-    }
+  void follow(Blinding newer) {
+    blinding = newer;
+    allowances
+        .keySet()
+        .removeIf(key -> newer.cap(key.scope).filter(cap -> cap.id() == key.id).isEmpty());
   }
 
   /** Draws what is lacking, unless some cap cannot give it. */
   Verdict check(Payer payer, long values) {
     if (payer.yields()
         && values > 0
-        && caps.get(DisclosureCap.FLEET) instanceof DisclosureCap all
+        && blinding.caps().get(DisclosureCap.FLEET) instanceof DisclosureCap all
         && held(DisclosureCap.FLEET) + all.left() - values < all.limit() / CRITICAL_PART) {
       return new Exceeded(
           "it must disclose %d more blinded values, and what is left of the cap of %d on the fleet is kept for critical programs. The operator can raise the cap"
@@ -137,20 +131,18 @@ final class CapAllowances {
   }
 
   private List<String> scopesOf(Payer payer) {
-    return caps.isEmpty()
+    return blinding.caps().isEmpty()
         ? List.of()
-        : Stream.concat(
-                payer.program().map(DisclosureCap::ofProgram).stream(),
-                Stream.of(DisclosureCap.ofAuthor(payer.author()), DisclosureCap.FLEET))
-            .filter(caps::containsKey)
+        : Stream.of(payer.scope(), DisclosureCap.ofAuthor(payer.author()), DisclosureCap.FLEET)
+            .filter(scope -> blinding.cap(scope).isPresent())
             .toList();
   }
 
   private DisclosureCap capOf(String scope) {
-    return requireNonNull(caps.get(scope));
+    return blinding.cap(scope).orElseThrow();
   }
 
   private Allowance allowanceOf(String scope) {
-    return allowances.computeIfAbsent(capOf(scope).id(), _ -> new Allowance());
+    return allowances.computeIfAbsent(new Key(scope, capOf(scope).id()), _ -> new Allowance());
   }
 }

@@ -120,7 +120,7 @@ final class Discloser {
     if (request.program().equals(QuestionName.ASK)) {
       var payer =
           new CapAllowances.Payer(
-              Optional.of(QuestionName.ASK), account.author(), hasCriticalPrograms);
+              DisclosureCap.ofProgram(QuestionName.ASK), account.author(), hasCriticalPrograms);
       return serve(asker, request, account, payer);
     }
     if (!(fleet.programs().get(request.program()) instanceof Deployment program)
@@ -158,7 +158,11 @@ final class Discloser {
                 && !account.program().equals(QuestionName.ASK));
     boolean yields = (isAbout || program.priority() != Lane.CRITICAL) && hasCriticalPrograms;
     return new CapAllowances.Payer(
-        isAbout ? Optional.empty() : Optional.of(account.program()), account.author(), yields);
+        isAbout
+            ? DisclosureCap.ofQuestionsAbout(account.program())
+            : DisclosureCap.ofProgram(account.program()),
+        account.author(),
+        yields);
   }
 
   private static boolean hasCriticalPrograms(Fleet fleet) {

@@ -44,6 +44,8 @@ final class AskCall {
     // its replacement. The gain was not measured. See
     // journal/bugs/compare-missed-what-an-added-column-changes.md.
     Optional<String> schemaOf = exchange.query("schema_of");
+    var options =
+        new Ask.Options(schemaOf, exchange.query("about"), ProgramCalls.localWork(exchange));
     boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
     bodies.whole(
         exchange,
@@ -51,10 +53,11 @@ final class AskCall {
         bytes -> {
           var written = new Source("question.dl", ProgramCalls.decode(bytes));
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+
           ModuleCalls.linkQuestion(
               session,
               written,
-              schemaOf,
+              options,
               source ->
                   threads.start(
                       session,
@@ -62,7 +65,7 @@ final class AskCall {
                           new Reply(
                                   exchange,
                                   steps,
-                                  start(steps, source, start, through, schemaOf),
+                                  start(steps, source, start, through, options),
                                   verbose)
                               .send(),
                       problem -> fail(exchange, problem)));
@@ -83,9 +86,9 @@ final class AskCall {
       Source source,
       Optional<StartPoint> start,
       OptionalLong through,
-      Optional<String> schemaOf) {
+      Ask.Options options) {
     try {
-      return new Ask(steps, source, start, through, schemaOf);
+      return new Ask(steps, source, start, through, options);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;

@@ -91,13 +91,17 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
                     .put("made", cap.drawn());
                 return;
               }
-              if (DisclosureCap.programOf(scope).filter(isWithheld).isPresent()) {
+              if (DisclosureCap.questionedOf(scope).isPresent()
+                  || DisclosureCap.programOf(scope).filter(isWithheld).isPresent()) {
                 return;
               }
               ObjectNode one = caps.addObject();
               DisclosureCap.programOf(scope).ifPresent(name -> one.put("program", name));
               DisclosureCap.authorOf(scope).ifPresent(name -> one.put("author", name));
               one.put("values", cap.limit()).put("drawn", cap.drawn());
+              DisclosureCap.programOf(scope)
+                  .map(name -> blinding.caps().get(DisclosureCap.ofQuestionsAbout(name)))
+                  .ifPresent(asked -> one.put("drawn_by_questions", asked.drawn()));
             });
     for (InferenceAccount account : blinding.inferences().values()) {
       if (isWithheld.test(account.program())) {

@@ -19,8 +19,8 @@ import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Ask;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -68,17 +68,22 @@ record ModuleCalls(
 
   /** Only a question that names a module or a program waits to hear of the newest versions. */
   static void linkQuestion(
-      Session<Tally> session,
-      Source question,
-      Optional<String> asOfProgram,
-      Consumer<Source> then) {
+      Session<Tally> session, Source question, Ask.Options options, Consumer<Source> then) {
     Runnable link =
-        () ->
-            then.accept(
-                asOfProgram
-                    .map(name -> linkAs(name, session, question))
-                    .orElseGet(() -> link(session, question)));
-    if (asOfProgram.isEmpty() && Parser.imports(question.text()).isEmpty()) {
+        () -> {
+          options
+              .about()
+              .map(name -> ProgramCalls.programs(session).get(name))
+              .ifPresent(session.exchange().reads()::requireProgram);
+          then.accept(
+              options
+                  .schemaOf()
+                  .map(name -> linkAs(name, session, question))
+                  .orElseGet(() -> link(session, question)));
+        };
+    if (options.schemaOf().isEmpty()
+        && options.about().isEmpty()
+        && Parser.imports(question.text()).isEmpty()) {
       link.run();
     } else {
       ProgramCalls.current(session, link);

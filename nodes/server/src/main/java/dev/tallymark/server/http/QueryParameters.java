@@ -12,7 +12,8 @@ final class QueryParameters {
   private static final Map<String, List<String>> KNOWN =
       Map.of(
           "POST /v1/facts/:stream", List.of("late", "offsets"),
-          "POST /v1/ask", List.of("start", "since", "through", "progress", "schema_of"),
+          "POST /v1/ask",
+              List.of("start", "since", "through", "progress", "schema_of", "about", "local_work"),
           "PUT /v1/programs/:name",
               List.of(
                   "start",

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -262,10 +264,13 @@ final class QuestionThreads {
     }
 
     @Override
-    public Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner) {
+    public Accepted accept(
+        Source source,
+        Optional<LocalWork> localWork,
+        Function<Layout, Result<QuestionPlan>> planner) {
       FleetProfile fleet =
           await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
-      Accepted accepted = compiler.accept(client, source, fleet, planner);
+      Accepted accepted = compiler.accept(client, source, localWork, fleet, planner);
       StoredPlan plan = accepted.compiled().plan();
       if (!this.<Boolean>onLoop(
           done ->

@@ -8,6 +8,7 @@ import com.github.difflib.patch.Patch;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Relation;
@@ -155,8 +156,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         exchange,
         new Source(program.name() + ".dl", source),
         new StartPoint(Math.min(likely, LookBack.LAST_CLOCK), since),
-        ProgramCalls.localWork(exchange)
-            .or(() -> Optional.of(program.options().localWork()).filter(_ -> same)),
+        ProgramCalls.localWork(exchange).or(() -> keptLocalWork(program, same)),
         fleet,
         accepted -> {
           if (!forced) {
@@ -186,6 +186,15 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               () -> propose(session, request, accepted.analysis()));
         },
         ProgramCalls::refuse);
+  }
+
+  /**
+   * The place of the work lasts for a program's life. Only whether the store alone can serve it
+   * depends on its text.
+   */
+  private static Optional<LocalWork> keptLocalWork(Deployment program, boolean sameText) {
+    return Optional.of(program.options().localWork())
+        .filter(where -> sameText || where != LocalWork.ALL_ON_SHARDS);
   }
 
   /** Rules that cannot take over never run, so they are refused before their guesses count. */

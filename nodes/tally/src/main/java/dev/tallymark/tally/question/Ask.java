@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Diagnostics;
@@ -20,6 +21,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
@@ -57,6 +59,16 @@ public final class Ask {
 
   private static final int OVERHEAD_BYTES = 96;
 
+  /**
+   * @param schemaOf a running program, under whose schema the text is read instead of the newest
+   * @param about a running program, whose place of work and cap also bind the question
+   * @param localWork by default the estimates choose, unless that program works at the depots
+   */
+  public record Options(
+      Optional<String> schemaOf, Optional<String> about, Optional<LocalWork> localWork) {
+    static final Options NONE = new Options(Optional.empty(), Optional.empty(), Optional.empty());
+  }
+
   private record Identity(String relation, ByteBuffer values) {}
 
   private record Fetched(LookupPlan plan, DepotReplies replies) {}
@@ -66,6 +78,9 @@ public final class Ask {
 
   private final Caller caller;
   private final Source source;
+
+  /** Whom the ledgers and the caps charge. Only {@link QuestionName#ASK} discloses by a lookup. */
+  private final String account;
 
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Analysis analysis;
@@ -101,25 +116,30 @@ public final class Ask {
    * @param end by default, how far every depot has closed the streams that it reads
    */
   public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end) {
-    this(caller, source, start, end, Optional.empty());
+    this(caller, source, start, end, Options.NONE);
   }
 
-  /**
-   * @param schemaOf a running program, under whose schema the text is read. By default it is read
-   *     under the newest.
-   */
   public Ask(
-      Caller caller,
-      Source source,
-      Optional<StartPoint> start,
-      OptionalLong end,
-      Optional<String> schemaOf) {
+      Caller caller, Source source, Optional<StartPoint> start, OptionalLong end, Options options) {
     this.caller = caller;
     this.source = source;
     // It may read a stream or a table that another node has just added.
     requireConfirmed(caller);
+    Optional<Deployment> schemaOf =
+        options.schemaOf.map(name -> running(caller, "schema_of", name));
+    Optional<Deployment> about =
+        options.about.map(name -> running(caller, "about", name)).or(() -> schemaOf);
+    account =
+        about
+            .map(Deployment::name)
+            .filter(
+                name -> caller.fleet().blinding().cap(DisclosureCap.ofProgram(name)).isPresent())
+            .orElse(QuestionName.ASK);
     Schema schema =
-        schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
+        schemaOf
+            .map(program -> caller.genesis().atRevision(program.schemaRevision()))
+            .orElseGet(caller::genesis)
+            .schema();
     analysis = caller.compute(source, () -> analyze(schema, start.orElse(StartPoint.BEGINNING)));
     guesses =
         caller.compute(
@@ -130,7 +150,12 @@ public final class Ask {
     underACap = new Guesses(List.of(), all.atBlinded(), all.openValues(), all.takesApart());
     plans =
         new AskPlans(
-            caller, source, analysis.program(), schemaOf.filter(this::isSourceOf).isPresent());
+            caller,
+            source,
+            analysis.program(),
+            schemaOf.filter(program -> program.source().equals(source.text())).isPresent(),
+            options.localWork.or(
+                () -> about.flatMap(program -> program.options().localWork().forQuestions())));
     statics = ScopedProgram.staticsReadBy(analysis);
     Optional<Fetched> ahead = end.isEmpty() ? fetchAhead(start) : Optional.empty();
     through = end.orElseGet(() -> closedThrough(streamsOf(analysis), ahead));
@@ -157,7 +182,8 @@ public final class Ask {
    */
   private Optional<Fetched> fetchAhead(Optional<StartPoint> start) {
     Fleet fleet = caller.fleet();
-    if (statics.stream().anyMatch(name -> !fleet.revisions().tablesOf(name).isEmpty())) {
+    if (!account.equals(QuestionName.ASK)
+        || statics.stream().anyMatch(name -> !fleet.revisions().tablesOf(name).isEmpty())) {
       return Optional.empty();
     }
     long expiredThrough = fleet.retention().expiredThrough();
@@ -171,11 +197,6 @@ public final class Ask {
                 RunningLookup.fetch(caller, lookup, 0).map(got -> new Fetched(lookup.plan(), got)));
   }
 
-  private boolean isSourceOf(String name) {
-    return caller.fleet().programs().get(name) instanceof Deployment program
-        && program.source().equals(source.text());
-  }
-
   private Result<Analysis> analyze(Schema schema, StartPoint start) {
     Result<Analysis> analyzed =
         Language.check(schema, source)
@@ -187,11 +208,12 @@ public final class Ask {
     return analyzed;
   }
 
-  private static Schema schemaOf(Caller caller, String name) {
+  private static Deployment running(Caller caller, String parameter, String name) {
     if (caller.fleet().programs().get(name) instanceof Deployment program) {
-      return caller.genesis().atRevision(program.schemaRevision()).schema();
+      return program;
     }
-    throw new QuestionFailed(QuestionFailed.Kind.REFUSED, "`schema_of` names no running program.");
+    throw new QuestionFailed(
+        QuestionFailed.Kind.REFUSED, "`" + parameter + "` names no running program.");
   }
 
   private static void requireConfirmed(Caller caller) {
@@ -348,6 +370,7 @@ public final class Ask {
   private QuestionRun run(StartPoint start, Optional<Fetched> ahead) {
     Supplier<QuestionRun> deploy = () -> deploy(plans.deployable(start, Time.NEVER));
     if (!switchedOff.isEmpty()
+        || !account.equals(QuestionName.ASK)
         || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
       return deploy.get();
     }
@@ -373,7 +396,7 @@ public final class Ask {
       throw noReplyFrom(needed);
     }
     return RunningQuestion.start(
-        caller, QuestionName.ASK, source.text(), plan, OptionalLong.of(period.until()));
+        caller, account, source.text(), plan, OptionalLong.of(period.until()));
   }
 
   /** A table that was replaced by the start gave its answers from tables alone before that. */

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
@@ -37,10 +38,17 @@ final class AskPlans {
   private final Source source;
   private final Program program;
   private final boolean isDeployed;
+  private final Optional<LocalWork> localWork;
   private Optional<Settings> lastSettings = Optional.empty();
   private Optional<LookupPlan> lastLookup = Optional.empty();
 
-  AskPlans(Caller caller, Source source, Program program, boolean isDeployed) {
+  AskPlans(
+      Caller caller,
+      Source source,
+      Program program,
+      boolean isDeployed,
+      Optional<LocalWork> localWork) {
+    this.localWork = localWork;
     this.caller = caller;
     this.source = source;
     this.program = program;
@@ -50,7 +58,7 @@ final class AskPlans {
   /** Throws {@link QuestionFailed} if the fleet refuses the rules. */
   Caller.Accepted deployable(StartPoint start, long expiredThrough) {
     var settings = new Settings(start, expiredThrough, isDeployed);
-    return caller.accept(source, layout -> settings.plan(program, layout));
+    return caller.accept(source, localWork, layout -> settings.plan(program, layout));
   }
 
   /**
@@ -62,7 +70,7 @@ final class AskPlans {
         new StartPoint(start.start(), start.since(), start.scope().endingAt(Time.FOR_EVER));
     var settings = new Settings(endless, expiredThrough, isDeployed);
     if (!lastSettings.equals(Optional.of(settings))) {
-      lastLookup = caller.planLookup(source, program, settings, settings::plan);
+      lastLookup = caller.planLookup(source, program, localWork, settings, settings::plan);
       lastSettings = Optional.of(settings);
     }
     return lastLookup;

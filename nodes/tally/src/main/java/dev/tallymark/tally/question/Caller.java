@@ -52,8 +52,13 @@ public interface Caller {
   /** Runs passes of the compiler, within its limits. Throws {@link QuestionFailed} if refused. */
   <T> T compute(Source source, Supplier<Result<T>> passes);
 
-  /** The same for a plan, which must also pass the checks that the fleet makes of any program. */
-  Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner);
+  /**
+   * The same for a plan, which must also pass the checks that the fleet makes of any program.
+   *
+   * @param localWork empty if the estimates are to choose
+   */
+  Accepted accept(
+      Source source, Optional<LocalWork> localWork, Function<Layout, Result<QuestionPlan>> planner);
 
   /** The node's own, which all its callers share. */
   LookupPlanner lookupPlanner();
@@ -62,10 +67,13 @@ public interface Caller {
   default Optional<LookupPlan> planLookup(
       Source source,
       Program program,
+      Optional<LocalWork> localWork,
       Object settings,
       BiFunction<Program, Layout, Result<QuestionPlan>> planner) {
+    boolean mayOffload = localWork.map(LocalWork::offloads).orElse(true);
     return compute(
-        source, () -> Result.of(lookupPlanner().plan(program, settings, planner), List.of()));
+            source, () -> Result.of(lookupPlanner().plan(program, settings, planner), List.of()))
+        .filter(plan -> mayOffload || !plan.maySendKeysOfLocalJoins());
   }
 
   /** Whether the node's copy of the catalog now has every change that was made before. */

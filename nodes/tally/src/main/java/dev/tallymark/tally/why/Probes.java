@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -18,6 +19,7 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.Lookup;
 import dev.tallymark.tally.question.Question;
+import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.question.QuestionRun;
 import dev.tallymark.tally.question.RunningLookup;
 import dev.tallymark.tally.question.RunningQuestion;
@@ -84,19 +86,21 @@ record Probes(
   }
 
   private QuestionRun start(Program probe, Settings settings) {
+    if (!(caller.fleet().programs().get(program.name()) instanceof Deployment now)
+        || now.origin() != program.origin()) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED, "The program was removed while it was being explained.");
+    }
     // A probe's source has no rules. Nothing may take the program's own for it.
-    // Once the program is removed, no depot discloses on its account but for the probe itself.
-    boolean isDeployed =
-        caller.fleet().programs().get(program.name()) instanceof Deployment now
-            && now.origin() == program.origin();
-    String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
+    String text = QuestionName.UNDISCLOSED_PROBE;
+    Optional<LocalWork> localWork = program.options().localWork().forQuestions();
     Supplier<QuestionRun> deploy =
         () -> {
-          Caller.Accepted plan = caller.accept(source, layout -> settings.plan(probe, layout));
+          Caller.Accepted plan =
+              caller.accept(source, localWork, layout -> settings.plan(probe, layout));
           return RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
         };
-    if (isDeployed
-        && caller.planLookup(source, probe, settings, settings::plan).orElse(null)
+    if (caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
       return new RunningLookup(

@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Schema;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,6 +61,18 @@ public record Blinding(
     return caps.containsKey(DisclosureCap.ofAuthor(author))
         || caps.containsKey(DisclosureCap.ofProgram(program))
         || caps.containsKey(DisclosureCap.FLEET);
+  }
+
+  /** The cap on the questions about a program follows from the program's own. */
+  public Optional<DisclosureCap> cap(String scope) {
+    if (!(DisclosureCap.questionedOf(scope).orElse(null) instanceof String program)) {
+      return Optional.ofNullable(caps.get(scope));
+    }
+    return cap(DisclosureCap.ofProgram(program))
+        .map(
+            own ->
+                caps.getOrDefault(scope, new DisclosureCap(own.id(), 0, 0, List.of()))
+                    .withLimit(own.limit()));
   }
 
   /** Those of the guesses that the person has not made before. */
@@ -161,7 +174,7 @@ public record Blinding(
   }
 
   static Transition draw(Fleet fleet, Change.DrawDisclosures draw) {
-    DisclosureCap held = fleet.blinding().caps.get(draw.scope());
+    DisclosureCap held = fleet.blinding().cap(draw.scope()).orElse(null);
     if (held == null
         || held.id() != draw.cap()
         || DisclosureCap.guesserOf(draw.scope()).isPresent()) {
@@ -176,6 +189,9 @@ public record Blinding(
   private static Transition withCap(Fleet fleet, String scope, @Nullable DisclosureCap cap) {
     var caps = new TreeMap<>(fleet.blinding().caps);
     caps.compute(scope, (_, _) -> cap);
+    if (cap == null) {
+      DisclosureCap.programOf(scope).map(DisclosureCap::ofQuestionsAbout).ifPresent(caps::remove);
+    }
     var next =
         new Blinding(
             fleet.blinding().fingerprint,

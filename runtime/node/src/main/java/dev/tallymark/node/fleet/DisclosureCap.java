@@ -19,6 +19,7 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
   public static final String FLEET = "fleet";
 
   private static final String PROGRAM = "program ";
+  private static final String QUESTIONS = "questions about ";
   private static final String AUTHOR = "author ";
   private static final String GUESSES = "guesses of ";
   private static final int DRAWS_KEPT = 8;
@@ -37,6 +38,19 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
 
   public static String ofProgram(String name) {
     return PROGRAM + name;
+  }
+
+  /**
+   * The scope of what {@code held}, {@code why} and dry runs disclose about a capped program. It
+   * has that program's limit, but is counted apart, so that no reader can get the program
+   * suspended.
+   */
+  public static String ofQuestionsAbout(String program) {
+    return QUESTIONS + program;
+  }
+
+  public static Optional<String> questionedOf(String scope) {
+    return nameAfter(QUESTIONS, scope);
   }
 
   public static String ofAuthor(String name) {

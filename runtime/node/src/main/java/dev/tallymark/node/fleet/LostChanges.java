@@ -132,6 +132,7 @@ public final class LostChanges {
               }
             });
     backup.blinding().caps().keySet().stream()
+        .filter(scope -> DisclosureCap.questionedOf(scope).isEmpty())
         .filter(scope -> !fleet.blinding().caps().containsKey(scope))
         .forEach(scope -> differences.add("the cap on " + scope));
     if (backup.schema().revision() > gap.schemaRevision()

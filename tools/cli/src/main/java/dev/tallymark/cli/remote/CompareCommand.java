@@ -57,7 +57,8 @@ final class CompareCommand extends RemoteCommand {
           Exit.NO, "Some depot has closed nothing yet, so there is no history to compare.");
     }
     var now = new Collected();
-    fleet.subscriber().ask(new Question(proposed, after, since, before.through), now);
+
+    fleet.subscriber().ask(new Question(proposed, after, since, before.through).about(name), now);
 
     List<String> removed = before.rows.stream().filter(row -> !now.rows.contains(row)).toList();
     List<String> added = now.rows.stream().filter(row -> !before.rows.contains(row)).toList();

@@ -118,6 +118,26 @@ class StartIT {
   }
 
   @Test
+  void thePlaceOfTheWorkLastsThroughAReplacementAndARestore() throws Exception {
+    String edited =
+        PARCELS.replace("n = count : { seen(_, d, w) }", "n = count : { seen(_, d, w) }, n > 1");
+    put("sends?local_work=shards", PARCELS).is(201);
+    assertThat(put("follows", edited).is(201).json().get("local_work").asString())
+        .isEqualTo("shards");
+    put("stays?local_work=depots", PARCELS).is(201);
+    JsonNode replaced = put("stays?replace=true", edited).is(200).json();
+    JsonNode restored =
+        tally.insist("POST", "/v1/programs/stays/versions/1/restore", "").is(200).json();
+    for (JsonNode reply : List.of(replaced, restored)) {
+      assertThat(reply.get("local_work").asString()).isEqualTo("depots");
+      assertThat(reply.get("leaves").toString()).doesNotContain("parcel");
+    }
+    for (String name : List.of("sends", "follows", "stays")) {
+      tally.insist("DELETE", "/v1/programs/" + name, "").is(204);
+    }
+  }
+
+  @Test
   void sinceStillHidesFactsAndSaysSo() throws Exception {
     JsonNode added = put("cut?since=" + EVENING, program("missing")).is(201).json();
     assertThat(added.get("warnings").toString()).contains("`since` cuts a window");

@@ -222,6 +222,7 @@ class TeamsIT {
     bob.insist("POST", path + "/why", WHY).is(403);
     bob.insist("POST", path + "/resume", "").is(403);
     bob.insist("POST", "/v1/ask?schema_of=" + name, SCANS).is(403);
+    bob.insist("POST", "/v1/ask?about=" + name, SCANS).is(403);
     for (String list : List.of("/v1/programs", "/v1/fleet/programs")) {
       assertThat(entry(ann, list, name).has("id")).isTrue();
       assertThat(entry(bob, list, name).propertyNames()).containsExactly("name", "author");
