@@ -7,7 +7,6 @@
 **Cause.** The fix of [X7](x7-why-used-up-a-programs-cap.md) took `held` and `why` off the program's cap, and put nothing in its place.
 
 **Fix.** A program's cap implies a second one of the same size, on all questions about it: `held`, `why` and dry runs. It is derived in `Blinding.cap`, so caps that are stored already have it.
-A `why` whose program is removed meanwhile is now refused. It used to have every row of its next probe disclosed.
 
 One cap for both would let a reader get an alert suspended, which was X7. Refusing every reader would stop dashboards under the most generous cap.
 

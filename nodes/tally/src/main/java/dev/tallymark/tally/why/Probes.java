@@ -19,7 +19,6 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.Lookup;
 import dev.tallymark.tally.question.Question;
-import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.question.QuestionRun;
 import dev.tallymark.tally.question.RunningLookup;
 import dev.tallymark.tally.question.RunningQuestion;
@@ -86,13 +85,12 @@ record Probes(
   }
 
   private QuestionRun start(Program probe, Settings settings) {
-    if (!(caller.fleet().programs().get(program.name()) instanceof Deployment now)
-        || now.origin() != program.origin()) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.REFUSED, "The program was removed while it was being explained.");
-    }
     // A probe's source has no rules. Nothing may take the program's own for it.
-    String text = QuestionName.UNDISCLOSED_PROBE;
+    // Once the program is removed, no depot discloses on its account but for the probe itself.
+    boolean isDeployed =
+        caller.fleet().programs().get(program.name()) instanceof Deployment now
+            && now.origin() == program.origin();
+    String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
     Optional<LocalWork> localWork = program.options().localWork().forQuestions();
     Supplier<QuestionRun> deploy =
         () -> {
@@ -100,7 +98,8 @@ record Probes(
               caller.accept(source, localWork, layout -> settings.plan(probe, layout));
           return RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
         };
-    if (caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
+    if (isDeployed
+        && caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
       return new RunningLookup(
