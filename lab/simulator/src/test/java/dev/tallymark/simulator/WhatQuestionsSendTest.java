@@ -10,22 +10,21 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.tally.question.Ask;
-import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Every customer and note is marked, and is looked for in the bytes that reach a tally node. */
+/** Customers are long and random, so no encoding hides them in the bytes that leave the depots. */
 class WhatQuestionsSendTest {
   private static final int VISITS = 2_000;
-  private static final Pattern MARKED = Pattern.compile("(customer|note)-\\d+-");
+  private static final int CUSTOMER_BYTES = 200;
   private static final String AGAIN =
       """
       .decl again(depot: symbol, at: time) .output again
@@ -37,7 +36,8 @@ class WhatQuestionsSendTest {
           ".stream visit(customer: symbol, depot: symbol owner, at: time clock, note: symbol, card: symbol blinded)",
           Map.of(),
           1);
-  private final Set<String> left = new HashSet<>();
+  private final Random random = new Random(1);
+  private long bytesLeft;
 
   WhatQuestionsSendTest() {
     fleet.estimatesChoose = LocalWork.ON_SHARDS;
@@ -47,10 +47,7 @@ class WhatQuestionsSendTest {
         .tap(
             message -> {
               if (message.from().startsWith("d") && message.to().startsWith("t")) {
-                MARKED
-                    .matcher(new String(message.body(), StandardCharsets.ISO_8859_1))
-                    .results()
-                    .forEach(found -> left.add(found.group()));
+                bytesLeft += message.body().length;
               }
             });
   }
@@ -62,10 +59,10 @@ class WhatQuestionsSendTest {
 
     assertThat(askAbout("again", AGAIN.replace("1h", "2h"))).isEmpty();
     assertThat(askAbout("again", AGAIN.replace("at: t}", "at: t, card: \"card7\"}"))).isEmpty();
-    assertThat(left).isEmpty();
+    assertThat(bytesLeft).isLessThan(VISITS * CUSTOMER_BYTES / 4);
 
     fleet.finish(fleet.start(AGAIN, Optional.empty(), OptionalLong.empty()));
-    assertThat(left).as("a question about no program").hasSize(VISITS);
+    assertThat(bytesLeft).as("a question about no program").isGreaterThan(VISITS * CUSTOMER_BYTES);
   }
 
   @Test
@@ -94,7 +91,7 @@ class WhatQuestionsSendTest {
                 i ->
                     Values.encode(
                         List.of(
-                            "customer-" + i + "-",
+                            new BigInteger(8 * CUSTOMER_BYTES, random).toString(36),
                             "d000",
                             clock.applyAsLong(i),
                             "note-" + i + "-",
