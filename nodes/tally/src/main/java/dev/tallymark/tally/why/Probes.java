@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -90,13 +91,15 @@ record Probes(
         caller.fleet().programs().get(program.name()) instanceof Deployment now
             && now.origin() == program.origin();
     String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
+    Optional<LocalWork> localWork = program.options().localWork().forQuestions();
     Supplier<QuestionRun> deploy =
         () -> {
-          Caller.Accepted plan = caller.accept(source, layout -> settings.plan(probe, layout));
+          Caller.Accepted plan =
+              caller.accept(source, localWork, layout -> settings.plan(probe, layout));
           return RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
         };
     if (isDeployed
-        && caller.planLookup(source, probe, settings, settings::plan).orElse(null)
+        && caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
       return new RunningLookup(
