@@ -58,6 +58,22 @@ class EndlessRunsTest {
     assertThat(ann.progressAt("t1", program)).isEqualTo(50 * HOUR);
   }
 
+  @Test
+  void itWaitsForTheLateFactsOfItsStretch() {
+    String text = ".late scan 6h\n" + OVERDUE;
+    Deployment program = ann.deploy("p", text);
+    ann.replace(program, text + "// again", 5 * HOUR);
+    close(6);
+    fleet.lateScan("late", "d000", 4 * HOUR, "arrive");
+    close(12);
+    fleet.world.run(600_000);
+
+    close(60);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("late v1");
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+  }
+
   private void close(int hour) {
     fleet.close(hour * HOUR, "d000", "d001");
     fleet.world.run(90_000);

@@ -273,6 +273,12 @@ final class ScriptedFleet {
     call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
   }
 
+  /** The depot keeps it as a late fact. */
+  void lateScan(String parcel, String depot, long at, String status) {
+    byte[] row = Values.encode(List.of(parcel, depot, at, "r", status, 0L, "a signer"));
+    call(depot, (node, done) -> node.append(0, List.of(row), true, done), Depot.Acked.class);
+  }
+
   void pack(String item, String container, String depot, long at) {
     var rows = List.of(Values.encode(List.of(item, container, depot, at)));
     int packed = SCHEMA.streamNumber("packed");

@@ -119,7 +119,7 @@ public final class ClockBounds {
    * How to read from the facts when a version with these stretches ends.
    *
    * @param rules as {@link LastWaitRules} writes them
-   * @param through no candidate that they look at has a later fact
+   * @param through no candidate that they look at has a fact that is recorded later
    * @param atLeast the version ends at this time, unless they give a later one
    */
   public record LastWaitQuestion(Program rules, long through, long atLeast) {}
@@ -139,7 +139,7 @@ public final class ClockBounds {
         endless.add(output);
         last =
             withAFactUpTo(output, clock, stretch.usesLaterFacts(), kept)
-                .map(rules -> latestFact(rules, output, Time.FOR_EVER, false))
+                .map(rules -> lastRecorded(rules, output))
                 .orElse(Time.FOR_EVER);
         through = Math.max(through, last);
       }
@@ -428,6 +428,14 @@ public final class ClockBounds {
                     ? knownOnceDecided(rules.needs(), point, body, finalBy, alwaysHolds)
                     : positiveFacts(rules, (Literal.Atom) literal, wholePeriods)),
         output);
+  }
+
+  /** The close after which no positive fact can come. A late one comes after its own clock. */
+  private long lastRecorded(Analysis rules, String output) {
+    long own = latestFact(rules, output, Time.FOR_EVER, false);
+    long lateness =
+        LateUnions.latenessIn(analysis.program()).values().stream().reduce(0L, Math::max);
+    return own == Time.FOR_EVER || own == Time.NEVER ? own : own + lateness;
   }
 
   private List<Literal> positiveFacts(Analysis rules, Literal.Atom atom, boolean wholePeriods) {
