@@ -1736,6 +1736,7 @@ components:
           epoch: {type: integer, format: int64, description: 'Of the leader that wrote the record before the offset, or -1.'}
           offset: {type: integer, format: int64, description: 'Of the next record to read.'}
           mark: {$ref: '#/components/schemas/Time'}
+          trail: {type: string, description: 'Any text by which the source recognizes the records that it has read.'}
     ClockSetting:
       type: object
       required: [mode]

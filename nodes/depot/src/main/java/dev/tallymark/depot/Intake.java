@@ -161,7 +161,7 @@ final class Intake {
     return new Decision(
         List.of(),
         new Depot.Refused(
-            "a depot keeps %d MiB of its sources' offsets and notes, which is about 25,000 partitions. Remove those that are no longer used, with PUT /v1/sources"
+            "a depot keeps %d MiB of its sources' offsets and notes, which is about 8,000 partitions. Remove those that are no longer used, with PUT /v1/sources"
                 .formatted(LoggedSources.MAX_WEIGHT >> 20)));
   }
 

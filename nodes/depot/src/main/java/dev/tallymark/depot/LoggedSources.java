@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * instance serves one owner, whose log only grows.
  */
 final class LoggedSources {
-  /** The whole state must fit one entry. This is room for about 25,000 partitions. */
+  /** The whole state must fit one entry. This is room for about 8,000 partitions. */
   static final long MAX_WEIGHT = 2 << 20;
 
   /** A new owner reads at most so many entries. */
@@ -99,7 +99,7 @@ final class LoggedSources {
         .entrySet()
         .removeIf(
             one ->
-                held.get(one.getKey()) instanceof SourceOffset had && had.covers(one.getValue()));
+                held.get(one.getKey()) instanceof SourceOffset had && !one.getValue().addsTo(had));
     return SourceState.ofOffsets(further);
   }
 

@@ -11,8 +11,22 @@ import dev.tallymark.seal.Time;
  * @param epoch of the leader that wrote the last of those records, or -1 if that is unknown
  * @param mark the latest time through which those records have declared the partition complete, or
  *     {@link Time#NEVER}
+ * @param trail the source's own text by which it recognizes those records, or an empty one
  */
-public record SourceOffset(String topicId, long epoch, long offset, long mark) {
+public record SourceOffset(String topicId, long epoch, long offset, long mark, String trail) {
+  public SourceOffset(String topicId, long epoch, long offset, long mark) {
+    this(topicId, epoch, offset, mark, "");
+  }
+
+  SourceOffset withTrail(String other) {
+    return new SourceOffset(topicId, epoch, offset, mark, other);
+  }
+
+  /** Whether it is further than another, or gives that a trail. */
+  boolean addsTo(SourceOffset other) {
+    return !other.covers(this) || (!trail.isEmpty() && withTrail("").equals(other));
+  }
+
   /**
    * Whether it is at least as far as another. The epoch counts first, because a broker that has
    * lost the end of a partition gives those offsets out again, under a higher epoch. An unknown
@@ -28,6 +42,7 @@ public record SourceOffset(String topicId, long epoch, long offset, long mark) {
     return offset >= other.offset && covers(other);
   }
 
+  /** All but the trail, for which {@link SourceState} has a field of its own. */
   void write(Out out) {
     out.text(topicId).signed(epoch).natural(offset).signed(mark);
   }

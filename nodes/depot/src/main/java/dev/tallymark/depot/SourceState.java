@@ -30,6 +30,7 @@ public record SourceState(
   private static final int OFFSETS = 2;
   private static final int REVISION = 3;
   private static final int CLAIMS = 4;
+  private static final int TRAILS = 5;
   private static final int ITEM_BYTES = 32;
 
   /** They are sorted, so that an entry has one form under the log's digest. */
@@ -71,6 +72,7 @@ public record SourceState(
     }
     for (var offset : offsets.entrySet()) {
       weight += offset.getKey().length() + offset.getValue().topicId().length();
+      weight += offset.getValue().trail().length();
     }
     return weight;
   }
@@ -96,13 +98,23 @@ public record SourceState(
   public void write(Out out) {
     TaggedFields fields =
         new TaggedFields()
-            .put(NOTES, notes, (all, o) -> write(all, (note, inner) -> inner.text(note), o))
+            .put(NOTES, notes, SourceState::writeTexts)
             .put(OFFSETS, offsets, (all, o) -> write(all, SourceOffset::write, o));
     // An entry of an earlier format keeps its bytes, and so its digest.
     if (!claims.isEmpty()) {
       fields = fields.put(CLAIMS, claims, (all, o) -> write(all, SourceClaim::write, o));
     }
+    var trails = new TreeMap<String, String>();
+    offsets.forEach((name, offset) -> trails.put(name, offset.trail()));
+    trails.values().removeIf(String::isEmpty);
+    if (!trails.isEmpty()) {
+      fields = fields.put(TRAILS, trails, SourceState::writeTexts);
+    }
     (revision == 0 ? fields : fields.put(REVISION, revision, (it, o) -> o.natural(it))).write(out);
+  }
+
+  private static void writeTexts(Map<String, String> byName, Out out) {
+    write(byName, (text, inner) -> inner.text(text), out);
   }
 
   private static <T> void write(Map<String, T> byName, BiConsumer<T, Out> write, Out out) {
@@ -111,9 +123,14 @@ public record SourceState(
 
   public static SourceState read(In in) {
     TaggedFields fields = TaggedFields.read(in);
+    var offsets = new TreeMap<String, SourceOffset>();
+    fields.get(OFFSETS, field -> read(field, SourceOffset::read)).ifPresent(offsets::putAll);
+    Map<String, String> trails =
+        fields.get(TRAILS, field -> read(field, In::text)).orElse(Map.of());
+    offsets.replaceAll((name, offset) -> offset.withTrail(trails.getOrDefault(name, "")));
     return new SourceState(
         fields.get(NOTES, field -> read(field, In::text)).orElse(Map.of()),
-        fields.get(OFFSETS, field -> read(field, SourceOffset::read)).orElse(Map.of()),
+        offsets,
         fields.get(CLAIMS, field -> read(field, SourceClaim::read)).orElse(Map.of()),
         fields.get(REVISION, In::natural).orElse(0L));
   }

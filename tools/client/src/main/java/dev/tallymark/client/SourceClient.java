@@ -25,8 +25,17 @@ public final class SourceClient {
   /**
    * @param epoch of the leader that wrote the record before the offset, or -1
    * @param mark the latest that those records have declared complete, or {@code Long.MIN_VALUE}
+   * @param trail any text by which the source can recognize those records, or an empty one
    */
-  public record Offset(String topicId, int epoch, long offset, long mark) {
+  public record Offset(String topicId, int epoch, long offset, long mark, String trail) {
+    public Offset(String topicId, int epoch, long offset, long mark) {
+      this(topicId, epoch, offset, mark, "");
+    }
+
+    public Offset withTrail(String other) {
+      return new Offset(topicId, epoch, offset, mark, other);
+    }
+
     /** Whether the record just before another offset is among those before this one. */
     public boolean hasPassed(Offset other) {
       return topicId.equals(other.topicId) && offset >= other.offset && epoch >= other.epoch;
@@ -69,7 +78,8 @@ public final class SourceClient {
                         json.required("topic_id").stringValue(),
                         json.required("epoch").intValue(),
                         json.required("offset").longValue(),
-                        json.path("mark").asLong(Long.MIN_VALUE))));
+                        json.path("mark").asLong(Long.MIN_VALUE),
+                        json.path("trail").asString(""))));
     return offsets;
   }
 
@@ -190,6 +200,9 @@ public final class SourceClient {
                   .put("offset", offset.offset);
           if (offset.mark != Long.MIN_VALUE) {
             one.put("mark", offset.mark);
+          }
+          if (!offset.trail.isEmpty()) {
+            one.put("trail", offset.trail);
           }
         });
     return all;

@@ -20,9 +20,14 @@ final class BrokerCalls implements LeaderLogs.Brokers {
 
   private final KafkaClient network;
   private final Map<Integer, Node> connected = new HashMap<>();
+  private long connectionsMade;
 
   BrokerCalls(KafkaClient network) {
     this.network = network;
+  }
+
+  long connectionsMade() {
+    return connectionsMade;
   }
 
   @Override
@@ -32,8 +37,11 @@ final class BrokerCalls implements LeaderLogs.Brokers {
       network.close(broker.idString());
     }
     try {
-      if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, PATIENCE_MILLIS)) {
-        throw new IOException("it takes no connection");
+      if (!NetworkClientUtils.isReady(network, broker, Time.SYSTEM.milliseconds())) {
+        if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, PATIENCE_MILLIS)) {
+          throw new IOException("it takes no connection");
+        }
+        connectionsMade++;
       }
       var call =
           network.newClientRequest(broker.idString(), request, Time.SYSTEM.milliseconds(), true);

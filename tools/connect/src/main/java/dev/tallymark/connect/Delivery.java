@@ -16,8 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -26,11 +28,17 @@ import org.apache.kafka.common.TopicPartition;
  * if that is then in the depot or among the rejects. Otherwise the source stops.
  */
 final class Delivery {
+  /** How far the depot has taken the records that Kafka now has in some partitions. */
+  interface TakenOffsets {
+    Map<TopicPartition, Offset> of(Set<TopicPartition> partitions) throws InterruptedException;
+  }
+
   /** Even at three bytes for each character, this is far below what a depot takes in a call. */
   private static final int MAX_CALL_CHARS = 2 << 20;
 
   private final SourceClient depot;
   private final SourceProgress progress;
+  private final TakenOffsets taken;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
   private long stored;
@@ -42,10 +50,12 @@ final class Delivery {
   Delivery(
       SourceClient depot,
       SourceProgress progress,
+      TakenOffsets taken,
       DepotClient.Late policy,
       Optional<Outlet> rejects) {
     this.depot = depot;
     this.progress = progress;
+    this.taken = taken;
     this.policy = policy;
     this.rejects = rejects;
   }
@@ -130,7 +140,7 @@ final class Delivery {
    * Returns whether the depot has any.
    */
   private boolean leaveOutTaken(List<Read> records) throws InterruptedException {
-    Map<TopicPartition, Offset> held = progress.heldByDepot();
+    Map<TopicPartition, Offset> held = taken.of(byPartition(records).keySet());
     long before = takenAlready;
     for (int i = 0; i < records.size(); i++) {
       var record = records.get(i).record();
@@ -176,13 +186,26 @@ final class Delivery {
 
   private Map<TopicPartition, Offset> offsetsAfter(List<Read> records) {
     var reached = new HashMap<TopicPartition, Offset>();
-    for (Read read : records) {
-      TopicPartition partition = partitionOf(read.record());
-      Offset before = reached.computeIfAbsent(partition, progress::of);
-      long mark = read.content() instanceof Mark(long through) ? through : Long.MIN_VALUE;
-      reached.put(partition, offsetAfter(read.record(), Math.max(before.mark(), mark)));
-    }
+    byPartition(records)
+        .forEach(
+            (partition, own) -> {
+              Offset before = progress.of(partition);
+              long mark = before.mark();
+              for (Read read : own) {
+                if (read.content() instanceof Mark(long through)) {
+                  mark = Math.max(mark, through);
+                }
+              }
+              Trail trail =
+                  Trail.parse(before.trail()).then(own.stream().map(Read::record).toList());
+              reached.put(
+                  partition, offsetAfter(own.getLast().record(), mark).withTrail(trail.text()));
+            });
     return reached;
+  }
+
+  private static Map<TopicPartition, List<Read>> byPartition(List<Read> records) {
+    return records.stream().collect(Collectors.groupingBy(it -> partitionOf(it.record())));
   }
 
   private Offset offsetAfter(ConsumerRecord<?, ?> record, long mark) {

@@ -74,12 +74,8 @@ final class KafkaOptions {
     return settings;
   }
 
-  KafkaConsumer<byte[], byte[]> consumer(String group) throws IOException {
-    return consumer(group, List.of());
-  }
-
   /** If some brokers are given, it starts from those. */
-  KafkaConsumer<byte[], byte[]> consumer(String group, List<Node> first) throws IOException {
+  KafkaConsumer<byte[], byte[]> consumer(List<Node> first) throws IOException {
     Properties settings = settings();
     if (!first.isEmpty()) {
       settings.put(
@@ -88,7 +84,7 @@ final class KafkaOptions {
     }
     settings.putIfAbsent("max.poll.records", "5000");
     settings.putIfAbsent("default.api.timeout.ms", "5000");
-    settings.put("group.id", group);
+    settings.remove("group.id");
     settings.put("enable.auto.commit", "false");
     // Else records that were deleted unread would be skipped without a word.
     settings.put("auto.offset.reset", "none");

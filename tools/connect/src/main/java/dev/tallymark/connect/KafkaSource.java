@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -83,6 +83,10 @@ final class KafkaSource {
   private final Grace grace;
   private @Nullable Survey survey;
   private boolean assigned;
+
+  /** Records that have come back with an earlier leader may be older than the last mark. */
+  private boolean readsAgain;
+
   private long closed = Long.MIN_VALUE;
 
   // By the steady clock.
@@ -112,7 +116,7 @@ final class KafkaSource {
     Thread.ofPlatform().daemon().start(this::watchKafka);
     while (true) {
       try {
-        step();
+        stepOrRecover();
       } catch (DepotRetries.DepotIsBehind _) {
         LOG.warn("the depot lacks records that it had acknowledged, so they are read again");
         if (terms.closes != Closes.NONE) {
@@ -122,11 +126,9 @@ final class KafkaSource {
         assigned = false;
         survey = null;
         closed = Long.MIN_VALUE;
-      } catch (LogTruncationException e) {
-        LOG.warn(
-            "Kafka has lost the end of a partition, so it is read again from there: {}",
-            e.divergentOffsets());
-        partitions.rewind(e);
+      } catch (Partitions.SetBack _) {
+        assigned = false;
+        readsAgain = true;
         grace.trouble();
         // Its ends are those of the log that was lost.
         survey = null;
@@ -160,6 +162,15 @@ final class KafkaSource {
     }
   }
 
+  private void stepOrRecover() throws IOException, InterruptedException {
+    try {
+      step();
+    } catch (OffsetOutOfRangeException e) {
+      assigned = false;
+      partitions.recover(e);
+    }
+  }
+
   private void step() throws IOException, InterruptedException {
     if (!assigned || System.nanoTime() - roundAt >= ROUND_NANOS) {
       round();
@@ -169,7 +180,9 @@ final class KafkaSource {
       RecordReader reader = Objects.requireNonNull(readers.get(topic.getKey()));
       delivery.deliver(topic.getValue(), reader.read(records.records(topic.getKey())));
     }
-    if (survey != null && (terms.closes != Closes.CLOCK || partitions.hasRead(survey.ends))) {
+    boolean needsTheEnds = terms.closes == Closes.CLOCK || readsAgain;
+    if (survey != null && (!needsTheEnds || partitions.hasRead(survey.ends))) {
+      readsAgain = false;
       close(survey);
       survey = null;
     }
@@ -184,7 +197,6 @@ final class KafkaSource {
     // It may forget its places, and then fail before it has taken them up again.
     assigned = false;
     Map<TopicPartition, Long> ends = partitions.survey();
-    assigned = true;
     if (System.nanoTime() - roundAt > SLOW_NANOS) {
       grace.trouble();
     }
@@ -194,6 +206,7 @@ final class KafkaSource {
       survey = new Survey(at, roundAt, ends, progress.leastMark(), grace.wasOverAt(roundAt));
     }
     delivery.confirm(terms.closing.getFirst(), partitions.offsetsWithoutRecords());
+    assigned = true;
     partitions.commit();
     if (roundAt - reportAt >= REPORT_NANOS) {
       reportAt = roundAt;

@@ -136,7 +136,12 @@ final class KafkaSourceCommand implements Callable<Integer> {
     var progress = new SourceProgress(client.source(), name);
     var partitions =
         new Partitions(
-            kafka.admin(), name, progress, new TopicSettings(kafka.admin(), topics), kafka, topics);
+            kafka.admin(),
+            new ConsumerGroup(kafka.admin(), name),
+            progress,
+            new TopicSettings(kafka.admin(), topics),
+            kafka,
+            topics);
     var readers = new LinkedHashMap<String, RecordReader>();
     streams.forEach(
         (topic, stream) -> readers.put(topic, new RecordReader(client, schema, stream, ignored)));
@@ -144,6 +149,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
         new Delivery(
             client.source(),
             progress,
+            partitions::taken,
             late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
             rejects == null
                 ? Optional.empty()

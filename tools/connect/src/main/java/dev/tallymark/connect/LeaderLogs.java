@@ -24,9 +24,6 @@ import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -36,8 +33,6 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /**
  * Where the logs of the partitions' true leaders end. A leader that has lost Kafka's controller
@@ -125,40 +120,6 @@ final class LeaderLogs {
   boolean mayHoldProducersUp(long nowNanos) {
     return deposedSince.values().stream()
         .anyMatch(since -> nowNanos - since < PRODUCERS_PATIENCE_NANOS);
-  }
-
-  /** The epoch of the record before an offset: the first that ends there or later. */
-  Optional<Integer> epochBefore(TopicPartition partition, End end, long offset) {
-    if (offset == 0 || offset > end.written || end.epoch.isEmpty()) {
-      return Optional.empty();
-    }
-    int low = 0;
-    for (int high = end.epoch.get(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (endOfEpoch(partition, end, middle) >= offset) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return Optional.of(low);
-  }
-
-  private long endOfEpoch(TopicPartition partition, End end, int epoch) {
-    var asked =
-        new OffsetForLeaderPartition()
-            .setPartition(partition.partition())
-            .setCurrentLeaderEpoch(end.epoch.orElseThrow())
-            .setLeaderEpoch(epoch);
-    var topics = new OffsetForLeaderTopicCollection();
-    topics.add(
-        new OffsetForLeaderTopic().setTopic(partition.topic()).setPartitions(List.of(asked)));
-    var reply =
-        (OffsetsForLeaderEpochResponse)
-            brokers.ask(end.leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
-    var found = reply.data().topics().iterator().next().partitions().getFirst();
-    Errors.forCode(found.errorCode()).maybeThrow();
-    return found.endOffset();
   }
 
   private void noteDeposed(

@@ -20,7 +20,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -28,32 +27,34 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Every partition of some topics, read by this one process: a close speaks for them all, so they
- * cannot be shared out. It seeks by the depot's offsets. Those of its group only show its lag, and
- * carry an operator's reset.
+ * cannot be shared out. It seeks by the depot's offsets.
  */
 final class Partitions {
+  /** Kafka has lost records that were read. The next survey takes the partitions up again. */
+  static final class SetBack extends RuntimeException {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** A consumer that is told of a new leader moves there sooner. */
   private static final int MAX_SURVEYS_ASTRAY = 3;
 
-  /** The metadata of the source's commits. A reset has none. */
-  private static final String OWN_COMMIT = "tallymark";
-
   private final Admin admin;
   private final KafkaOptions kafka;
-  private final String group;
+  private final ConsumerGroup group;
   private final SourceProgress progress;
   private final List<String> topics;
   private final TopicSettings settings;
   private final LeaderLogs surveyedLogs;
+  private final TrailCheck trails;
 
   // These two belong to the thread that probes.
   private final LeaderLogs probedLogs;
@@ -61,32 +62,28 @@ final class Partitions {
 
   private final Map<String, Uuid> ids = new HashMap<>();
 
-  /**
-   * The leader's epoch of the last record read. By it, Kafka can tell that a log has been cut back.
-   */
-  private final Map<TopicPartition, Integer> readEpochs = new HashMap<>();
-
-  private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
+  private final Map<TopicPartition, Integer> leaderEpochs = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
   private int surveysAstray;
   private volatile Set<TopicPartition> known = Set.of();
-  private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
 
   Partitions(
       Admin admin,
-      String group,
+      ConsumerGroup group,
       SourceProgress progress,
       TopicSettings settings,
       KafkaOptions kafka,
       List<String> topics)
       throws IOException {
-    surveyedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
+    var brokers = new BrokerCalls(kafka.network());
+    surveyedLogs = new LeaderLogs(brokers);
+    trails = new TrailCheck(brokers);
     probedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
     this.progress = progress;
     this.admin = admin;
     this.kafka = kafka;
     this.group = group;
-    consumer = kafka.consumer(group);
+    consumer = kafka.consumer(List.of());
     this.topics = topics;
     this.settings = settings;
   }
@@ -104,34 +101,22 @@ final class Partitions {
     settings.refresh();
     leaveDeposedLeaders(found);
     adopt(found.keySet());
-    var ends = new HashMap<TopicPartition, Long>();
-    found.forEach(
-        (partition, end) -> {
-          ends.put(partition, end.written());
-          if (learnEpoch(partition, end) || !end.epoch().equals(leaderEpochs.get(partition))) {
-            // The consumer may not have heard of the new leader. This has it check its position
-            // before it tells it again.
-            consumer.seek(partition, place(partition));
-            leaderEpochs.put(partition, end.epoch());
-          }
-        });
-    return ends;
-  }
-
-  /** An operator's reset names no epoch, so Kafka is asked. Returns whether one was learned. */
-  private boolean learnEpoch(TopicPartition partition, LeaderLogs.End end) {
-    if (readEpochs.containsKey(partition)) {
-      return false;
+    trails.surveyed(found);
+    if (!trails.setBacks(progress.of(known)).isEmpty()) {
+      // A standby may have gone back already, so the depot's offsets decide.
+      progress.setBack(trails.setBacks(heldByDepot(known)));
+      startAgain(found);
+      throw new SetBack();
     }
-    Optional<Integer> epoch =
-        surveyedLogs.epochBefore(partition, end, consumer.position(partition));
-    epoch.ifPresent(it -> readEpochs.put(partition, it));
-    return epoch.isPresent();
+    var ends = new HashMap<TopicPartition, Long>();
+    found.forEach((partition, end) -> ends.put(partition, end.written()));
+    return ends;
   }
 
   /**
    * A consumer stays with a leader that does not know that it has been replaced, and may ask no
-   * other broker for news. So a new one is made, which asks the true leaders first.
+   * other broker for news. So a new one is made, which asks the true leaders first. Nor does it
+   * believe in an epoch below one that it has seen, which a restored Kafka may have.
    */
   private void leaveDeposedLeaders(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
     var followed = new HashSet<TopicPartition>();
@@ -145,15 +130,23 @@ final class Partitions {
       }
     }
     surveysAstray = followed.containsAll(found.keySet()) ? 0 : surveysAstray + 1;
-    if (surveysAstray > MAX_SURVEYS_ASTRAY) {
-      LOG.warn("a broker whose news is old has misled the consumer, so it starts again");
-      surveysAstray = 0;
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
-      consumer =
-          kafka.consumer(
-              group, found.values().stream().map(LeaderLogs.End::leader).distinct().toList());
-      progress.forget();
+    boolean epochsWentBack = false;
+    for (var end : found.entrySet()) {
+      int epoch = end.getValue().epoch().orElse(-1);
+      epochsWentBack |= leaderEpochs.put(end.getKey(), epoch) instanceof Integer it && it > epoch;
     }
+    if (surveysAstray > MAX_SURVEYS_ASTRAY || epochsWentBack) {
+      LOG.warn("a broker whose news is old has misled the consumer, so it starts again");
+      startAgain(found);
+    }
+  }
+
+  private void startAgain(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
+    surveysAstray = 0;
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer =
+        kafka.consumer(found.values().stream().map(LeaderLogs.End::leader).distinct().toList());
+    progress.forget();
   }
 
   /** Stops if a topic is no longer the one that has been read. Returns them as they are now. */
@@ -197,57 +190,65 @@ final class Partitions {
   }
 
   private void adopt(Set<TopicPartition> all) throws InterruptedException {
+    boolean isStart = known.isEmpty();
     var fresh = new HashSet<>(all);
-    fresh.removeAll(progress.partitions());
+    fresh.removeAll(isStart ? Set.of() : progress.partitions());
     if (fresh.isEmpty()) {
       return;
     }
-    known = Set.copyOf(all);
-    var resets = new HashMap<TopicPartition, Long>();
-    consumer
-        .committed(fresh)
-        .forEach(
-            (partition, commit) -> {
-              if (commit != null && commit.metadata().isEmpty()) {
-                resets.put(partition, commit.offset());
-              }
-            });
+    Map<TopicPartition, Long> resets = isStart ? group.resets(all) : Map.of();
     progress.load(fresh, topic -> requireNonNull(ids.get(topic)).toString(), resets);
-    committed = Map.of();
+    group.replaceResets(progress.of(resets.keySet()));
+    known = Set.copyOf(all);
     consumer.assign(all);
-    for (TopicPartition partition : fresh) {
-      Offset held = progress.of(partition);
-      Optional<Integer> epoch = Optional.of(held.epoch()).filter(it -> it >= 0);
-      seek(partition, new OffsetAndMetadata(held.offset(), epoch, ""));
-    }
+    fresh.forEach(this::seekAcknowledged);
   }
 
-  private void seek(TopicPartition partition, OffsetAndMetadata offset) {
-    consumer.seek(partition, offset);
-    readEpochs.compute(partition, (_, _) -> offset.leaderEpoch().orElse(null));
+  private void seekAcknowledged(TopicPartition partition) {
+    Offset held = progress.of(partition);
+    Optional<Integer> epoch = Optional.of(held.epoch()).filter(it -> it >= 0);
+    consumer.seek(partition, new OffsetAndMetadata(held.offset(), epoch, ""));
   }
 
-  ConsumerRecords<byte[], byte[]> poll() throws IOException, InterruptedException {
+  /** The records that follow those which the depot has acknowledged, in the very same logs. */
+  ConsumerRecords<byte[], byte[]> poll() {
+    var compacted = new HashMap<TopicPartition, Long>();
+    known.stream()
+        .filter(partition -> settings.isCompacted(partition.topic()))
+        .forEach(partition -> compacted.put(partition, consumer.position(partition)));
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
     try {
-      var compacted = new HashMap<TopicPartition, Long>();
-      known.stream()
-          .filter(partition -> settings.isCompacted(partition.topic()))
-          .forEach(partition -> compacted.put(partition, consumer.position(partition)));
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-      compacted.forEach((partition, from) -> requireNoGap(records, partition, from));
-      // A partition that the fetch found empty is listed too, with no epoch.
-      records
-          .nextOffsets()
-          .forEach(
-              (partition, next) ->
-                  next.leaderEpoch().ifPresent(it -> readEpochs.put(partition, it)));
-      return records;
-    } catch (LogTruncationException e) {
+      // Only a check after the fetch covers it, since a log may be replaced at any moment.
+      Set<TopicPartition> broken = trails.broken(progress.of(records.partitions()));
+      if (!broken.isEmpty()) {
+        throw new OffsetNotAvailableException(broken + " no longer has the last record read");
+      }
+    } catch (RetriableException e) {
+      records.partitions().forEach(this::seekAcknowledged);
       throw e;
-    } catch (OffsetOutOfRangeException e) {
-      var _ = survey(); // It stops in its own way if the topic is another.
-      throw gone(e);
     }
+    compacted.forEach((partition, from) -> requireNoGap(records, partition, from));
+    return records;
+  }
+
+  private Map<TopicPartition, Offset> heldByDepot(Set<TopicPartition> some)
+      throws InterruptedException {
+    Map<TopicPartition, Offset> held = progress.heldByDepot();
+    held.keySet().retainAll(some);
+    return held;
+  }
+
+  /** The depot's offsets of some partitions, but for those of records that Kafka has lost. */
+  Map<TopicPartition, Offset> taken(Set<TopicPartition> some) throws InterruptedException {
+    Map<TopicPartition, Offset> held = heldByDepot(some);
+    try {
+      held.keySet().removeAll(trails.broken(held));
+    } catch (RetriableException e) {
+      // The rest of the last poll will not be delivered.
+      known.forEach(this::seekAcknowledged);
+      throw e;
+    }
+    return held;
   }
 
   /** Compaction deletes records with no error. The gap looks like that of a transaction. */
@@ -262,25 +263,17 @@ final class Partitions {
     }
   }
 
-  /**
-   * Goes back to where the log parts from the one that was read. To send a record again is safe.
-   */
-  void rewind(LogTruncationException cut) {
-    if (!cut.divergentOffsets().keySet().containsAll(cut.partitions())) {
-      throw gone(cut);
+  /** Goes back to what the depot has, or before that. It stops if Kafka has deleted records. */
+  void recover(OffsetOutOfRangeException e) throws IOException, InterruptedException {
+    e.partitions().forEach(this::seekAcknowledged);
+    var _ = survey();
+    var gone = new HashMap<>(e.offsetOutOfRangePartitions());
+    gone.entrySet().removeIf(it -> it.getValue() != progress.of(it.getKey()).offset());
+    if (!gone.isEmpty()) {
+      throw new Stop(
+          "Kafka no longer has the records at %s, so facts may be lost. To go on without them, reset the group's offsets."
+              .formatted(gone));
     }
-    cut.divergentOffsets().forEach(this::seek);
-  }
-
-  private static Stop gone(OffsetOutOfRangeException e) {
-    return new Stop(
-        "Kafka no longer has the records at %s, so facts may be lost. To go on without them, reset the group's offsets."
-            .formatted(e.offsetOutOfRangePartitions()));
-  }
-
-  private OffsetAndMetadata place(TopicPartition partition) {
-    return new OffsetAndMetadata(
-        consumer.position(partition), Optional.ofNullable(readEpochs.get(partition)), "");
   }
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */
@@ -291,32 +284,31 @@ final class Partitions {
 
   /**
    * The offsets that no record will bring to the depot: those after the ends of transactions, those
-   * whose epoch has been learned, and the first of a partition, by which the depot knows its topic.
-   * Only when the depot has acknowledged all that {@link #poll} has handed over.
+   * that lack a trail, and the first of a partition, by which the depot knows its topic. Only when
+   * the depot has acknowledged all that {@link #poll} has handed over.
    */
   Map<TopicPartition, Offset> offsetsWithoutRecords() {
     var reached = new HashMap<TopicPartition, Offset>();
+    var positions = new HashMap<TopicPartition, Long>();
     for (TopicPartition partition : known) {
       Offset held = progress.of(partition);
-      OffsetAndMetadata place = place(partition);
-      int epoch = place.leaderEpoch().orElse(-1);
-      if (place.offset() != held.offset()
-          || epoch > held.epoch()
-          || !progress.isReliedOn(partition)) {
-        reached.put(partition, new Offset(held.topicId(), epoch, place.offset(), held.mark()));
+      long position = consumer.position(partition);
+      if (!Trail.parse(held.trail()).reaches(position)) {
+        positions.put(partition, position);
+      } else if (!progress.isReliedOn(partition)) {
+        reached.put(partition, held);
       }
+    }
+    reached.putAll(trails.extend(progress.of(positions.keySet()), positions));
+    positions.keySet().removeAll(reached.keySet());
+    if (!positions.isEmpty()) {
+      throw new OffsetOutOfRangeException(positions);
     }
     return reached;
   }
 
-  /** Tells Kafka what the depot has acknowledged. */
-  void commit() {
-    var now = new HashMap<TopicPartition, OffsetAndMetadata>();
-    known.forEach(it -> now.put(it, new OffsetAndMetadata(progress.of(it).offset(), OWN_COMMIT)));
-    if (!now.equals(committed)) {
-      consumer.commitSync(now);
-      committed = now;
-    }
+  void commit() throws InterruptedException {
+    group.commit(progress.of(known));
   }
 
   static <T> T await(Future<T> future) throws InterruptedException {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,19 @@ final class SourceProgress {
     }
   }
 
+  /** Has the depot go back to these. They must then be loaded again. */
+  void setBack(Map<TopicPartition, Offset> places) throws InterruptedException {
+    places.forEach(
+        (partition, to) ->
+            LOG.warn(
+                "Kafka has lost the end of {}, so it is read again from {}",
+                partition,
+                to.offset()));
+    if (!places.isEmpty()) {
+      DepotRetries.run(() -> depot.reset(named(places)));
+    }
+  }
+
   Map<TopicPartition, Offset> heldByDepot() throws InterruptedException {
     var held = new HashMap<TopicPartition, Offset>();
     DepotRetries.get(depot::offsets)
@@ -111,6 +125,10 @@ final class SourceProgress {
     return requireNonNull(acknowledged.get(partition));
   }
 
+  Map<TopicPartition, Offset> of(Set<TopicPartition> partitions) {
+    return partitions.stream().collect(Collectors.toMap(it -> it, this::of));
+  }
+
   boolean isReliedOn(TopicPartition partition) {
     return reliedOn.containsKey(partition);
   }
@@ -118,7 +136,7 @@ final class SourceProgress {
   void advance(TopicPartition partition, Offset offset, boolean followsFacts) {
     acknowledged.put(partition, offset);
     if (followsFacts) {
-      reliedOn.put(partition, offset);
+      reliedOn.put(partition, offset.withTrail(""));
     }
   }
 

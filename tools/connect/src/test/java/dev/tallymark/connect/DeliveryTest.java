@@ -136,7 +136,8 @@ class DeliveryTest {
     var progress = new SourceProgress(depot.source(), "g");
     progress.load(Set.of(new TopicPartition("t", 0)), _ -> "id", Map.of());
     Optional<Outlet> outlet = Optional.of(new Outlet(rejects, "rejects")).filter(_ -> hasRejects);
-    new Delivery(depot.source(), progress, DepotClient.Late.DROP, outlet)
+    new Delivery(
+            depot.source(), progress, _ -> progress.heldByDepot(), DepotClient.Late.DROP, outlet)
         .deliver("s", new RecordReader(depot, depot.schema(), "s", ignored).read(batch));
   }
 

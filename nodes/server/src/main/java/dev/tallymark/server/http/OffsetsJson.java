@@ -59,10 +59,17 @@ final class OffsetsJson {
             json.path("topic_id").stringValueOpt().filter(OffsetsJson::isName).orElse(""),
             whole(json.path("epoch"), -1),
             whole(json.path("offset"), -1),
-            whole(json.path("mark"), Time.NEVER));
+            whole(json.path("mark"), Time.NEVER),
+            json.has("trail")
+                ? json.path("trail")
+                    .stringValueOpt()
+                    .filter(OffsetsJson::isName)
+                    .orElseThrow(OffsetsJson::malformed)
+                : "");
     if (offset.topicId().isEmpty()
         || offset.offset() < 0
-        || !List.of("topic_id", "epoch", "offset", "mark").containsAll(json.propertyNames())) {
+        || !List.of("topic_id", "epoch", "offset", "mark", "trail")
+            .containsAll(json.propertyNames())) {
       throw malformed();
     }
     return offset;
@@ -95,6 +102,9 @@ final class OffsetsJson {
           if (offset.mark() != Time.NEVER) {
             one.put("mark", offset.mark());
           }
+          if (!offset.trail().isEmpty()) {
+            one.put("trail", offset.trail());
+          }
         });
     return all;
   }
@@ -102,6 +112,6 @@ final class OffsetsJson {
   private static Problem malformed() {
     return new Problem(
         400,
-        "Offsets are an object with a member for each partition. That has a `topic_id`, an `offset` from 0, and perhaps an `epoch` and a `mark`, which are integers. Nothing was done.");
+        "Offsets are an object with a member for each partition. That has a `topic_id`, an `offset` from 0, and perhaps an `epoch` and a `mark`, which are integers, and a `trail`, which is a string. Nothing was done.");
   }
 }

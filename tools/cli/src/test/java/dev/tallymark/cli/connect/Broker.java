@@ -71,17 +71,21 @@ final class Broker implements AutoCloseable {
         .isZero();
   }
 
-  /** Starts broker 1 of this cluster, with more settings. The caller must end it. */
-  Process startSecond(String more) throws Exception {
+  /** Starts another broker of this cluster, with more settings. The caller must end it. */
+  Process startAnother(int id, String more) throws Exception {
     String own =
         Files.readString(settings())
-            .replace("node.id=0", "node.id=1")
+            .replace("node.id=0", "node.id=" + id)
             .replace("broker,controller", "broker")
             .replaceFirst("listeners=.*", "listeners=PLAINTEXT://" + freeAddress())
-            .replaceFirst("log.dirs=.*", "$0-second");
-    Path settings = Files.writeString(directory.resolve("second.properties"), own + more);
+            .replaceFirst("log.dirs=.*", "$0-" + id);
+    Path settings = Files.writeString(directory.resolve(id + ".properties"), own + more);
     format(settings);
-    return java("kafka.Kafka", settings.toString());
+    return restartAnother(id);
+  }
+
+  Process restartAnother(int id) throws IOException {
+    return java("kafka.Kafka", directory.resolve(id + ".properties").toString());
   }
 
   void kill() {

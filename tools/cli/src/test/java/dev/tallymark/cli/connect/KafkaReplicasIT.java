@@ -26,8 +26,8 @@ class KafkaReplicasIT {
       // The group's offsets must be at the broker that stays.
       assertThat(site.broker.committed("any")).isZero();
       Process second =
-          site.broker.startSecond(
-              "replica.fetch.min.bytes=1000000\nreplica.fetch.wait.max.ms=20000\n");
+          site.broker.startAnother(
+              1, "replica.fetch.min.bytes=1000000\nreplica.fetch.wait.max.ms=20000\n");
       try {
         Shell.eventually(
             "both brokers", () -> site.broker.admin.describeCluster().nodes().get().size() == 2);

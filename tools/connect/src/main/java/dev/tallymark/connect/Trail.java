@@ -1,0 +1,116 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checksums of some records that were read from a partition: the last, ever fewer of the earlier
+ * ones, and the one just before the reading began. While Kafka has one of them, it has no unread
+ * record before that. Offsets and epochs cannot show this, since Kafka may give both out again.
+ *
+ * @param prints the latest first
+ */
+record Trail(List<Print> prints) {
+  record Print(long offset, int checksum) {}
+
+  /** So at most this many times the lost records are read again. */
+  private static final int SPACING = 4;
+
+  private static final int MAX_PRINT_BYTES = 14;
+
+  static int checksum(
+      int epoch, long timestamp, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
+    var sum = new CRC32C();
+    sum.update(ByteBuffer.allocate(12).putInt(epoch).putLong(timestamp).flip());
+    add(sum, key);
+    add(sum, value);
+    for (Header header : headers) {
+      add(sum, header.key().getBytes(UTF_8));
+      add(sum, header.value());
+    }
+    return (int) sum.getValue();
+  }
+
+  private static void add(CRC32C sum, byte @Nullable [] bytes) {
+    if (bytes != null) {
+      sum.update(bytes);
+    }
+  }
+
+  private static Print printOf(ConsumerRecord<byte[], byte[]> it) {
+    int epoch = it.leaderEpoch().orElse(-1);
+    return new Print(
+        it.offset(), checksum(epoch, it.timestamp(), it.key(), it.value(), it.headers().toArray()));
+  }
+
+  /** Whether it has the record just before an offset. */
+  boolean reaches(long offset) {
+    return !prints.isEmpty() && prints.getFirst().offset == offset - 1;
+  }
+
+  Trail before(long offset) {
+    return new Trail(prints.stream().filter(it -> it.offset < offset).toList());
+  }
+
+  Trail then(Print next) {
+    var longer = new ArrayList<>(prints);
+    longer.addFirst(next);
+    return new Trail(longer).then(List.of());
+  }
+
+  /** With some later records, in their order. Only those that are kept are summed. */
+  Trail then(List<ConsumerRecord<byte[], byte[]>> records) {
+    var fresh = records.reversed();
+    int count = fresh.size() + prints.size();
+    IntToLongFunction offset =
+        i -> i < fresh.size() ? fresh.get(i).offset() : prints.get(i - fresh.size()).offset;
+    var kept = new ArrayList<Print>();
+    long farthestNext = Long.MAX_VALUE;
+    for (int i = 0; i < count; i++) {
+      if (i == count - 1 || offset.applyAsLong(i + 1) < farthestNext) {
+        kept.add(i < fresh.size() ? printOf(fresh.get(i)) : prints.get(i - fresh.size()));
+        long end = kept.getFirst().offset + 1;
+        farthestNext = end - SPACING * (end - kept.getLast().offset);
+      }
+    }
+    return new Trail(kept);
+  }
+
+  /** Depots store this form, so every later release must parse it. */
+  String text() {
+    ByteBuffer bytes = ByteBuffer.allocate(MAX_PRINT_BYTES * prints.size());
+    long previous = 0;
+    for (Print print : prints) {
+      ByteUtils.writeVarlong(print.offset - previous, bytes);
+      bytes.putInt(print.checksum);
+      previous = print.offset;
+    }
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
+  }
+
+  static Trail parse(String text) {
+    var prints = new ArrayList<Print>();
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+      for (long offset = 0; bytes.hasRemaining(); ) {
+        offset += ByteUtils.readVarlong(bytes);
+        prints.add(new Print(offset, bytes.getInt()));
+      }
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      throw new Stop("Another program has written this group's offsets at the depot. Reset them.");
+    }
+    return new Trail(prints);
+  }
+}
