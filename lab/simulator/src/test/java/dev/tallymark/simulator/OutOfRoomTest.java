@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.fakes.FakeFiles;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
@@ -123,6 +124,47 @@ class OutOfRoomTest {
   @Test
   void aProgramThatKeepsEverybodysRowsForYearsGoesAndTheOthersGoOn() {
     assertOnlyTheyAreSuspended(List.of(addHoarder("all", "")));
+  }
+
+  @Test
+  void soItDoesBesideAProgramWhoseStateLiesInFiles() {
+    Deployment bystander =
+        fleet.deploy(
+            "ever",
+            """
+      .state delivered(parcel: symbol)
+            +delivered(p) @ t :- scan{parcel: p, at: t, status: "delivered"}, t < 10.
+            -delivered(p) @ t :- scan{parcel: p, at: t, status: "returned"}.
+            .decl again(parcel: symbol)
+            .output again
+            again(p) :- scan{parcel: p, at: t, status: "rare"}, delivered(p) @ t.""");
+    scan("d000", 1, 4_000, 64);
+    assertOnlyTheyAreSuspended(List.of(addHoarder("all", "")));
+    assertThat(fleet.tally("t0").node().suspended(bystander)).isEmpty();
+  }
+
+  @Test
+  void aHoarderThatIsAloneInItsLaneGivesWayToAHigherLane() {
+    fleet.catalog.apply(new Change.SetPriority(missing.id(), Lane.CRITICAL));
+    fleet.close(1, "d000", "d001");
+    fleet.world.run(30_000);
+    Deployment hoarder = addHoarder("all", "");
+    files.setCapacity(32 * DISK_BYTES);
+    for (int day = 1; day <= 170; day++) {
+      scan("d000", day * DAY, 1_000, 256);
+      fleet.close(day * DAY, "d000", "d001");
+      fleet.world.run(1_000);
+    }
+    for (int batch = 1; batch <= 70; batch++) {
+      scan("d000", 170 * DAY + batch, 1_000, 256);
+      fleet.close(170 * DAY + batch, "d000", "d001");
+    }
+    fleet.world.run(120_000);
+    assertThat(fleet.tally("t0").node().suspended(hoarder))
+        .get()
+        .asString()
+        .contains("fill the disk");
+    assertAllAnswered(172 * DAY);
   }
 
   @Test

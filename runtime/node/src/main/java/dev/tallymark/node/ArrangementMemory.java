@@ -24,6 +24,7 @@ public final class ArrangementMemory implements HintRoom {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong hintBytes = new AtomicLong();
   private final AtomicLong storedBytes = new AtomicLong();
+  private final AtomicLong takenOfReserve = new AtomicLong();
   private final @Nullable ArrangementMemory higher;
 
   /** With no limit but the one on buffers. */
@@ -46,6 +47,11 @@ public final class ArrangementMemory implements HintRoom {
   /** The same, of their files. */
   public void addStored(long bytes) {
     storedBytes.addAndGet(bytes);
+  }
+
+  /** The same, of what they have taken since the disk became short. Returns the lane's total. */
+  public long addTakenOfReserve(long bytes) {
+    return takenOfReserve.addAndGet(bytes);
   }
 
   @Override

@@ -126,6 +126,7 @@ public final class Kennel {
   private long queued;
   private final SharedAllowance forRules;
   private final SharedAllowance forSlack;
+  private final DiskArbiter diskArbiter;
   private final long maxBytes;
   private final long overrunBytes;
   private final long maxOverrunBytes;
@@ -198,6 +199,7 @@ public final class Kennel {
     long allowance = Math.max(LEAST_ALLOWANCE_BYTES, heapBytes / 100 * ALLOWANCE_PERCENT);
     forRules = higher == null ? new SharedAllowance(allowance) : higher.forRules;
     forSlack = higher == null ? new SharedAllowance(allowance) : higher.forSlack;
+    diskArbiter = higher == null ? new DiskArbiter() : higher.diskArbiter;
     long reserve = Math.min(RESERVE_BYTES, heapBytes / 100 * MAX_RESERVE_PERCENT);
     long large = Math.max(0, heapBytes - LARGE_HEAP_BYTES);
     jointBytes =
@@ -263,6 +265,18 @@ public final class Kennel {
 
   SharedAllowance forSlack() {
     return forSlack;
+  }
+
+  /** The same for all lanes of a node. */
+  public DiskArbiter diskArbiter() {
+    return diskArbiter;
+  }
+
+  /** Whether state has outgrown the memory, and the disk takes little more of it. */
+  public boolean isShortOfDisk() {
+    return !isNegligible(bytes + spilled.takenBytes())
+        && (spilled.takenBytes() > 0 || bytesAgainstQuota() >= markAt(MOVE_PERCENT))
+        && scratch.roomBytes() <= spilled.takenBytes() / 2;
   }
 
   public ArrangementMemory arrangementMemory() {

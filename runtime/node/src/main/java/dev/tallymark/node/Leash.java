@@ -335,6 +335,11 @@ public final class Leash {
     return Math.max(outputSinceRest, outputDebt.owed()) > FLOOD_BYTES;
   }
 
+  /** What has spilled of its state. */
+  public long diskBytes() {
+    return room.diskBytes();
+  }
+
   /** Whether it takes much of the room that its lane uses. */
   public boolean isLarge() {
     return kennel.isLarge(this);

@@ -43,13 +43,15 @@ final class ArrangementStore {
    * It follows a zero. Earlier records begin with the next id and then the number of arrangements,
    * which is never greater.
    */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
+
+  private static final int VERSION_WITHOUT_GAUGE = 5;
 
   private final Supplier<Schema> schema;
   private final RowPlace place;
   private final ArrangementMemory memory;
   private final ArrangementLimits limits;
-  private final RowRoom.Gauge gauge = new RowRoom.Gauge();
+  private final RowRoom.Gauge gauge;
   private final TreeMap<Long, SharedArrangement> live = new TreeMap<>();
 
   /** While a checkpoint is under way, the floors as they were when it began. */
@@ -73,6 +75,7 @@ final class ArrangementStore {
     this.schema = schema;
     this.place = place;
     this.memory = memory;
+    gauge = new RowRoom.Gauge(memory);
     this.limits = limits;
     this.seed = seed;
     context = newContext();
@@ -163,20 +166,19 @@ final class ArrangementStore {
     return one.rows.diskBytes() <= freeBytes() / 2;
   }
 
-  /** Whether the rows have taken the last room, and no file is about to be deleted. */
+  /** Whether the lane's rows had taken the last room when {@link #room} was last asked. */
   boolean hasFilledTheDisk() {
-    return !live.isEmpty()
-        && room() == RowRoom.NONE
-        && gauge.rowsTookTheRest()
-        && place.files().list().size() <= files().size();
+    return gauge.rowsTookTheRest();
   }
 
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
+    account();
     long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();
     return gauge.read(
         place.files().room() - buffered,
         memory.storedBytes() + buffered,
+        accountedStoredBytes + buffered,
         memory.diskReserveBytes());
   }
 
@@ -214,7 +216,8 @@ final class ArrangementStore {
       one.flush().write(out.signed(orderedFloor(one)));
       new TaggedFields().write(out);
     }
-    account();
+    var _ = room();
+    gauge.write(out);
   }
 
   /** The checkpoint has been written. */
@@ -235,8 +238,12 @@ final class ArrangementStore {
     int countOrVersion = in.index();
     if (countOrVersion <= nextId) {
       importOldRows(in, countOrVersion);
+    } else if (countOrVersion == VERSION_WITHOUT_GAUGE) {
+      openManifests(in);
     } else if (countOrVersion == VERSION) {
       openManifests(in);
+      account();
+      gauge.restore(in, accountedStoredBytes);
     } else {
       throw new In.Malformed("arrangements of version " + countOrVersion);
     }
@@ -281,6 +288,7 @@ final class ArrangementStore {
   void close() {
     live.values().forEach(one -> one.rows.close());
     live.clear();
+    gauge.close();
     account();
   }
 

@@ -16,6 +16,7 @@ import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.DeployBurst;
+import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
@@ -72,7 +73,6 @@ public final class Arrangements {
   private static final int ROWS_A_TASK = 2_048;
   private static final int ROWS_AHEAD_A_WORKER = 32_768;
   private static final long SIFT_AHEAD_MILLIS = 6;
-  private static final long FULL_PATIENCE_MILLIS = 20_000;
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
@@ -98,7 +98,6 @@ public final class Arrangements {
   /** What each table reads in the checkpoint that is being written, or was restored. */
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
-  private long fullSince = Long.MAX_VALUE;
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
   private boolean mayNarrow;
@@ -337,26 +336,16 @@ public final class Arrangements {
           !one.readers.isEmpty() && one.readers.stream().allMatch(ArrangementReader::mayMove);
     }
     rewrites.review(host.clock().steadyMillis());
-    suspendHoarders();
   }
 
-  /** No close can end such a wait, and one program must not hold up the others for ever (I6). */
-  private void suspendHoarders() {
-    long now = host.clock().steadyMillis();
-    fullSince = store.hasFilledTheDisk() ? Math.min(fullSince, now) : Long.MAX_VALUE;
-    if (now - FULL_PATIENCE_MILLIS < fullSince) {
-      return;
-    }
-    fullSince = Long.MAX_VALUE;
-    List<ArrangementReader> hoarders =
-        RowHoarders.among(store.all(), intake.backfilling(), intake.present());
-    if (hoarders.stream().map(reader -> reader.name.program()).distinct().count()
-        < byProgram.size()) {
-      hoarders.forEach(
-          reader ->
-              reader.owner.stop(
-                  "the rows of its window fill the disk of a tally node, and hold up other programs; shorten its window, or add room"));
-    }
+  /** What its programs hold of the disk with their rows. */
+  public List<RowHoarders.Hoard<Long>> hoards() {
+    return RowHoarders.hoardsOf(store.all(), intake.backfilling(), intake.present());
+  }
+
+  /** The programs that read any of them. */
+  public Set<Long> programs() {
+    return byProgram.keySet();
   }
 
   /**
@@ -466,12 +455,20 @@ public final class Arrangements {
   }
 
   public boolean isOutOfRoom() {
-    return !store.all().isEmpty() && store.room() == RowRoom.NONE;
+    return lack() == DiskArbiter.Lack.ALL_ROWS;
   }
 
-  /** A checkpoint is about to free much of the disk, so nobody is to be suspended for it yet. */
-  public void expectRoom() {
-    fullSince = Long.MAX_VALUE;
+  public DiskArbiter.Lack lack() {
+    RowRoom room = store.room();
+    if (store.all().isEmpty() || room.compareTo(RowRoom.RESERVED) < 0) {
+      return DiskArbiter.Lack.NOTHING;
+    }
+    return room == RowRoom.NONE ? DiskArbiter.Lack.ALL_ROWS : DiskArbiter.Lack.ROWS_AHEAD;
+  }
+
+  /** Whether the lane's rows took the last room, and not something else. */
+  public boolean hasFilledTheDisk() {
+    return store.hasFilledTheDisk();
   }
 
   /** After the last program has been removed. */

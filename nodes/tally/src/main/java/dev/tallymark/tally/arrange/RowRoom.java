@@ -1,5 +1,8 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,33 +35,68 @@ enum RowRoom {
     /** Even the slowest depot leaves this part of the reserve. */
     private static final int LAST_PART = 8;
 
-    /** The least that the rows have taken since room began to be reserved. */
-    private long leastStoredBytes = Long.MAX_VALUE;
+    private final ArrangementMemory lane;
 
+    /** What the twin's rows took at the last reading. */
+    private long ownBytes;
+
+    /** How far they are above the least that they have taken since room began to be reserved. */
+    private long takenBytes;
+
+    private boolean wasShort;
     private RowRoom leastLogged = AMPLE;
     private boolean rowsTookTheRest;
 
-    /** Whether the last reading found no room because of the rows, and not of something else. */
+    Gauge(ArrangementMemory lane) {
+      this.lane = lane;
+    }
+
+    /** Whether the rows, and not something else, have used up the room since it became short. */
     boolean rowsTookTheRest() {
       return rowsTookTheRest;
     }
 
-    RowRoom read(long freeBytes, long storedBytes, long reserveBytes) {
+    void write(Out out) {
+      out.natural(takenBytes).flag(rowsTookTheRest);
+    }
+
+    /** Or each restart would let the rows take half of what is left, and clear them of blame. */
+    void restore(In in, long restoredBytes) {
+      ownBytes = restoredBytes;
+      wasShort = true;
+      var _ = setTaken(in.natural());
+      rowsTookTheRest = in.flag();
+    }
+
+    void close() {
+      var _ = setTaken(0);
+    }
+
+    private long setTaken(long bytes) {
+      long more = bytes - takenBytes;
+      takenBytes = bytes;
+      return lane.addTakenOfReserve(more);
+    }
+
+    /**
+     * {@code storedBytes} are those of the whole lane, and {@code twinBytes} are this twin's part.
+     */
+    RowRoom read(long freeBytes, long storedBytes, long twinBytes, long reserveBytes) {
       long reserve =
           Math.clamp(storedBytes / LEAST_STORED_RATIO, LEAST_RESERVE_BYTES, reserveBytes);
+      boolean isShort = freeBytes < 2 * reserve;
+      // So room that something else takes during a wait does not stop the depot that can end it.
+      long taken =
+          setTaken(isShort && wasShort ? Math.max(0, takenBytes + twinBytes - ownBytes) : 0);
+      ownBytes = twinBytes;
+      wasShort = isShort;
       RowRoom room;
-      if (freeBytes >= 2 * reserve) {
-        leastStoredBytes = Long.MAX_VALUE;
-        room = freeBytes < 3 * reserve ? CROWDED : AMPLE;
+      if (isShort) {
+        room = freeBytes < Math.max(taken, reserve / LAST_PART) ? NONE : RESERVED;
       } else {
-        // So room that something else takes during a wait does not stop the depot that can end it.
-        leastStoredBytes = Math.min(leastStoredBytes, storedBytes);
-        room =
-            freeBytes < Math.max(storedBytes - leastStoredBytes, reserve / LAST_PART)
-                ? NONE
-                : RESERVED;
+        room = freeBytes < 3 * reserve ? CROWDED : AMPLE;
       }
-      rowsTookTheRest = room == NONE && storedBytes - leastStoredBytes >= reserve / 2;
+      rowsTookTheRest = isShort && (rowsTookTheRest || taken >= reserve / 2);
       if (room.compareTo(leastLogged) > 0) {
         LOG.warn(
             "rows take {} MiB and the disk has {} MiB free, so {}",

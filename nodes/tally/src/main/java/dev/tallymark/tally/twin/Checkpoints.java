@@ -224,12 +224,11 @@ final class Checkpoints {
     long droppedBytes =
         StoredFile.bytesOf(saved.stream().filter(file -> !inUse.contains(file)).toList());
     long roomBytes = store.files().folder().room();
-    if (droppedBytes > roomBytes) {
-      evaluations.arrangements().expectRoom();
-    }
+    boolean freesMuch = droppedBytes > roomBytes / DROPPED_PART;
+    room.expectRoom(freesMuch ? droppedBytes : 0);
     if (saving == null && !inUse.equals(saved)) {
       touch();
-      if (evaluations.arrangements().isShortOfRoom() || droppedBytes > roomBytes / DROPPED_PART) {
+      if (evaluations.arrangements().isShortOfRoom() || freesMuch) {
         hurry();
       }
     }

@@ -1,10 +1,14 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.storage.FileStore;
+import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.arrange.RowHoarders;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,12 +16,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
 /**
- * Keeps a twin's checkpoints and its outboxes to other shards from filling the node's disk, where
- * the catalog and the other programs must have room. A program that does not fit is suspended at
- * this twin alone. The other twin goes on with it, and is copied once there is room.
+ * Keeps a twin's rows, its checkpoints and its outboxes to other shards from filling the node's
+ * disk, where the catalog and the other programs must have room. A program that does not fit is
+ * suspended at this twin alone. The other twin goes on with it, and is copied once there is room.
  */
 public final class DiskRoom {
   /** What the lower lanes leave to the catalog and the critical lane, unless the disk is tiny. */
@@ -31,6 +36,9 @@ public final class DiskRoom {
   /** The store frees what was deleted only when it compacts, so a shortage may pass by itself. */
   private static final long PATIENCE_MILLIS = 60_000;
 
+  /** How long others wait for room before a hoarder is suspended for their sake. */
+  private static final long HOARDER_PATIENCE_MILLIS = 20_000;
+
   /** About this part of what is saved already may be written again by one checkpoint. */
   private static final int REWRITTEN_PART = 8;
 
@@ -39,14 +47,18 @@ public final class DiskRoom {
   private final Clock clock;
   private final Evaluations evaluations;
   private final Lane lane;
+  private final Kennel kennel;
 
   /** What the last large checkpoint took for each byte of state. */
   private double savedPerByte = 0.5;
 
   private long lacksRoomSince = Long.MAX_VALUE;
   private boolean isNearlyFull;
+  private long holdsUpSince = Long.MAX_VALUE;
+  private long expectedBytes;
 
-  DiskRoom(Host host, Lane lane, Evaluations evaluations) {
+  DiskRoom(Host host, Lane lane, Evaluations evaluations, Kennel kennel) {
+    this.kennel = kennel;
     disk = host.disk().scratch();
     files = host.files();
     clock = host.clock();
@@ -156,6 +168,64 @@ public final class DiskRoom {
           senders.stream().mapToLong(sent).sum() - 2 * roomBytes(disk, lane),
           "what it has sent to a shard that does not save it would fill the disk of a tally node");
     }
+  }
+
+  /** The next checkpoint will free so much, so nobody is to be suspended for want of that. */
+  void expectRoom(long bytes) {
+    expectedBytes = bytes;
+  }
+
+  /**
+   * To be called every second or so. No close can end a wait for the disk, and one program must not
+   * hold up the others for ever (I6).
+   */
+  void lookAtHoarders() {
+    Arrangements rows = evaluations.arrangements();
+    var claim =
+        new DiskArbiter.Claim(
+            lane,
+            rows.census().bytes()
+                + evaluations.all().stream().mapToLong(DiskRoom::ownBytesOf).sum(),
+            rows.lack(),
+            lacksRoomSince != Long.MAX_VALUE || kennel.isShortOfDisk(),
+            rows.hasFilledTheDisk(),
+            expectedBytes > LEAST_ROOM_BYTES);
+    DiskArbiter.Verdict verdict = kennel.diskArbiter().judge(this, claim);
+    long now = clock.steadyMillis();
+    holdsUpSince =
+        verdict == DiskArbiter.Verdict.NOBODY ? Long.MAX_VALUE : Math.min(holdsUpSince, now);
+    if (now - HOARDER_PATIENCE_MILLIS >= holdsUpSince) {
+      holdsUpSince = Long.MAX_VALUE;
+      suspendHoarders(verdict);
+    }
+  }
+
+  void stop() {
+    kennel.diskArbiter().leave(this);
+  }
+
+  private void suspendHoarders(DiskArbiter.Verdict verdict) {
+    var hoards = new ArrayList<>(evaluations.arrangements().hoards());
+    for (Evaluation one : evaluations.all()) {
+      if (ownBytesOf(one) > 0) {
+        hoards.add(
+            RowHoarders.Hoard.of(one.program().id(), one.program().author(), ownBytesOf(one)));
+      }
+    }
+    var hoarders = new TreeSet<>(RowHoarders.among(hoards));
+    if (verdict == DiskArbiter.Verdict.A_HIGHER_LANE
+        || !hoarders.containsAll(evaluations.arrangements().programs())) {
+      hoarders.stream()
+          .flatMap(id -> evaluations.get(id).stream())
+          .forEach(
+              one ->
+                  one.stop(
+                      "the rows that it keeps fill the disk of a tally node, and hold up other programs; shorten its window, or add room"));
+    }
+  }
+
+  private static long ownBytesOf(Evaluation one) {
+    return one.savedBytes() + one.leash().diskBytes();
   }
 
   /** The author who has the most loses first, so that many small programs push out no other's. */

@@ -202,7 +202,7 @@ public final class Twin {
     links = new LinkFetches(host, shard, fleet.shards().size(), evaluations);
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
-    diskRoom = new DiskRoom(host, place.lane(), evaluations);
+    diskRoom = new DiskRoom(host, place.lane(), evaluations, kennel);
     budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
         new BackfillScheduler(
@@ -498,6 +498,7 @@ public final class Twin {
     undisclosed.stop();
     intake.stop();
     checkpoints.stop();
+    diskRoom.stop();
     if (store.isKeeping()) {
       store.dropKept();
     }
@@ -731,6 +732,7 @@ public final class Twin {
     dropKeptIfNeedless();
     savings.trim(evaluations.version());
     budgets.endDelaysOfRestored();
+    diskRoom.lookAtHoarders();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
     if (!checkpoints.isUnderWay()) {
       diskRoom.lookAtState();

@@ -2,12 +2,15 @@ package dev.tallymark.tally.arrange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import org.junit.jupiter.api.Test;
 
 class RowRoomTest {
   private static final long MIB = 1 << 20;
 
-  private final RowRoom.Gauge gauge = new RowRoom.Gauge();
+  private RowRoom.Gauge gauge = new RowRoom.Gauge(new ArrangementMemory(0));
 
   @Test
   void theSlowestDepotMayTakeHalfOfWhatSomethingElseHasLeftOfTheReserve() {
@@ -23,7 +26,21 @@ class RowRoomTest {
     assertThat(read(12, 1_000)).isEqualTo(RowRoom.NONE);
   }
 
+  @Test
+  void aRestartNeitherGivesMoreRoomNorClearsTheRowsOfBlame() {
+    assertThat(read(199, 1_000)).isEqualTo(RowRoom.RESERVED);
+    for (int taken = 20; taken < 100; taken += 20) {
+      assertThat(read(199 - taken, 1_000 + taken)).isEqualTo(RowRoom.RESERVED);
+      var saved = new Out();
+      gauge.write(saved);
+      gauge = new RowRoom.Gauge(new ArrangementMemory(0));
+      gauge.restore(new In(saved.toBytes()), (1_000 + taken) * MIB);
+    }
+    assertThat(read(99, 1_100)).isEqualTo(RowRoom.NONE);
+    assertThat(gauge.rowsTookTheRest()).isTrue();
+  }
+
   private RowRoom read(long freeMib, long storedMib) {
-    return gauge.read(freeMib * MIB, storedMib * MIB, 100 * MIB);
+    return gauge.read(freeMib * MIB, storedMib * MIB, storedMib * MIB, 100 * MIB);
   }
 }
