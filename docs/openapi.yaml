@@ -614,6 +614,7 @@ paths:
       summary: 'Who holds its answers back'
       description: Takes a reader's or an analyst's token.
       parameters:
+        - {name: silence, in: query, description: 'Adds `silent_ms`.', schema: {type: boolean}}
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -1815,6 +1816,7 @@ components:
         stream: {type: string}
         through: {$ref: '#/components/schemas/Time'}
         needed: {$ref: '#/components/schemas/Time'}
+        silent_ms: {type: integer, format: int64, description: 'For how long no twin has heard from the depot.'}
     Mark:
       type: object
       required: [depot, stream, through, count]

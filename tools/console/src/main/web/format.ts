@@ -37,6 +37,9 @@ export function duration(millis: number): string {
 const plain = new Intl.NumberFormat("en");
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 export const count = (n: number) => plain.format(n);
+/** Unlike a count, it never shows a small number as 0. */
+export const amount = (n: number): string =>
+  Math.abs(n) < 1 ? String(Number(n.toPrecision(3))) : count(n);
 export const roughly = (n: number) => compact.format(n);
 export const some = (n: number, noun: string) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 

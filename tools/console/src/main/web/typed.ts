@@ -26,3 +26,10 @@ export function parseSymbol(typed: string): string {
     return text.slice(1, -1);
   }
 }
+
+/** Names between commas or on lines of their own. One with a comma in it stands in quotes. */
+export const parseGroups = (typed: string): string[] =>
+  (typed.match(/"(?:[^"\\]|\\.)*"|[^,\s][^,\n]*/g) ?? []).map(parseSymbol);
+
+export const groupsText = (groups: string[], between: string): string =>
+  groups.map((name) => (/[,"']/.test(name) ? JSON.stringify(name) : name)).join(between);

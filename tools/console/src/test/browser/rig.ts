@@ -53,13 +53,14 @@ afterAll(() => browser.close());
 /** `troubles` gathers uncaught errors, dialogs, and whatever the page's policy had to block. */
 export async function openPage(troubles: string[]): Promise<Page> {
   const colorScheme = process.env.DARK ? "dark" : "light";
-  const page = await browser.newPage({
+  const context = await browser.newContext({
     viewport: { width: 1360, height: 800 },
     colorScheme,
     // The fleet was founded a moment ago, so the browser does not know its authority.
     ignoreHTTPSErrors: hasTls,
   });
-  page.setDefaultTimeout(60_000);
+  context.setDefaultTimeout(60_000);
+  const page = await context.newPage();
   page.on("pageerror", (error) => troubles.push(String(error)));
   page.on("dialog", (dialog) => troubles.push(dialog.message()));
   page.on(
@@ -76,8 +77,8 @@ export async function shoot(page: Page, name: string) {
   await page.screenshot({ path: `${process.env.SHOTS}/${name}.png` });
 }
 
-export async function call(method: string, url: string, body?: string) {
-  const headers = { Authorization: `Bearer ${cluster.token}` };
+export async function call(method: string, url: string, body?: string, token = cluster.token) {
+  const headers = { Authorization: `Bearer ${token}` };
   for (;;) {
     const reply = await fetch(url, { method, headers, body });
     if (reply.ok) return reply.text();

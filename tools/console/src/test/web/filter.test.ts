@@ -42,6 +42,10 @@ test.each([
   ["scans=many", "takes a number"],
   ["seen=1970-02-30", "takes a time"],
   ["scans~2", "for symbols"],
+  ["parcel=P1 and scans=20", "only spaces"],
+  ["parcel=P1, scans=20", "only spaces"],
+  ["parcel=P1,P10", "only spaces"],
+  ["seen>1970-01-02 8:00", "Write a time"],
 ])("the filter %s says what is wrong with it", (text, words) => {
   expect(rowFilter(text, relation).problem).toContain(words);
 });

@@ -27,25 +27,29 @@ const PROGRAM_CHANGE =
 export async function request(path: string, init: RequestInit): Promise<Response> {
   const tagged = (init.method ?? "GET") === "GET" ? undefined : pathOfTag(path);
   if (!tagged || new Headers(init.headers).has("If-Match")) return send(path, init);
-  const read = await send(tagged, { signal: init.signal ?? null }, 404);
-  // A proxy that compresses replies marks their tags as weak.
-  const tag = read.headers.get("ETag")?.replace(/^W\//, "");
+  // An author who may no longer read a program gets its tag with the refusal.
+  const tag = tagOf(await send(tagged, { signal: init.signal ?? null }, [403, 404]));
   return send(path, tag ? { ...init, headers: { ...init.headers, "If-Match": tag } } : init);
 }
 
-function pathOfTag(change: string): string | undefined {
+/** A proxy that compresses replies marks their tags as weak. */
+export const tagOf = (reply: Response): string | undefined =>
+  reply.headers.get("ETag")?.replace(/^W\//, "");
+
+/** Where to read the state that a change is about. */
+export function pathOfTag(change: string): string | undefined {
   if (/^(modules|grants)\//.test(change)) return change;
   const program = PROGRAM_CHANGE.exec(change)?.[1];
   return program && `${program}?brief=true`;
 }
 
-async function send(path: string, init: RequestInit, alsoGood?: number): Promise<Response> {
+async function send(path: string, init: RequestInit, alsoGood: number[] = []): Promise<Response> {
   const used = token();
   const headers = { ...init.headers, Authorization: `Bearer ${used}` };
   const response = await fetch(`/v1/${path}`, { ...init, headers, cache: "no-store" }).catch(() => {
     throw new Problem(0, "This tally node does not reply. Any other one serves the same console.");
   });
-  if (response.ok || response.status === alsoGood) return response;
+  if (response.ok || alsoGood.includes(response.status)) return response;
   const body = await response.json().catch(() => ({}));
   if (response.status === 401 && used === token()) {
     signOut("The fleet does not accept that token. It may have expired, or been revoked.");

@@ -53,7 +53,7 @@ export const useMe = () =>
     },
   });
 
-export const useSchema = () => useQuery({ ...get<Schema>("schema"), staleTime: Infinity });
+export const useSchema = () => useQuery({ ...get<Schema>("schema"), staleTime: POLL_MS });
 
 export const useModules = () =>
   useQuery({ ...get<{ modules: ModuleSummary[] }>("modules"), select: (reply) => reply.modules });
@@ -87,6 +87,17 @@ export const useIsReader = () => useMe().data?.role === "reader";
 export const useGrants = () =>
   useQuery({ ...get<{ grants: Restriction[] }>("grants"), select: (reply) => reply.grants });
 
+/** The grants are a short list that a node gives only with a quorum. */
+export function useQuorumTrouble(ask: boolean): boolean {
+  const { error } = useQuery({
+    ...get<unknown>("grants"),
+    queryKey: ["quorum"],
+    enabled: ask,
+    refetchInterval: POLL_MS,
+  });
+  return ask && error instanceof Problem && error.status === 503;
+}
+
 export const refreshPrograms = () => cache.refetchQueries({ queryKey: ["fleet/programs"] });
 
 /** By id too, since a name may be used again. */
@@ -100,15 +111,21 @@ export const useProgram = ({ name, id }: Program, poll = false) =>
 /** As the program was deployed. Its source may not compile under a schema that has grown since. */
 export const useOutputs = ({ name, id }: Program) =>
   useQuery({
-    ...get<{ outputs: Record<string, Relation["columns"]> }>(`${programPath(name)}/rows?limit=1`),
+    ...get<{ outputs: Record<string, Relation["columns"]>; origin: number }>(
+      `${programPath(name)}/rows?limit=1`,
+    ),
     queryKey: ["outputs", id],
-    select: (page) => Object.entries(page.outputs).map(([name, columns]) => ({ name, columns })),
+    select: ({ outputs, origin }) => ({
+      origin,
+      relations: Object.entries(outputs).map(([name, columns]) => ({ name, columns })),
+    }),
+    placeholderData: keepPreviousData,
     staleTime: Infinity,
   });
 
-export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS) =>
+export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS, query = "") =>
   useQuery({
-    ...get<{ depots: Waiting[] }>(`${programPath(name)}/waiting`),
+    ...get<{ depots: Waiting[] }>(`${programPath(name)}/waiting${query}`),
     select: (reply) => reply.depots,
     refetchInterval: pollMs,
     staleTime: pollMs,

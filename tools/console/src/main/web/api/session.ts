@@ -15,13 +15,14 @@ export function onSessionChange(listener: () => void) {
 
 export function signIn(pasted: string) {
   if (!/^[!-~]+$/.test(pasted.trim())) return signOut("That is not a token.");
+  sessionStorage.clear();
   sessionStorage.setItem(KEY, pasted.trim());
   listeners.forEach((listener) => listener());
 }
 
 export function signOut(why = "") {
   reason = why;
-  sessionStorage.removeItem(KEY);
+  sessionStorage.clear();
   listeners.forEach((listener) => listener());
 }
 

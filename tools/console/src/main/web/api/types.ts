@@ -118,6 +118,7 @@ export type Depot = {
   allowance_needed_ms?: number;
   backfilling?: number;
   takes_facts?: boolean;
+  one_fault_away?: boolean;
 };
 export type TallyNode = {
   node: string;
@@ -184,6 +185,7 @@ export type Estimate = {
 };
 export type ProgramDetail = {
   source: string;
+  readers: string[] | null;
   etag?: string;
   stopped_twins: { shard: number; node: string; reason: string }[];
   meters: {
@@ -193,4 +195,10 @@ export type ProgramDetail = {
   };
 };
 export type HeldRow = { relation: string; row: Row; awaits: string[] };
-export type Waiting = { depot: string; stream: string; through: number; needed: number };
+export type Waiting = {
+  depot: string;
+  stream: string;
+  through: number;
+  needed: number;
+  silent_ms?: number;
+};

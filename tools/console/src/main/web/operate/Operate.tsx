@@ -1,5 +1,5 @@
 import { useMemo, useState } from "react";
-import { useFleet } from "../api/queries";
+import { useFleet, usePrograms, useQuorumTrouble } from "../api/queries";
 import type { Depot, Fleet, TallyNode, Twin } from "../api/types";
 import { bytes, count, listed, roughly, some } from "../format";
 import { Badge, Bar, Filter, matcher, Stat } from "../ui/Bits";
@@ -109,7 +109,18 @@ function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
   );
   const refusing = depots.filter(takesNoFacts).map((depot) => depot.depot);
   const silent = depots.filter(isSilent).map((depot) => depot.depot);
-  const spared = depots.filter((depot) => depot.spares.length > 0);
+  const spared = depots.filter(
+    (depot) => depot.spares.length > 0 && depot.one_fault_away === false && working.includes(depot),
+  );
+  const exposed = depots
+    .filter((depot) => depot.spares.length > 0 && depot.one_fault_away)
+    .map((depot) => depot.depot);
+  const down = tallies.filter((node) => node.state === "unreachable").map((node) => node.node);
+  const noQuorum = useQuorumTrouble(down.length > 0);
+  const suspended =
+    usePrograms()
+      .data?.filter((one) => one.suspended)
+      .map((one) => one.name) ?? [];
   const late = depots.filter(lateOf);
   const part = (some: unknown[], all: unknown[]) => ({
     value: `${count(some.length)} of ${count(all.length)}`,
@@ -126,6 +137,22 @@ function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
         <Notice tone="bad">
           Scans are refused at <b>{listed(refusing, 5)}</b>. A depot takes no facts until both its
           members reply, or a spare has taken over.
+        </Notice>
+      )}
+      {down.length > 0 && (
+        <Notice tone={noQuorum ? "bad" : "warn"}>
+          No reply comes from <b>{listed(down, 5)}</b>.
+          {noQuorum && " The catalog has no quorum, so nothing can be deployed or changed."}
+        </Notice>
+      )}
+      {exposed.length > 0 && (
+        <Notice tone="warn">
+          No spare is ready at <b>{listed(exposed, 5)}</b>. One more fault stops the scans there.
+        </Notice>
+      )}
+      {suspended.length > 0 && (
+        <Notice tone="warn">
+          Suspended: <b>{listed(suspended, 5)}</b>.
         </Notice>
       )}
       <div className="stats">
@@ -158,7 +185,9 @@ function NodeCard({ node, twins }: { node: TallyNode; twins: Twin[] }) {
         <Badge tone={TONES[node.state]}>{node.state}</Badge>
       </header>
       {node.reason && <p className="muted">It is {node.reason}.</p>}
-      {twins.length === 0 && <p className="muted">It runs no twin, and can take one over.</p>}
+      {twins.length === 0 && node.state === "serving" && (
+        <p className="muted">It runs no twin, and can take one over.</p>
+      )}
       {twins.map((twin) => (
         <TwinLine key={twin.shard} twin={twin} />
       ))}

@@ -1,6 +1,6 @@
 import { useMemo, useState } from "react";
 import type { Relation, Row } from "../api/types";
-import { count, duration, time } from "../format";
+import { amount, duration, time } from "../format";
 import { buckets } from "./buckets";
 
 /** Answers over time. It shows nothing for a relation that has no column of times. */
@@ -33,7 +33,7 @@ export function Chart({ relation, rows }: { relation: Relation; rows: readonly {
           ))}
         </select>
         <span className="grow" />
-        at most {count(top)}
+        at most {amount(top)}
       </figcaption>
       <svg viewBox={`0 0 ${bars.totals.length} 100`} preserveAspectRatio="none">
         {bars.totals.map((total, i) => (
@@ -44,7 +44,7 @@ export function Chart({ relation, rows }: { relation: Relation; rows: readonly {
             y={heightOf(top - Math.max(total, 0))}
             height={heightOf(Math.abs(total))}
           >
-            <title>{`${time(bars.from + i * bars.width)}: ${count(total)}`}</title>
+            <title>{`${time(bars.from + i * bars.width)}: ${amount(total)}`}</title>
           </rect>
         ))}
       </svg>

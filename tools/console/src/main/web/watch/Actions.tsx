@@ -4,18 +4,18 @@ import { useState } from "react";
 import { useLocation } from "wouter";
 import { programPath, text } from "../api/http";
 import { refreshPrograms, useMe } from "../api/queries";
-import type { Priority, Program } from "../api/types";
+import type { Priority, Program, Withheld } from "../api/types";
 import { some } from "../format";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 
-export function useMayChange(program: Program) {
+export function useMayChange(program: Withheld) {
   const me = useMe().data;
   return me?.role === "admin" || me?.name === program.author;
 }
 
-export function Remove({ program }: { program: Program }) {
+export function Remove({ program }: { program: Program | Withheld }) {
   const [asking, setAsking] = useState(false);
   const [, go] = useLocation();
   const remove = useMutation({
@@ -35,8 +35,8 @@ export function Remove({ program }: { program: Program }) {
           onSubmit={remove.mutate}
         >
           <p>
-            Its {some(program.answers, "answer")} and their evidence go with it, and its
-            subscriptions end. This cannot be undone.
+            Its {"answers" in program ? some(program.answers, "answer") : "answers"} and their
+            evidence go with it, and its subscriptions end. This cannot be undone.
           </p>
           {remove.error && <Notice tone="bad">{remove.error.message}</Notice>}
           <footer>

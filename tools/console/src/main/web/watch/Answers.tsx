@@ -2,6 +2,7 @@ import { ChartColumn, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
+import { useIsReader } from "../api/queries";
 import type { Program, Relation, Row } from "../api/types";
 import { count, need, some, time } from "../format";
 import { Badge, Filter, Tabs } from "../ui/Bits";
@@ -9,7 +10,7 @@ import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Loading, Notice, Prose } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
-import { HeldBackNotice } from "../why/Holders";
+import { HeldBackNotice, SilenceNotice } from "../why/Holders";
 import { Explain, ExplainButton } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
 import { rowFilter } from "./filter";
@@ -26,6 +27,9 @@ const LINKS = {
 
 const NO_MATCH =
   "Nothing matches the filter. It compares whole values: put one with spaces in quotes, or write `column~text` for a part.";
+
+const NONE_KEPT =
+  "There is none among the answers that this page keeps. The export also has the older ones.";
 
 const SEAL: TableColumn<Kept> = {
   title: "Final because",
@@ -61,12 +65,12 @@ function isLoading({ answers, dropped, through, expired }: Snapshot, atOpening: 
 
 export function Answers({ program, relations }: { program: Program; relations: Relation[] }) {
   const outputs = relations.map((one) => one.name);
-  const [output, setOutput] = useState(outputs[0] ?? "");
-  const relation = relations.find((one) => one.name === output);
+  const [output, setOutput] = useState("");
+  const relation = relations.find((one) => one.name === output) ?? relations[0];
   if (!relation) return <Empty icon={Hourglass} title="This program has no output" />;
   return (
     <>
-      {outputs.length > 1 && <Tabs tabs={outputs} chosen={output} onChoose={setOutput} />}
+      {outputs.length > 1 && <Tabs tabs={outputs} chosen={relation.name} onChoose={setOutput} />}
       <Output program={program} relation={relation} />
     </>
   );
@@ -74,6 +78,7 @@ export function Answers({ program, relations }: { program: Program; relations: R
 
 function Output({ program, relation }: { program: Program; relation: Relation }) {
   const { name } = program;
+  const isReader = useIsReader();
   const live = useFeed(name);
   const [atOpening] = useState(program);
   const link = live.link === "live" && isLoading(live, atOpening) ? "loading" : live.link;
@@ -96,9 +101,9 @@ function Output({ program, relation }: { program: Program; relation: Relation })
   const nothing =
     link === "connecting" || link === "loading" ? (
       <Loading />
-    ) : filter.trim() ? (
+    ) : filter.trim() || dropped > 0 ? (
       <p className="none">
-        <Prose text={wanted.problem ?? NO_MATCH} />
+        <Prose text={wanted.problem ?? (dropped > 0 ? NONE_KEPT : NO_MATCH)} />
       </p>
     ) : (
       <NoAnswers name={name} />
@@ -123,13 +128,15 @@ function Output({ program, relation }: { program: Program; relation: Relation })
         </Notice>
       )}
       {exporting.notice}
-      <HeldBackNotice name={name} />
+      {isReader ? <SilenceNotice name={name} /> : <HeldBackNotice name={name} />}
       <div className="toolbar">
         <Filter label="Filter, as in depot=d007" value={filter} onChange={setFilter} />
         {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[link]}
         <span className="muted grow whole">
           {some(rows.length, "answer")}
-          {through !== null && ` · complete through ${time(through)}`}
+          {dropped > 0
+            ? ` among the newest ${count(answers.length)}`
+            : through !== null && ` · complete through ${time(through)}`}
         </span>
         <ExplainButton onClick={() => setExplained({})}>Why not…?</ExplainButton>
         {relation.columns.some(({ type }) => type === "time") && (

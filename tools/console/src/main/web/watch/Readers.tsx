@@ -1,9 +1,10 @@
-import { useMutation } from "@tanstack/react-query";
+import { useMutation, useQuery } from "@tanstack/react-query";
 import { Lock, LockOpen } from "lucide-react";
 import { useState } from "react";
-import { programPath, text } from "../api/http";
+import { pathOfTag, programPath, request, tagOf, text } from "../api/http";
 import { cache, useGrants, useMe } from "../api/queries";
 import type { Program } from "../api/types";
+import { groupsText, parseGroups } from "../typed";
 import { Dialog } from "../ui/Bits";
 import { Notice } from "../ui/States";
 import { useMayChange } from "./Actions";
@@ -55,13 +56,28 @@ function Restriction(props: Props & { mayChange: boolean }) {
   );
 }
 
-function ChooseGroups({ name, path, groups, always, onClose }: Props & { onClose: () => void }) {
-  const [restricted, setRestricted] = useState(!!groups);
-  const [typed, setTyped] = useState(groups?.join("\n") ?? "");
-  const names = typed.split("\n").flatMap((line) => line.trim() || []);
+/** It reads the groups once, with their tag, so that saving is refused if they have changed since. */
+function ChooseGroups({ name, path, always, onClose }: Props & { onClose: () => void }) {
+  const read = useQuery({
+    queryKey: ["restriction", path],
+    queryFn: async ({ signal }) => {
+      const reply = await request(pathOfTag(path)!, { signal });
+      const body: { groups?: string[] | null; readers?: string[] | null } = await reply.json();
+      return { groups: body.groups ?? body.readers, tag: tagOf(reply) ?? "" };
+    },
+    staleTime: Infinity,
+    gcTime: 0,
+  });
+  const groups = read.data?.groups;
+  const [restricted = !!groups, setRestricted] = useState<boolean>();
+  const [typed = groupsText(groups ?? [], "\n"), setTyped] = useState<string>();
   const save = useMutation({
     mutationFn: () =>
-      text(path, { method: "PUT", body: JSON.stringify({ groups: restricted ? names : null }) }),
+      text(path, {
+        method: "PUT",
+        headers: { "If-Match": read.data!.tag },
+        body: JSON.stringify({ groups: restricted ? parseGroups(typed) : null }),
+      }),
     onSuccess: () =>
       Promise.all(
         ["fleet/programs", "grants"].map((key) => cache.refetchQueries({ queryKey: [key] })),
@@ -72,6 +88,7 @@ function ChooseGroups({ name, path, groups, always, onClose }: Props & { onClose
       <label className="choice">
         <input
           type="checkbox"
+          disabled={!read.data}
           checked={restricted}
           onChange={(event) => setRestricted(event.target.checked)}
         />
@@ -81,15 +98,16 @@ function ChooseGroups({ name, path, groups, always, onClose }: Props & { onClose
         <label>
           Groups, one on each line
           <textarea rows={3} value={typed} onChange={(event) => setTyped(event.target.value)} />
-          <small>{always} need not be in one.</small>
+          <small>{always} need not be in one. Put a name that has a comma in quotes.</small>
         </label>
       )}
+      {read.error && <Notice tone="bad">{read.error.message}</Notice>}
       {save.error && <Notice tone="bad">{save.error.message}</Notice>}
       <footer>
         <button type="button" onClick={onClose}>
           Cancel
         </button>
-        <button className="primary" disabled={save.isPending}>
+        <button className="primary" disabled={save.isPending || !read.data}>
           Save
         </button>
       </footer>

@@ -64,7 +64,7 @@ function VersionList({ program, onClose }: { program: Program; onClose: () => vo
                   </button>
                 )}
               </p>
-              {one.diff && <pre>{one.diff}</pre>}
+              {one === versions[0] ? <pre>{one.source}</pre> : one.diff && <pre>{one.diff}</pre>}
             </div>
           ))
         }

@@ -1,7 +1,7 @@
 import { Eye, Hourglass, Lock, PenLine, SearchX } from "lucide-react";
 import { useMemo, useState } from "react";
 import { Link, Redirect, useLocation } from "wouter";
-import { useIsReader, useOutputs, usePrograms, useWithheld } from "../api/queries";
+import { useIsReader, useMe, useOutputs, usePrograms, useWithheld } from "../api/queries";
 import type { Program } from "../api/types";
 import { roughly, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
@@ -35,7 +35,7 @@ export function Watch({ name }: { name?: string }) {
           <div className="watch">
             <ProgramList programs={programs} name={name} />
             {program ? (
-              <Watched key={program.id} program={program} />
+              <Watched key={program.name} program={program} />
             ) : (
               <NoSuchProgram name={name} />
             )}
@@ -60,9 +60,20 @@ export const NoPrograms = () =>
 
 export function NoSuchProgram({ name }: { name: string }) {
   const withheld = useWithheld(name);
+  const me = useMe().data;
   return withheld ? (
     <Empty icon={Lock} title={`“${name}” is restricted`}>
-      <p>Ask {withheld.author}, or the admin.</p>
+      {withheld.author === me?.name ? (
+        <>
+          <p>
+            It has read a relation that is not granted to your groups. It runs on until you delete
+            it.
+          </p>
+          <Remove program={withheld} />
+        </>
+      ) : (
+        <p>Ask {withheld.author}, or the admin.</p>
+      )}
     </Empty>
   ) : (
     <Empty icon={SearchX} title={`There is no program “${name}”`}>
@@ -101,7 +112,7 @@ function Watched({ program }: { program: Program }) {
   const isReader = useIsReader();
   return (
     <section className="pane">
-      <div className="toolbar title">
+      <div className="toolbar title" key={program.id}>
         <h1>{program.name}</h1>
         <span className="muted grow whole">
           by {program.author},{" "}
@@ -127,7 +138,9 @@ function Watched({ program }: { program: Program }) {
       </div>
       <Suspension program={program} />
       <Loaded query={outputs}>
-        {(relations) => <Answers program={program} relations={relations} />}
+        {({ origin, relations }) => (
+          <Answers key={origin} program={program} relations={relations} />
+        )}
       </Loaded>
     </section>
   );

@@ -35,6 +35,16 @@ export function rowFilter(text: string, relation: Relation): RowFilter {
   try {
     const tests = [...text.matchAll(TERM)].map(({ groups }) => {
       const { name, operator, value, word } = groups!;
+      if (/^(and|or|not|&&?|\|\|?)$/i.test(word ?? "") || /^[^"']*,/.test(word ?? value ?? "")) {
+        throw new Error(
+          "Put only spaces between conditions, which must all hold. If that is part of a value, put the value in quotes.",
+        );
+      }
+      if (/^\d?\d:\d\d/.test(word ?? "")) {
+        throw new Error(
+          "Write a time as in 2026-03-02 08:00. If that is a symbol, put it in quotes.",
+        );
+      }
       return word === undefined
         ? condition(columnOf(name!, relation), operator!, value ?? "")
         : inAnyColumn(word, relation);

@@ -19,7 +19,7 @@ export function Held({ program }: { program: Program }) {
 
 function HeldRows({ program }: { program: Program }) {
   const { name } = program;
-  const outputs = useOutputs(program).data;
+  const outputs = useOutputs(program).data?.relations;
   const valuesOf = (relation: string, row: Row) => {
     const columns = outputs?.find((one) => one.name === relation)?.columns;
     return Object.entries(row).map(([column, value]) =>

@@ -3,9 +3,9 @@ import { useFleet, useSchema, useWaiting } from "../api/queries";
 import { duration, listed } from "../format";
 import { useSettled } from "../ui/Bits";
 import { Notice } from "../ui/States";
-import { type Holder, holdersOf, isBehind } from "./lag";
+import { type Holder, holdersOf, isBehind, SILENT_MS } from "./lag";
 
-export const namesOf = (holders: Holder[], most: number) =>
+export const namesOf = (holders: Pick<Holder, "depot">[], most: number) =>
   listed([...new Set(holders.map((holder) => holder.depot))], most);
 
 /** Each call is a question to every shard, so it is made only while some depot is behind. */
@@ -47,6 +47,19 @@ export function HeldBackNotice({ name }: { name: string }) {
     <Notice tone="warn">
       Answers are held back by <b>{namesOf(holders, 3)}</b>
       {howLong}. <Link href={`/why/${name}`}>See why</Link>
+    </Notice>
+  );
+}
+
+/** For a reader, who may not see the fleet. */
+export function SilenceNotice({ name }: { name: string }) {
+  const silent = useWaiting(name, true, 10_000, "?silence=true").data?.filter(
+    (one) => (one.silent_ms ?? 0) > SILENT_MS,
+  );
+  if (!silent?.length) return null;
+  return (
+    <Notice tone="warn">
+      Answers are held back by <b>{namesOf(silent, 3)}</b>, from which nothing is heard.
     </Notice>
   );
 }

@@ -2,7 +2,7 @@ import type { Cost, Depot, Fleet, Schema, Waiting } from "../api/types";
 import { duration, isForEver } from "../format";
 
 /** Depots are heard about once a second. */
-const SILENT_MS = 5_000;
+export const SILENT_MS = 5_000;
 
 /** Under a wall clock, depots close at slightly different moments. */
 const graceOf = (schema: Schema) => (schema.clock === "wall" ? 15_000 : 0);

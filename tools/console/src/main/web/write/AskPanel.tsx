@@ -21,9 +21,11 @@ const SPANS = [
   ["all history", 0],
 ] as const;
 
-/** Under a manual clock the present is the furthest close, if any is known. */
-async function startOf(span: number, schema: Schema): Promise<number | undefined> {
+/** The span ends at `through`, or else now. Under a manual clock, now is the furthest close. */
+async function startOf(span: number, through: string, schema: Schema): Promise<number | undefined> {
   if (span === 0) return undefined;
+  if (/^\d+$/.test(through)) return Number(through) < span ? undefined : Number(through) - span;
+  if (through) throw new Error("`through` takes a time in UTC, such as 2026-03-02 08:00.");
   if (schema.clock === "wall") return Date.now() - span;
   const closes = Object.values((await json<Fleet>("fleet")).leading).filter((one) => one !== null);
   return closes.length > 0 ? Math.max(...closes) - span : undefined;
@@ -45,7 +47,8 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
     const own = (running.current = new AbortController());
     const show = (news: Asked) => running.current === own && setAsked({ ...news, source });
     try {
-      const times = { start: await startOf(span, schema), through: timeParameter(through) };
+      const end = timeParameter(through);
+      const times = { start: await startOf(span, end, schema), through: end };
       await ask(source, times, own.signal, show);
     } catch (error) {
       show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
@@ -66,7 +69,7 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
         <label htmlFor="ask-through">through</label>
         <input
           id="ask-through"
-          size={17}
+          size={22}
           placeholder="the last close"
           title="A time in UTC, such as 2026-03-02 08:00. The question waits until every depot has closed that far."
           value={through}
@@ -74,7 +77,8 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
         />
         <span className="grow" />
         {asked?.state === "running" ? (
-          <button onClick={() => running.current?.abort()}>
+          // The second half of a double click on Run lands here.
+          <button onClick={(click) => click.detail < 2 && running.current?.abort()}>
             <Square /> Cancel
           </button>
         ) : (

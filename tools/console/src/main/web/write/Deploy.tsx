@@ -4,19 +4,18 @@ import { useLocation } from "wouter";
 import { json, programPath, text } from "../api/http";
 import { cache, refreshPrograms, usePrograms } from "../api/queries";
 import type { Accepted, Priority, ProgramDetail, Schema } from "../api/types";
-import { timeParameter } from "../typed";
+import { groupsText, parseGroups, timeParameter } from "../typed";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 import { CostEstimate } from "./CostEstimate";
 import { DeployOptions, type Options } from "./DeployOptions";
+import type { Original } from "./drafts";
 import { COORDINATION } from "./verdicts";
-
-/** The program that a draft is a copy of, with its text at that time. */
-export type Original = { name: string; source: string };
 
 export function Deploy({
   original,
+  readers: inherited,
   source,
   analysis,
   schema,
@@ -24,15 +23,18 @@ export function Deploy({
   onDeployed,
 }: {
   original?: Original;
+  readers: string[] | null;
   source: string;
   analysis: Accepted;
   schema: Schema;
   onClose: () => void;
-  onDeployed: (name: string) => void;
+  onDeployed: (name: string, readers: string[] | null) => void;
 }) {
   const [name, setName] = useState(original?.name ?? Object.keys(analysis.outputs)[0] ?? "");
   const [start, setStart] = useState("");
-  const [readers, setReaders] = useState("");
+  const [typedReaders, setReaders] = useState<string>();
+  const readers =
+    typedReaders === undefined ? inherited : typedReaders.trim() ? parseGroups(typedReaders) : null;
   const [options, setOptions] = useState<Options>({});
   const programs = usePrograms();
   const running = programs.data?.find((one) => one.name === name);
@@ -50,15 +52,20 @@ export function Deploy({
     Object.entries({
       ...options,
       start: timeParameter(start),
-      readers: running ? "" : readers.trim(),
       since: timeParameter(options.since ?? ""),
       priority: running || priority === "normal" ? "" : priority,
     }).filter(([, value]) => value),
   );
+  if (readers && !running) query.set("readers", readers.join(","));
   const [, go] = useLocation();
   const deploy = useMutation({
     mutationFn: async () => {
       const path = programPath(name);
+      if (!running && readers?.some((group) => group.includes(","))) {
+        throw new Error(
+          "A group with a comma in its name can be added only after the deploy, with the lock. Until then, give a lone comma as the readers, which admits no group.",
+        );
+      }
       if (!running)
         return void (await text(`${path}${query.size > 0 ? "?" : ""}${query}`, {
           method: "PUT",
@@ -76,7 +83,7 @@ export function Deploy({
     },
     onError: () => Promise.all([refreshPrograms(), running && replaced.refetch()]),
     onSuccess: () => {
-      onDeployed(name);
+      onDeployed(name, running ? (running.readers ?? null) : readers);
       // An older list would say that there is no such program.
       cache.removeQueries({ queryKey: ["fleet/programs"] });
       go(`/watch/${name}`);
@@ -132,8 +139,8 @@ export function Deploy({
         <label>
           Readers
           <input
-            placeholder="everybody"
-            value={readers}
+            placeholder={readers ? "no group" : "everybody"}
+            value={typedReaders ?? groupsText(inherited ?? [], ", ")}
             onChange={(event) => setReaders(event.target.value)}
           />
           <small>

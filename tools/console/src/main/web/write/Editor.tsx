@@ -30,8 +30,7 @@ import { colours, rules } from "./language";
 import { ruleMarks, showAnalysis } from "./marks";
 
 export type EditorHandle = {
-  /** Returns the text that was there. */
-  replace(text: string): string;
+  replace(text: string): void;
   select(from: number, to: number): void;
 };
 
@@ -104,13 +103,11 @@ export function Editor({ ref, schema, initial, onChange, analysis }: Props) {
   useImperativeHandle(ref, () => ({
     replace(insert) {
       const editor = view.current!;
-      const before = editor.state.doc.toString();
       editor.dispatch({
         changes: { from: 0, to: editor.state.doc.length, insert },
         annotations: isolateHistory.of("full"),
       });
       editor.focus();
-      return before;
     },
     select(anchor, head) {
       const editor = view.current!;

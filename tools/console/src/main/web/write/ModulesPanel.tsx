@@ -55,6 +55,11 @@ export function ModulesPanel({
           A module has rules and no <code>.output</code>. After <code>.import parcels</code>, a
           program reads its relations as <code>parcels.valid_scan</code>.
         </p>
+        {opened?.name !== name && modules.data?.some((one) => one.name === name) && (
+          <Notice tone="warn">
+            There is a module of that name. Saving makes this draft its next version.
+          </Notice>
+        )}
         {save.error && <Notice tone="bad">{save.error.message}</Notice>}
       </form>
       <Loaded query={modules}>

@@ -5,10 +5,12 @@ import { parseExactly } from "../api/exact";
 import { text } from "../api/http";
 import type { Accepted, Schema, Trial } from "../api/types";
 import { some, time } from "../format";
+import { parseTime } from "../typed";
 import { Badge, Tabs } from "../ui/Bits";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Notice } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
+import { useRemembered } from "../ui/useRemembered";
 import { SAMPLE_SINCE, SAMPLE_THROUGH, sampleFacts } from "./examples";
 
 type Answer = Trial["answers"][number];
@@ -36,7 +38,9 @@ function listOf(stream: string, lines: string): string {
 }
 
 const timeOf = (typed: string) =>
-  /^\s*-?\d+\s*$/.test(typed) ? String(BigInt(typed)) : JSON.stringify(typed.trim());
+  /^\s*-?\d+\s*$/.test(typed)
+    ? String(BigInt(typed))
+    : JSON.stringify(parseTime(typed) ?? typed.trim());
 
 export function TrialPanel({
   source,
@@ -49,9 +53,9 @@ export function TrialPanel({
   schema: Schema;
   ready: boolean;
 }) {
-  const [edited, setEdited] = useState(new Map<string, string>());
-  const [since, setSince] = useState(SAMPLE_SINCE);
-  const [through, setThrough] = useState(SAMPLE_THROUGH);
+  const [edited, setEdited] = useRemembered("trial.facts", new Map<string, string>());
+  const [since, setSince] = useRemembered("trial.since", SAMPLE_SINCE);
+  const [through, setThrough] = useRemembered("trial.through", SAMPLE_THROUGH);
   const streams = schema.streams
     .filter(({ name }) => analysis.relations.some(({ reads }) => reads.includes(name)))
     .map((stream) => ({

@@ -2,13 +2,14 @@ import { CircleAlert, Rocket, Workflow } from "lucide-react";
 import { useEffect, useMemo, useRef, useState } from "react";
 import { useLocation } from "wouter";
 import { json, programPath } from "../api/http";
-import { useAnalysis, useSchema } from "../api/queries";
+import { useAnalysis, useMe, useSchema } from "../api/queries";
 import type { Accepted, Analysis, ProgramDetail, Schema } from "../api/types";
 import { some } from "../format";
 import { Badge, Tabs, useSettled } from "../ui/Bits";
 import { Empty, Loaded, Loading, Notice } from "../ui/States";
 import { AskPanel } from "./AskPanel";
-import { Deploy, type Original } from "./Deploy";
+import { Deploy } from "./Deploy";
+import { type Draft, useDrafts } from "./drafts";
 import { Editor, type EditorHandle } from "./Editor";
 import { examplesFor } from "./examples";
 import { ModulesPanel } from "./ModulesPanel";
@@ -17,9 +18,6 @@ import { Problems } from "./Problems";
 import { RulesPanel, SchemaPanel } from "./Reference";
 import { TrialPanel } from "./TrialPanel";
 
-const DRAFT = "tallymark.draft";
-const ORIGINAL = "tallymark.original";
-const DISPLACED = "tallymark.displaced";
 const TYPING_MS = 300;
 const TABS = ["Plan", "Rules", "Trial", "Ask", "Schema", "Modules"] as const;
 
@@ -29,13 +27,8 @@ export default function Write({ from }: { from?: string }) {
 
 function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const examples = useMemo(() => examplesFor(schema), [schema]);
-  const [source, setSource] = useState(
-    () => localStorage.getItem(DRAFT) ?? examples[0]?.source ?? "",
-  );
-  const [original, setOriginal] = useState<Original | undefined>(
-    () => JSON.parse(localStorage.getItem(ORIGINAL) ?? "null") ?? undefined,
-  );
-  const [displaced, setDisplaced] = useState(() => localStorage.getItem(DISPLACED) ?? "");
+  const { drafts, open: draft, aside } = useDrafts(useMe().data!.name, examples[0]?.source ?? "");
+  const { source, original } = draft;
   const [tab, setTab] = useState<(typeof TABS)[number]>("Plan");
   const [deploying, setDeploying] = useState(false);
   const [trouble, setTrouble] = useState("");
@@ -51,28 +44,23 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const ready = current?.accepted && Object.keys(current.outputs).length > 0 ? current : undefined;
   const refused = latest?.accepted === false;
 
-  useEffect(() => localStorage.setItem(DRAFT, source), [source]);
-  useEffect(() => localStorage.setItem(ORIGINAL, JSON.stringify(original ?? null)), [original]);
-  useEffect(() => localStorage.setItem(DISPLACED, displaced), [displaced]);
-
-  /** A draft with any work of its own in it is set aside, where a button brings it back. */
-  function open(text: string, copyOf?: string) {
-    const draft = editor.current!.replace(text);
-    const untouched = [text, original?.source, ...examples.map((one) => one.source)];
-    if (draft.trim() && !untouched.includes(draft)) setDisplaced(draft);
-    setOriginal(copyOf === undefined ? undefined : { name: copyOf, source: text });
+  function show(next: Draft) {
+    drafts.open(next);
+    editor.current!.replace(next.source);
   }
-  // It is back, by that button or by undo.
-  if (displaced && source === displaced) {
-    setDisplaced("");
-    if (source !== original?.source) setOriginal(undefined);
+  function open(text: string, copied?: Pick<Draft, "original" | "readers">) {
+    const asInEditor = text.replace(/\r\n?/g, "\n");
+    show({ source: asInEditor, pristine: asInEditor, ...copied });
   }
   useEffect(() => {
     if (!from) return;
     json<ProgramDetail>(programPath(from)).then(
       (program) => {
         if (!editor.current) return;
-        open(program.source, from);
+        open(program.source, {
+          original: { name: from, source: program.source },
+          readers: program.readers,
+        });
         go("/write", { replace: true });
       },
       (error: Error) => setTrouble(error.message),
@@ -120,13 +108,15 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
             <Rocket /> Deploy…
           </button>
         </div>
-        {displaced && (
-          <Notice tone="info">
-            Your earlier draft has been set aside.{" "}
-            <button onClick={() => open(displaced)}>Bring it back</button>{" "}
-            <button onClick={() => setDisplaced("")}>Discard it</button>
-          </Notice>
-        )}
+        <div className="set-aside">
+          {aside.map((one) => (
+            <Notice key={one.source} tone="info">
+              Your earlier draft has been set aside: <code>{one.source.trim().slice(0, 50)}</code>{" "}
+              <button onClick={() => show(one)}>Bring it back</button>{" "}
+              <button onClick={() => drafts.discard(one)}>Discard it</button>
+            </Notice>
+          ))}
+        </div>
         {trouble && <Notice tone="bad">{trouble}</Notice>}
         {query.error && (
           <Notice tone="warn">
@@ -138,7 +128,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
           ref={editor}
           schema={schema}
           initial={source}
-          onChange={setSource}
+          onChange={(text) => drafts.typed(text)}
           analysis={current}
         />
         <Problems
@@ -168,11 +158,13 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
       {deploying && ready && (
         <Deploy
           original={original}
-          onDeployed={(name) =>
-            localStorage.setItem(
-              ORIGINAL,
-              JSON.stringify(name === original?.name ? { name, source } : null),
-            )
+          readers={draft.readers ?? null}
+          onDeployed={(name, readers) =>
+            drafts.change({
+              pristine: source,
+              original: name === original?.name ? { name, source } : undefined,
+              readers,
+            })
           }
           source={source}
           analysis={ready}

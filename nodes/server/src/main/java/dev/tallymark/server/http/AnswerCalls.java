@@ -9,7 +9,9 @@ import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.view.SiteTrouble;
+import dev.tallymark.tally.view.View;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -69,8 +71,27 @@ final class AnswerCalls {
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
-                waiting ->
-                    exchange.reply(200, json(waiting, session.ask(it -> it.role().troubles())))));
+                waiting -> reply(session, json(waiting, session.ask(it -> it.role().troubles())))));
+  }
+
+  /** The silences take a look at every tally node, which is slow while one is down. */
+  private static void reply(Session<Tally> session, JsonNode waiting) {
+    Exchange exchange = session.exchange();
+    if (!exchange.queries("silence").contains("true")) {
+      exchange.reply(200, waiting);
+      return;
+    }
+    session.<View>await(
+        (machines, done) -> machines.role().look(done),
+        view -> {
+          Map<String, Long> silences = FleetJson.silences(view);
+          for (JsonNode one : waiting.path("depots")) {
+            if (silences.get(one.path("depot").asString()) instanceof Long millis) {
+              one.asObject().put("silent_ms", millis);
+            }
+          }
+          exchange.reply(200, waiting);
+        });
   }
 
   private static JsonNode json(Optional<List<Tally.Waiting>> waiting, List<SiteTrouble> troubles) {

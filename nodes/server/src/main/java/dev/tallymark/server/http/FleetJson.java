@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,6 +33,7 @@ final class FleetJson {
   private final View view;
   private final List<Relation> streams;
   private final long now;
+  private final Map<String, Long> silences;
 
   /** The streams whose counts are left out. */
   private final Set<String> withheld;
@@ -46,6 +48,7 @@ final class FleetJson {
     this.withheld = withheld;
     this.view = view;
     this.now = now;
+    silences = silences(view);
     streams = schema.streams();
     leading = new long[streams.size()];
     Arrays.fill(leading, Time.NEVER);
@@ -53,6 +56,14 @@ final class FleetJson {
         .flatMap(twins -> twins.values().stream())
         .flatMap(twin -> twin.depots().stream())
         .forEach(this::hear);
+  }
+
+  /** For how long no twin has heard from each depot. */
+  static Map<String, Long> silences(View view) {
+    return view.shards().stream()
+        .flatMap(twins -> twins.values().stream())
+        .flatMap(twin -> twin.depots().stream())
+        .collect(Collectors.toMap(TwinView.Depot::name, TwinView.Depot::silentMillis, Math::min));
   }
 
   private void hear(TwinView.Depot depot) {
@@ -127,7 +138,7 @@ final class FleetJson {
     if (all == null || site.isWrittenOff()) {
       return json;
     }
-    json.put("silent_ms", all.stream().mapToLong(TwinView.Depot::silentMillis).min().orElseThrow())
+    json.put("silent_ms", silences.get(site.depot()))
         .put("backfilling", all.stream().mapToInt(TwinView.Depot::backfilling).max().orElseThrow());
     ObjectNode closes = json.putObject("closes");
     long late = 0;

@@ -7,6 +7,9 @@ import dev.tallymark.server.Json;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -22,7 +25,7 @@ class ConsoleIT {
     Path chromium = requireBrowser();
     try (var cluster =
         Cluster.up(temp, "--depots", 3, "--tallies", 2, "--clock", "manual", "--proxy")) {
-      browse(chromium, cluster, "");
+      browse(chromium, cluster, "NODE_EXTRA_CA_CERTS=", "");
       assertThat(cluster.node("d000-a").entry().get("start").toString())
           .as("a depot's class path")
           .doesNotContain("tallymark-console");
@@ -43,23 +46,41 @@ class ConsoleIT {
       browse(
           chromium,
           cluster,
-          Files.writeString(temp.resolve("authority.pem"), authority).toString());
+          "NODE_EXTRA_CA_CERTS=" + Files.writeString(temp.resolve("authority.pem"), authority),
+          "");
     }
   }
 
-  private static void browse(Path chromium, Cluster cluster, String authorityFile)
+  @Test
+  void andForSeveralPeopleOfWhomOneSignsInByOidc(@TempDir Path temp) throws Exception {
+    Path chromium = requireBrowser();
+    String options = "--depots 2 --tallies 3 --clock manual --spares --oidc-issuer ";
+    try (var provider = new IdentityProvider();
+        var cluster = Cluster.up(temp, (Object[]) (options + provider.issuer()).split(" "))) {
+      var claims =
+          provider
+              .claims("ann", "tallymark-analyst")
+              .claim("groups", List.of("finance"))
+              .expirationTime(Date.from(Instant.now().plus(Duration.ofHours(1))));
+      browse(chromium, cluster, "OIDC_TOKEN=" + provider.sign(claims), "teams");
+    }
+  }
+
+  /** Runs the tests whose files have {@code only} in their names. */
+  private static void browse(Path chromium, Cluster cluster, String variable, String only)
       throws Exception {
     Shell.succeed(
         Shell.run(
             "env",
             "CLUSTER=" + cluster.dir().resolve("cluster.json"),
             "CHROMIUM=" + chromium,
-            "NODE_EXTRA_CA_CERTS=" + authorityFile,
+            variable,
             "NO_COLOR=1",
             CONSOLE.resolve("build.sh"),
             "npm",
             "run",
-            "browser"));
+            "browser",
+            only + ".test"));
   }
 
   private static Path requireBrowser() {
