@@ -34,7 +34,9 @@ public final class Kennel {
     }
   }
 
-  /** {@code bytes} are on the heap. {@code emptied} is the part of its pages that holds nothing. */
+  /**
+   * {@code bytes} are on the heap. {@code emptied} is the part of its pages that it has emptied.
+   */
   private record Weight(long bytes, long onDisk, long unexplained, long emptied) {
     long all() {
       return bytes + onDisk;

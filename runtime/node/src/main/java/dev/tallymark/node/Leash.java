@@ -84,6 +84,7 @@ public final class Leash {
   private long work;
   private long explainedBytes;
   private long stateBytes;
+  private long mostStateBytes;
 
   private long pendingCandidates;
   private long outputSinceRest;
@@ -275,6 +276,7 @@ public final class Leash {
   /** {@code unpaged} is the part that is not in {@link #pages}. It is seldom asked for. */
   public void weigh(long bytes, LongSupplier unpaged) {
     stateBytes = bytes;
+    mostStateBytes = Math.max(mostStateBytes, bytes);
     room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     // An engine keeps many of the pages that it has emptied, and its size leaves those out.
@@ -290,7 +292,9 @@ public final class Leash {
         onHeap + weighedRuleBytes + Page.checksumBytes(onDisk),
         onDisk,
         bytes + weighedRuleBytes - explainedBytes,
-        Math.max(0, onHeap + onDisk - bytes));
+        // A program that is at its largest has emptied nothing, however loosely its pages are
+        // filled.
+        Math.clamp(onHeap + onDisk - bytes, 0, mostStateBytes - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
       kennel.swollen(this, swelling, multiple);
