@@ -119,10 +119,10 @@ class Judge:
                    for s in ("scan", "dispatch")) - keep if keep else -FOREVER
 
     def spell_out(self, needs):
-        """{(depot, stream): through}, without the depots that joined later than that."""
+        """{(depot, stream): through}, without the depots that joined later than that. To wait for one that was never added is to wait for all."""
         cut = {}
         for stream, through, depots in needs:
-            for depot in self.r["depots"] if depots == ALL else depots:
+            for depot in self.r["depots"] if depots == ALL or set(depots) - {*self.r["depots"], *self.r["joined"]} else depots:
                 if through > self.r["joined"].get(depot, -FOREVER):
                     cut[depot, stream] = max(through, cut.get((depot, stream), through))
         return cut

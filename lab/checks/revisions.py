@@ -120,11 +120,25 @@ def reviser(t, number):
         time.sleep(r.uniform(0.2, 2))
 
 
-def conclude(t, *proofs):
-    t.finish()
+def list_versions(t):
     for name, entry in t.record["programs"].items():
         if "rules" in entry:
             entry["versions"] = change(t, "GET", f"/v1/programs/{name}/versions").json["versions"]
+
+
+def wind_up(t):
+    """A run that was cut short can be judged only once each change has its reply, and the versions are listed."""
+    t.calm = True
+    if any("rules" in entry for entry in t.record["programs"].values()):
+        t.fleet.network()
+        for thread in t.sidelines:
+            thread.join()
+        list_versions(t)
+
+
+def conclude(t, *proofs):
+    t.finish()
+    list_versions(t)
     t.notes.append(", ".join(f"{what}: {count}" for what, count in sorted(t.tally.items())))
     for what in proofs:
         t.probe("checker", t.tally[what], f"there was no `{what}`, so this proves nothing")

@@ -35,6 +35,7 @@ LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster"
          ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"],
          ["versions"], ["rewrites"], ["rolling"], ["questions"], ["growth"], ["blinding"], ["splits", "reasons"]]
 LIMIT = 320
+WIND_UP = 120
 
 
 def interrupt(*_):
@@ -56,6 +57,11 @@ def play(name, seed, keep, seconds):
             next(getattr(m, name) for m in (scenarios, longlife, lanes, sites, midway, revisions, blinding, wording) if hasattr(m, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
+        signal.alarm(WIND_UP)
+        try:
+            revisions.wind_up(trial)
+        except Exception:
+            trial.probe("checker", False, "the last changes are unknown, so what is said of revised programs may be false")
     except Exception:
         trial.probe("checker", False, traceback.format_exc())
     finally:

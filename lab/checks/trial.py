@@ -129,6 +129,7 @@ class Trial:
         self.probe(promise, until(lambda: all(s.progress >= target for s in main), 19), f"progress while {what}")
 
     def join(self, depot):
+        self.record["joined"][depot] = FOREVER  # Until the time is known, it may be any.
         tallymark("add-depot", "--dir", self.fleet.dir, depot)
         self.fleet.up()
         entry = lambda: self.fleet.ask("t0", "GET", "/v1/depots").json.get("depots", [{}])[-1]
