@@ -19,8 +19,7 @@ Evidence from the table in force was weighed and left out: a daily job would pas
 
 **A wrong guess.** At first a round time needed a neighbour that was a date in no unit. That refused a column of 14 days and 45 s, which an old test caught. They are dates in two different units, which no column of dates is.
 
-**What remains.** Under a manual clock, a table's column whose times are all whole hours is taken as milliseconds, since day 21 is an ordinary deadline there. One midnight in 125 is such a number in seconds.
-HTTP and the Kafka source take a number as milliseconds. No reader can see that leading zeros were dropped. Zeros after the 15th digit are not refused, since one true barcode of 20 digits in 100,000 has them.
+**What remains.** Kafka and the round times of tables were [mended later](w37-the-kafka-source-took-seconds-for-milliseconds.md). HTTP takes a number as milliseconds. No reader can see that leading zeros were dropped. Zeros after the 15th digit are not refused, since one true barcode of 20 digits in 100,000 has them.
 
 **Tests.** `FactsTest.aBarcodeThatWasTakenForANumber…`, `TablesTest.theUserSaysWhatTheFirstLineIs…` and `anotherFormatsPunctuation…`, `TimeUnitCheckTest`, `TableTimeCheckTest`, and `ReplaceIT`. Five cases that demanded the old guesses were changed.
 

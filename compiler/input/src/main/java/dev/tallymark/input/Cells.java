@@ -28,6 +28,7 @@ final class Cells {
   private static final Pattern DECLARATION = Pattern.compile("sep=([\\t,;|])");
 
   private final RowText text;
+  private final MaskedControls masked;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private long line;
@@ -35,7 +36,8 @@ final class Cells {
   Cells(RowText text, char delimiter) throws IOException {
     this.text = text;
     boolean declared = declaredDelimiter(text.firstLine()).isPresent();
-    parser = format(delimiter).parse(text);
+    masked = new MaskedControls(text, delimiter);
+    parser = format(delimiter).parse(masked);
     records = parser.iterator();
     if (declared) {
       next();
@@ -72,6 +74,7 @@ final class Cells {
           return null;
         }
         String[] cells = records.next().values();
+        masked.unmask(cells);
         if (filledWidth(cells) > 0) {
           return cells;
         }

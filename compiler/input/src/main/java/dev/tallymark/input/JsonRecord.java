@@ -37,12 +37,12 @@ public final class JsonRecord {
    *
    * @throws BadInput if it is not one fact of that stream
    */
-  public static Row read(byte[] value, Fields fields) throws IOException {
+  public static Row read(byte[] value, Fields fields, TimeUnit unit) throws IOException {
     var rows =
         new JsonRows(
             new RowText(new BufferedReader(new StringReader(text(value)), 1)),
             fields,
-            new ValueParser(ValueParser.Target.FACT, TimeUnit.MILLISECONDS));
+            new ValueParser(ValueParser.Target.FACT, unit));
     Row row = rows.next();
     if (row == null || rows.next() != null) {
       throw new BadInput(1, "is not one JSON object");

@@ -57,6 +57,10 @@ final class RowText extends Reader {
     return new String(opening, 0, length);
   }
 
+  BadInput refusal(String reason) {
+    return new BadInput(rowLine, reason);
+  }
+
   void beginRow(long line) {
     rowLine = line;
     rowChars = 0;
@@ -65,7 +69,7 @@ final class RowText extends Reader {
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
     if (rowChars > MAX_ROW_CHARS) {
-      throw new BadInput(rowLine, "begins a row of over 16 MiB. A quote may not be closed");
+      throw refusal("begins a row of over 16 MiB. A quote may not be closed");
     }
     int count = text.read(into, offset, length);
     rowChars += Math.max(0, count);

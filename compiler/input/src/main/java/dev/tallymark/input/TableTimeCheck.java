@@ -8,22 +8,12 @@ public final class TableTimeCheck {
   /** The year 2100. */
   private static final long FAR_AHEAD = 4_102_444_800_000L;
 
-  private final boolean wallClock;
   private final Map<Field, TimeUnitCheck> columns = new LinkedHashMap<>();
-
-  private TableTimeCheck(boolean wallClock) {
-    this.wallClock = wallClock;
-  }
-
-  /** For a table that a fleet is to keep. */
-  public static TableTimeCheck ofFleet(boolean wallClock) {
-    return new TableTimeCheck(wallClock);
-  }
 
   void see(long time, Field field, long line) {
     if (!standsForNoTime(time)) {
       columns
-          .computeIfAbsent(field, _ -> TimeUnitCheck.ofTableColumn(wallClock))
+          .computeIfAbsent(field, _ -> TimeUnitCheck.ofTableColumn())
           .see(time, field, line, true);
     }
   }

@@ -22,8 +22,16 @@ public final class TimeUnitCheck {
   /** Another way to read a number. {@code day} counts from 1970. */
   private record Reading(String name, String advice, LongUnaryOperator day) {}
 
+  /** The values of {@code --time-unit}. */
+  public static final Map<String, TimeUnit> UNITS_BY_NAME =
+      Map.of(
+          "s", TimeUnit.SECONDS,
+          "ms", TimeUnit.MILLISECONDS,
+          "us", TimeUnit.MICROSECONDS,
+          "ns", TimeUnit.NANOSECONDS);
+
   /** March 1973. */
-  private static final long SMALL_BELOW = 100_000_000_000L;
+  static final long SMALL_BELOW = 100_000_000_000L;
 
   private static final long SECOND = 1000;
   private static final long HOUR = 3600 * SECOND;
@@ -67,21 +75,19 @@ public final class TimeUnitCheck {
   /** The units in which the round times are dates. Dates would all have the same one. */
   private final Set<Reading> readingsOfRound = new HashSet<>();
 
-  private final boolean takesRoundTimes;
   private final Function<Reading, String> advice;
 
   /** For the rows of streams. */
   public TimeUnitCheck() {
-    this(false, reading -> reading.advice + ", or give --time-unit ms if it is right");
+    this(reading -> reading.advice + ", or give --time-unit ms if it is right");
   }
 
   /** For one column of a table, which may also hold lengths of time. */
-  static TimeUnitCheck ofTableColumn(boolean wallClock) {
-    return new TimeUnitCheck(!wallClock, _ -> SPELL_IT + ", or put `ms` after it if it is right");
+  static TimeUnitCheck ofTableColumn() {
+    return new TimeUnitCheck(_ -> SPELL_IT + ", or put `ms` after it if it is right");
   }
 
-  private TimeUnitCheck(boolean takesRoundTimes, Function<Reading, String> advice) {
-    this.takesRoundTimes = takesRoundTimes;
+  private TimeUnitCheck(Function<Reading, String> advice) {
     this.advice = advice;
   }
 
@@ -117,9 +123,14 @@ public final class TimeUnitCheck {
         && canVouch
         && time > 0
         && time < SMALL_BELOW) {
-      plainlySmall++;
-      greatestPlainlySmall = Math.max(greatestPlainlySmall, time);
+      vouchBy(time);
     }
+  }
+
+  /** Counts a small time that is known to be milliseconds. */
+  void vouchBy(long time) {
+    plainlySmall++;
+    greatestPlainlySmall = Math.max(greatestPlainlySmall, time);
   }
 
   /** Once a file has passed. Its small times still vouch for those of the next. */
@@ -140,7 +151,7 @@ public final class TimeUnitCheck {
   private boolean holds(Excuse excuse) {
     return switch (excuse) {
       case NONE -> false;
-      case ROUND -> takesRoundTimes || plainlySmall > 0 || readingsOfRound.size() > 1;
+      case ROUND -> plainlySmall > 0 || readingsOfRound.size() > 1;
       case SMALL -> 10 * plainlySmall >= doubtful && 3 * greatestPlainlySmall >= greatestDoubtful;
     };
   }

@@ -198,12 +198,15 @@ class FactsTest {
   void aRecordMayBeFramedOrMarked() throws IOException {
     var fields = new Fields(SCAN);
     for (String prefix : List.of("", "\0\0\0\0\7", "\uFEFF")) {
-      assertThat(fields.json(JsonRecord.read((prefix + FACT).getBytes(UTF_8), fields)))
+      assertThat(
+              fields.json(
+                  JsonRecord.read((prefix + FACT).getBytes(UTF_8), fields, TimeUnit.MILLISECONDS)))
           .isEqualTo(FACT);
     }
     assertThatThrownBy(() -> JsonRecord.text(new byte[] {0, 0, 0, 0, -56, 4, 'd', '0'}))
         .hasMessageContaining("schema registry");
-    assertThatThrownBy(() -> JsonRecord.read((FACT + FACT).getBytes(UTF_8), fields))
+    assertThatThrownBy(
+            () -> JsonRecord.read((FACT + FACT).getBytes(UTF_8), fields, TimeUnit.MILLISECONDS))
         .hasMessageContaining("not one JSON object");
   }
 

@@ -107,7 +107,7 @@ class TablesTest {
             new ByteArrayInputStream(text.getBytes(UTF_8)),
             List.of(columns),
             hint,
-            Optional.of(TableTimeCheck.ofFleet(true)));
+            Optional.of(new TableTimeCheck()));
     var read = new ArrayList<String>();
     for (Row row = rows.next(); row != null; row = rows.next()) {
       read.add(IntStream.range(0, columns.length).mapToObj(row::value).toList().toString());

@@ -2,6 +2,7 @@ package dev.tallymark.connect;
 
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Refused;
+import dev.tallymark.input.TimeUnitCheck;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,6 +107,13 @@ final class KafkaSourceCommand implements Callable<Integer> {
   private List<String> ignored = new ArrayList<>();
 
   @Option(
+      names = "--time-unit",
+      paramLabel = "UNIT",
+      description =
+          "Of the facts' times that are written as numbers: s, ms, us or ns. Default: ms, and numbers that look like another unit are refused.")
+  private Optional<String> timeUnit = Optional.empty();
+
+  @Option(
       names = "--group",
       paramLabel = "ID",
       description =
@@ -116,6 +125,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Optional<TimeUnit> unit = timeUnit.map(TimeUnitCheck.UNITS_BY_NAME::get);
+    if (timeUnit.isPresent() && unit.isEmpty()) {
+      throw new Stop("--time-unit is s, ms, us or ns.");
+    }
     DepotClient client = fleet.depot(depot);
     List<String> named =
         Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
@@ -144,7 +157,8 @@ final class KafkaSourceCommand implements Callable<Integer> {
             topics);
     var readers = new LinkedHashMap<String, RecordReader>();
     streams.forEach(
-        (topic, stream) -> readers.put(topic, new RecordReader(client, schema, stream, ignored)));
+        (topic, stream) ->
+            readers.put(topic, new RecordReader(client, schema, stream, ignored, unit)));
     var delivery =
         new Delivery(
             client.source(),

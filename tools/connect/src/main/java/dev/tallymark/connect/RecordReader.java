@@ -8,13 +8,16 @@ import dev.tallymark.input.Field;
 import dev.tallymark.input.Fields;
 import dev.tallymark.input.IsoTime;
 import dev.tallymark.input.JsonRecord;
+import dev.tallymark.input.RecordTimeCheck;
 import dev.tallymark.input.Row;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +51,8 @@ final class RecordReader {
   private final Fields fields;
   private final int owner;
   private final int clock;
+  private final Optional<TimeUnit> unit;
+  private final RecordTimeCheck times;
 
   // These two are of the batch that is being read.
   private boolean askedForColumns;
@@ -55,7 +60,15 @@ final class RecordReader {
 
   private long latestMark = Long.MIN_VALUE;
 
-  RecordReader(DepotClient depot, JsonNode schema, String stream, List<String> ignored) {
+  /** With no {@code unit}, numbers are milliseconds, unless they look like something else. */
+  RecordReader(
+      DepotClient depot,
+      JsonNode schema,
+      String stream,
+      List<String> ignored,
+      Optional<TimeUnit> unit) {
+    this.unit = unit;
+    times = new RecordTimeCheck(followsTimeOfDay(schema), schema.path("greatest_close").asLong(0));
     this.depot = depot;
     this.stream = stream;
     depotName = schema.path("depot").asString();
@@ -85,9 +98,12 @@ final class RecordReader {
 
   private Content fact(byte[] value) throws IOException {
     try {
-      Row row = JsonRecord.read(value, fields);
+      Row row = JsonRecord.read(value, fields, unit.orElse(TimeUnit.MILLISECONDS));
       if (row.value(owner) instanceof String name && !name.equals(depotName)) {
         return new Bad("It is another depot's fact, and this is " + depotName + ".");
+      }
+      if (unit.isEmpty()) {
+        times.require(row, fields, clock);
       }
       if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
         return new Bad("Its clock is more than 2^53 ms from 1970.");
@@ -103,16 +119,21 @@ final class RecordReader {
   }
 
   private Content mark(Header header) throws InterruptedException {
-    OptionalLong time = time(header.value() == null ? "" : new String(header.value(), UTF_8));
+    String text = header.value() == null ? "" : new String(header.value(), UTF_8);
+    OptionalLong time = time(text);
     if (time.isEmpty()) {
       return new Bad("A mark's header is a time, in decimal milliseconds or ISO 8601.");
     }
+    boolean isSure =
+        unit.equals(Optional.of(TimeUnit.MILLISECONDS)) || IsoTime.parse(text).isPresent();
+    if (!isSure && !times.passes(time.getAsLong())) {
+      return new Bad(
+          "The mark looks like a date in another unit than milliseconds. Write it as in 2027-01-04T09:30:00Z, or give --time-unit ms if it is right.");
+    }
     if (time.getAsLong() > latestMark && !askedForTime) {
       askedForTime = true;
-      boolean followsTimeOfDay =
-          DepotRetries.get(depot::schema).path("fleet_clock").asString("").equals("wall");
       latestMark =
-          followsTimeOfDay
+          followsTimeOfDay(DepotRetries.get(depot::schema))
               ? DepotRetries.get(depot::clock).required("now").longValue() + MAX_AHEAD.toMillis()
               : Long.MAX_VALUE;
     }
@@ -120,6 +141,10 @@ final class RecordReader {
     return time.getAsLong() > latestMark
         ? new Bad("The mark is over a day ahead of the depot's time.")
         : new Mark(time.getAsLong());
+  }
+
+  private static boolean followsTimeOfDay(JsonNode schema) {
+    return schema.path("fleet_clock").asString("").equals("wall");
   }
 
   private static OptionalLong time(String text) {

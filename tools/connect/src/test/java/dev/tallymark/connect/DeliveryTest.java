@@ -138,7 +138,9 @@ class DeliveryTest {
     Optional<Outlet> outlet = Optional.of(new Outlet(rejects, "rejects")).filter(_ -> hasRejects);
     new Delivery(
             depot.source(), progress, _ -> progress.heldByDepot(), DepotClient.Late.DROP, outlet)
-        .deliver("s", new RecordReader(depot, depot.schema(), "s", ignored).read(batch));
+        .deliver(
+            "s",
+            new RecordReader(depot, depot.schema(), "s", ignored, Optional.empty()).read(batch));
   }
 
   private Reply reply(Request request) {

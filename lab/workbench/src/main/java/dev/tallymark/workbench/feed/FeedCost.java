@@ -132,7 +132,7 @@ public final class FeedCost {
     Path statics = Files.createDirectories(directory.resolve("static"));
     TrafficFiles.writeStatics(statics, new Traffic(PROFILE).geography());
     var genesis =
-        new Genesis(schema, Inputs.statics(schema, statics, false), OptionalLong.empty(), founded);
+        new Genesis(schema, Inputs.statics(schema, statics), OptionalLong.empty(), founded);
     var fleet =
         new Fleet(
             workload.programs().size(),

@@ -85,13 +85,12 @@ public final class Inputs {
   }
 
   /** A relation with no file is empty. */
-  public static Map<String, List<byte[]>> statics(Schema schema, Path directory, boolean wallClock)
+  public static Map<String, List<byte[]>> statics(Schema schema, Path directory)
       throws IOException {
     try {
       return schema.statics().isEmpty()
           ? Map.of()
-          : TableFiles.readAll(
-              directory, schema, () -> Optional.of(TableTimeCheck.ofFleet(wallClock)));
+          : TableFiles.readAll(directory, schema, () -> Optional.of(new TableTimeCheck()));
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

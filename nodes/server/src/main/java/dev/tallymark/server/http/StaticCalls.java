@@ -65,8 +65,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     Exchange exchange = session.exchange();
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-    StaticTable.Rows rows =
-        rows(text, named(exchange), headerHint(exchange), TableTimeCheck.ofFleet(wallClock));
+    StaticTable.Rows rows = rows(text, named(exchange), headerHint(exchange), new TableTimeCheck());
     var request =
         new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
     if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {

@@ -152,8 +152,7 @@ final class FleetOptions {
           "--static must name a directory, with REL.facts for each static relation.");
     }
     if (statics != null) {
-      Map<String, List<byte[]>> tables =
-          Inputs.statics(checked, statics, clock != ClockKind.manual);
+      Map<String, List<byte[]>> tables = Inputs.statics(checked, statics);
       for (Relation relation : checked.statics()) {
         Path file = FactFiles.path(statics, relation);
         if (!Files.exists(file)) {

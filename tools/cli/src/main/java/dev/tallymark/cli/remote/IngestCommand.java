@@ -1,6 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
+import dev.tallymark.input.TimeUnitCheck;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,16 +38,6 @@ public final class IngestCommand extends RemoteCommand {
   private static final int BATCHES_IN_FLIGHT = 3;
 
   private static final Duration MOST_AHEAD = Duration.ofDays(1);
-  private static final Map<String, TimeUnit> UNITS =
-      Map.of(
-          "s",
-          TimeUnit.SECONDS,
-          "ms",
-          TimeUnit.MILLISECONDS,
-          "us",
-          TimeUnit.MICROSECONDS,
-          "ns",
-          TimeUnit.NANOSECONDS);
 
   @Parameters(index = "0", arity = "0..1", paramLabel = "STREAM", description = "Such as scan.")
   private String stream = "";
@@ -230,13 +220,13 @@ public final class IngestCommand extends RemoteCommand {
     if (delimiter != null && !delimiter.matches("tab|[^\"\\r\\n]")) {
       throw Failure.usage("A delimiter is one character other than a quote, or tab.");
     }
-    if (timeUnit != null && !UNITS.containsKey(timeUnit)) {
+    if (timeUnit != null && !TimeUnitCheck.UNITS_BY_NAME.containsKey(timeUnit)) {
       throw Failure.usage("--time-unit is s, ms, us or ns.");
     }
     return new StreamFiles.Options(
         Optional.ofNullable(delimiter).map(one -> one.equals("tab") ? '\t' : one.charAt(0)),
         ignored,
-        Optional.ofNullable(timeUnit).map(UNITS::get));
+        Optional.ofNullable(timeUnit).map(TimeUnitCheck.UNITS_BY_NAME::get));
   }
 
   /** Reads the files through once, so that nothing is stored if any line of them is bad. */
