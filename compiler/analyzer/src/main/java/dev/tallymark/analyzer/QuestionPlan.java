@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 
 /**
  * The plan of a one-off question.
@@ -18,8 +19,10 @@ import java.util.OptionalLong;
  * @param covered says which answers it gives. It is what was asked for, unless facts have expired.
  */
 public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
-  /** A window that is rounded to buckets can take several steps to leave the expired facts. */
-  private static final int MAX_STEPS = 12;
+  private static final int GROWTH = 16;
+
+  /** These bring a start to within a sixteenth of a bucket of the earliest that will do. */
+  private static final int HALVINGS = 8;
 
   /**
    * Plans for as many of these answers as the facts after {@code expiredThrough} can give. If they
@@ -58,18 +61,28 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
     if (expiredThrough == Time.NEVER || firstRead(analysis, asked) > expiredThrough) {
       return asked;
     }
-    long start = Math.max(asked.start(), expiredThrough);
-    for (int step = 0; step < MAX_STEPS && start <= LookBack.LAST_CLOCK; step++) {
-      var later = new StartPoint(start, asked.since(), asked.scope());
-      long first = firstRead(analysis, later);
+    LongFunction<StartPoint> at = start -> new StartPoint(start, asked.since(), asked.scope());
+    long tooEarly = Math.max(asked.start(), expiredThrough);
+    long start = tooEarly;
+    for (long leastStep = 1; start <= LookBack.LAST_CLOCK; leastStep *= GROWTH) {
+      long first = firstRead(analysis, at.apply(start));
       if (first > expiredThrough) {
-        return later;
+        // The first step is exact for a window of a fixed length. Buckets need more.
+        for (int i = 0; leastStep > GROWTH && i < HALVINGS; i++) {
+          long middle = tooEarly + (start - tooEarly) / 2;
+          if (firstRead(analysis, at.apply(middle)) > expiredThrough) {
+            start = middle;
+          } else {
+            tooEarly = middle;
+          }
+        }
+        return at.apply(start);
       }
       if (first <= asked.firstFact()) {
         break;
       }
-      // The first step is exact for a window of a fixed length. Later ones grow.
-      start += (expiredThrough + 1 - first) << Math.max(0, 2 * (step - 1));
+      tooEarly = start;
+      start += Math.max(expiredThrough + 1 - first, leastStep);
     }
     // It reads everything. If it waits for nothing, then fewer facts give only true answers.
     return analysis.points().stream().noneMatch(Analysis.Waits.class::isInstance)

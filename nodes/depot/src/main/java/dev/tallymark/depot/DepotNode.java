@@ -74,7 +74,7 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
     host.network().watchHangUps(this::hungUp);
-    LogEndReplies.serve(host, catalog, committed);
+    LogEndReplies.serve(host, catalog, committed, log.index());
     RevisionReport.serve(
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
     catalog.watch(_ -> catalogChanged());

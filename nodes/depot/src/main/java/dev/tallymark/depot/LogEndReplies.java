@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.FactIndex;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
@@ -11,14 +12,16 @@ import java.util.List;
 final class LogEndReplies {
   private LogEndReplies() {}
 
-  static void serve(Host host, Catalog catalog, CommittedLog log) {
+  static void serve(Host host, Catalog catalog, CommittedLog log, FactIndex index) {
     host.network()
         .listen(
             Topic.LOG_END,
             (from, body) -> {
-              long round = LogEnd.decodeRequest(body);
+              var asked = LogEnd.Request.decode(body);
               if (log.leads() && catalog.current().tallies().contains(from)) {
-                host.network().send(from, Topic.LOG_END, endOf(log, round).encode());
+                LogEnd end = endOf(log, asked.round());
+                LogEnd reply = asked.wantsOldest() ? end.withOldest(index.oldestClock()) : end;
+                host.network().send(from, Topic.LOG_END, reply.encode());
               }
             });
   }

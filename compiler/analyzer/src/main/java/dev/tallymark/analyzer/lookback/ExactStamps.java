@@ -28,9 +28,13 @@ import java.util.Map;
  * fact, a tick or a need which is as late as that bound.
  */
 public final class ExactStamps {
+  /** A longer chain of relations could overflow the stack, so nothing is shown of it. */
+  private static final int MAX_DEPTH = 400;
+
   private final Analysis analysis;
   private final Needs needs;
   private final Map<String, Boolean> known = new HashMap<>();
+  private int depth;
 
   public ExactStamps(Analysis analysis) {
     this.analysis = analysis;
@@ -48,8 +52,10 @@ public final class ExactStamps {
       return true;
     }
     // A relation that is met again while it is being judged is recursive, and counts as inexact.
-    if (known.putIfAbsent(name, false) == null) {
+    if (known.putIfAbsent(name, false) == null && depth < MAX_DEPTH) {
+      depth++;
       known.put(name, needs.dependencies().rules(name).stream().allMatch(this::reachesBound));
+      depth--;
     }
     return requireNonNull(known.get(name));
   }

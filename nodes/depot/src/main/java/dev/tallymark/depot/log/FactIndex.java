@@ -182,6 +182,12 @@ public final class FactIndex {
     return new Mark(through, last.count() + closing.items());
   }
 
+  /** The earliest clock of a fact that it knows. */
+  public OptionalLong oldestClock() {
+    catchUp();
+    return Arrays.stream(trees).flatMapToLong(tree -> tree.firstClock().stream()).min();
+  }
+
   /** No fact that it has counted has a later clock. */
   public long newestClock() {
     return Arrays.stream(newest).max().orElse(Time.NEVER);

@@ -195,7 +195,7 @@ final class IndexPage {
     return new In(encoded).index();
   }
 
-  private Key keyOf(int item) {
+  Key keyOf(int item) {
     return new Key(words[2 * item], Fingerprints.leadingByte(fingerprints[item]));
   }
 

@@ -8,6 +8,7 @@ import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One stream's index pages, with a write-back cache. The pages are the leaves of a B-tree, and the
@@ -55,6 +56,19 @@ final class PageTree {
     IndexPage page = cached.get(lastFound);
     page.used = true;
     return page;
+  }
+
+  /** Empty if there is no item. */
+  OptionalLong firstClock() {
+    IndexPage page = pageFor(Long.MIN_VALUE, Fingerprints.MAX_LEADING_BYTE);
+    while (page.size() == 0 && !page.upper.equals(Key.LAST)) {
+      Key end = page.upper;
+      page =
+          end.equals(Key.endOf(end.clock()))
+              ? pageFor(end.clock() + 1, 0)
+              : pageFor(end.clock(), end.leadingByte() + 1);
+    }
+    return page.size() == 0 ? OptionalLong.empty() : OptionalLong.of(page.keyOf(0).clock());
   }
 
   void insert(long clock, int fingerprint, long position) {

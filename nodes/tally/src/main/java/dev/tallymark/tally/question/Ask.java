@@ -78,6 +78,7 @@ public final class Ask {
 
   private final Caller caller;
   private final Source source;
+  private final KeptFacts kept;
 
   /** Whom the ledgers and the caps charge. Only {@link QuestionName#ASK} discloses by a lookup. */
   private final String account;
@@ -101,6 +102,10 @@ public final class Ask {
   private final Guesses underACap;
 
   private final StartPoint covered;
+
+  /** Where its runs begin. That is later if it has ticks from before the first fact. */
+  private final StartPoint first;
+
   private final List<Relation> outputs;
 
   /** The logs of the depots that gave no reply, and are known to have closed far enough. */
@@ -123,6 +128,8 @@ public final class Ask {
       Caller caller, Source source, Optional<StartPoint> start, OptionalLong end, Options options) {
     this.caller = caller;
     this.source = source;
+    boolean givesSince = start.filter(it -> it.since().isPresent()).isPresent();
+    kept = givesSince ? KeptFacts.WITHOUT_LOST_SITES : KeptFacts.OF_EVERY_SITE;
     // It may read a stream or a table that another node has just added.
     requireConfirmed(caller);
     Optional<Deployment> schemaOf =
@@ -167,12 +174,15 @@ public final class Ask {
     long lastChange = through > asked.start() ? through - 1 : asked.start();
     List<Timeline.Period> versions =
         dividing(() -> divider.underEachTable(text, statics, Time.NEVER, lastChange)).periods();
-    StartPoint first =
+    StartPoint wanted =
         start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
-    versions.stream().filter(one -> divider.owesAfter(one, first.start())).forEach(later::add);
+    boolean wantsAll = wanted.equals(StartPoint.BEGINNING);
+    StartPoint from = wantsAll ? FirstTick.startOf(caller, analysis, through) : wanted;
+    versions.stream().filter(one -> divider.owesAfter(one, from.start())).forEach(later::add);
     period = tenureOf(later.element());
-    run = run(startOf(later.remove(), first), ahead);
-    covered = run.covered();
+    run = run(startOf(later.remove(), from), ahead);
+    first = run.covered();
+    covered = from.equals(wanted) ? first : wanted;
     outputs = run.outputs();
   }
 
@@ -194,7 +204,8 @@ public final class Ask {
         .map(plan -> new Lookup(plan, QuestionName.ASK, OptionalLong.empty()))
         .flatMap(
             lookup ->
-                RunningLookup.fetch(caller, lookup, 0).map(got -> new Fetched(lookup.plan(), got)));
+                RunningLookup.fetch(caller, kept, lookup, 0)
+                    .map(got -> new Fetched(lookup.plan(), got)));
   }
 
   private Result<Analysis> analyze(Schema schema, StartPoint start) {
@@ -288,7 +299,7 @@ public final class Ask {
       return new Question.Batch(answers, batch.state());
     }
     period = tenureOf(later.element());
-    run = run(startOf(later.remove(), covered), Optional.empty());
+    run = run(startOf(later.remove(), first), Optional.empty());
     return new Question.Batch(answers, new Question.Running(period.from()));
   }
 
@@ -338,11 +349,10 @@ public final class Ask {
     StartPoint first = StartPoint.BEGINNING;
     for (Timeline.Period version : versions) {
       if (expiredThrough != Time.NEVER && divider.owesAfter(version, first.start())) {
-        StartPoint kept = plans.covered(startOf(version, first), expiredThrough);
-        boolean isWhole = kept.start() == Math.max(first.start(), version.tenure().from());
+        StartPoint own = plans.covered(startOf(version, first), expiredThrough);
+        boolean isWhole = own.start() == Math.max(first.start(), version.tenure().from());
         long over = Math.max(version.tenure().until(), expiredThrough);
-        first =
-            new StartPoint(isWhole ? first.start() : Math.min(kept.start(), over), kept.since());
+        first = new StartPoint(isWhole ? first.start() : Math.min(own.start(), over), own.since());
       }
     }
     return first;
@@ -380,8 +390,8 @@ public final class Ask {
             .filter(
                 fetched -> fetched.plan.equals(plan) && fetched.replies.logs().silent().isEmpty())
             .map(Fetched::replies)
-            .or(() -> RunningLookup.fetch(caller, lookup, 0));
-    return new RunningLookup(caller, lookup, replies, deploy);
+            .or(() -> RunningLookup.fetch(caller, kept, lookup, 0));
+    return new RunningLookup(caller, kept, lookup, replies, deploy);
   }
 
   private RunningQuestion deploy(Caller.Accepted plan) {
@@ -396,13 +406,13 @@ public final class Ask {
       throw noReplyFrom(needed);
     }
     return RunningQuestion.start(
-        caller, account, source.text(), plan, OptionalLong.of(period.until()));
+        caller, kept, account, source.text(), plan, OptionalLong.of(period.until()));
   }
 
   /** A table that was replaced by the start gave its answers from tables alone before that. */
   private boolean isOwed(long stamp) {
     return stamp == Time.NEVER
-        ? later.isEmpty() || covered.start() < later.element().tenure().from()
+        ? later.isEmpty() || first.start() < later.element().tenure().from()
         : period.includes(stamp);
   }
 
@@ -422,7 +432,7 @@ public final class Ask {
   }
 
   /** Those whose closes its {@code progress} goes by. */
-  private static List<Integer> streamsOf(Analysis analysis) {
+  static List<Integer> streamsOf(Analysis analysis) {
     Set<String> used =
         analysis.needs().dependencies().beneath(analysis.program().outputs(), _ -> false);
     var schema = analysis.program().schema();

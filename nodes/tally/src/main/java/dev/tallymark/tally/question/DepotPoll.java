@@ -62,7 +62,8 @@ final class DepotPoll<Q, R> {
 
   /** Asks for nothing but the ends. */
   enum Ends implements Protocol<Ends, LogEnd> {
-    ALONE;
+    ALONE,
+    WITH_OLDEST;
 
     private static final long SPACING_MILLIS = 25;
 
@@ -73,7 +74,7 @@ final class DepotPoll<Q, R> {
 
     @Override
     public byte[] encode(long round, Fleet fleet, List<Ends> requests) {
-      return LogEnd.encodeRequest(round);
+      return new LogEnd.Request(round, requests.contains(WITH_OLDEST)).encode();
     }
 
     @Override

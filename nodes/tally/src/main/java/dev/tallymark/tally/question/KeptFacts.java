@@ -1,22 +1,27 @@
 package dev.tallymark.tally.question;
 
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
-import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import java.util.Optional;
 
 /** Refuses a question that would take expired or written-off facts for absent (I8). */
-final class KeptFacts {
-  private KeptFacts() {}
+public enum KeptFacts {
+  OF_EVERY_SITE,
 
-  static void require(Fleet fleet, String account, LookBack lookBack) {
+  /**
+   * For a caller who has given a {@code since}. One that the planner has worked out is no consent.
+   * And for a probe, which explains answers that have been given, and names the lost sites.
+   */
+  WITHOUT_LOST_SITES;
+
+  void require(Fleet fleet, LookBack lookBack) {
     long firstRead = lookBack.earliest();
-    // A probe explains answers that have been given, and its reply names the lost sites.
     Optional<MissingFacts> missing =
-        account.equals(QuestionName.ASK)
-            ? MissingFacts.ofNewProgram(fleet, firstRead, lookBack.startPoint())
+        this == OF_EVERY_SITE
+            ? MissingFacts.ofNewProgram(fleet, firstRead, StartPoint.BEGINNING)
             : MissingFacts.ofRun(fleet, fleet.version() + 1, firstRead);
     if (missing.isPresent()) {
       throw new QuestionFailed(

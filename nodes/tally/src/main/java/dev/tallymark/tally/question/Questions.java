@@ -116,6 +116,11 @@ public final class Questions {
     depots.ask(DepotPoll.Ends.ALONE, polled -> done.accept(polled.logs()));
   }
 
+  /** The same, with each depot's oldest fact. */
+  void pollOldest(Consumer<DepotLogs> done) {
+    depots.ask(DepotPoll.Ends.WITH_OLDEST, polled -> done.accept(polled.logs()));
+  }
+
   Lookups lookups() {
     return lookups;
   }

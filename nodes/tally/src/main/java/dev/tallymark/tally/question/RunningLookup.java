@@ -62,7 +62,7 @@ public final class RunningLookup implements QuestionRun {
   }
 
   private final Caller caller;
-
+  private final KeptFacts kept;
   private final Supplier<QuestionRun> deploy;
   private final Queue<Tally.Answer> unread = new ArrayDeque<>();
 
@@ -76,22 +76,28 @@ public final class RunningLookup implements QuestionRun {
   private int triesForCloses;
 
   /** The node's copy of the catalog must have been confirmed since the call began. */
-  public RunningLookup(Caller caller, Lookup lookup, Supplier<QuestionRun> deploy) {
-    this(caller, lookup, fetch(caller, lookup, 0), deploy);
+  public RunningLookup(Caller caller, KeptFacts kept, Lookup lookup, Supplier<QuestionRun> deploy) {
+    this(caller, kept, lookup, fetch(caller, kept, lookup, 0), deploy);
   }
 
   /** With replies that have been {@linkplain #fetch fetched} already. */
   RunningLookup(
-      Caller caller, Lookup lookup, Optional<DepotReplies> replies, Supplier<QuestionRun> deploy) {
+      Caller caller,
+      KeptFacts kept,
+      Lookup lookup,
+      Optional<DepotReplies> replies,
+      Supplier<QuestionRun> deploy) {
     this.caller = caller;
+    this.kept = kept;
     this.lookup = lookup;
     this.deploy = deploy;
     state = after(replies, 1);
   }
 
   /** Empty if the lookup cannot be sent. Throws if it would read facts that are gone. */
-  static Optional<DepotReplies> fetch(Caller caller, Lookup lookup, long pauseMillis) {
-    KeptFacts.require(caller.fleet(), lookup.account(), lookup.plan().lookBack());
+  static Optional<DepotReplies> fetch(
+      Caller caller, KeptFacts kept, Lookup lookup, long pauseMillis) {
+    kept.require(caller.fleet(), lookup.plan().lookBack());
     Optional<DepotReplies> replies =
         lookup
             .request(caller.author())
@@ -101,8 +107,7 @@ public final class RunningLookup implements QuestionRun {
                         (node, done) ->
                             node.tally().questions().lookups().send(request, pauseMillis, done)));
     // A site that was written off meanwhile has not been asked.
-    replies.ifPresent(
-        got -> KeptFacts.require(got.fleet(), lookup.account(), lookup.plan().lookBack()));
+    replies.ifPresent(got -> kept.require(got.fleet(), lookup.plan().lookBack()));
     return replies;
   }
 
@@ -140,7 +145,7 @@ public final class RunningLookup implements QuestionRun {
     }
     if (answers.isEmpty() && state instanceof Asking(int tries)) {
       long pause = Math.min(tries * PAUSE_MILLIS_A_TRY, LONGEST_PAUSE_MILLIS);
-      state = after(fetch(caller, lookup, pause), tries + 1);
+      state = after(fetch(caller, kept, lookup, pause), tries + 1);
     }
     return new Question.Batch(answers, new Question.Running(Time.NEVER));
   }

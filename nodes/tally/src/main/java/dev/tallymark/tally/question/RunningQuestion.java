@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 public final class RunningQuestion implements QuestionRun {
   private final Caller caller;
   private final Question question;
-  private final String account;
+  private final KeptFacts kept;
 
   // The plan itself is let go, since it may be large and the question may wait for long.
   private final LookBack lookBack;
@@ -23,10 +23,10 @@ public final class RunningQuestion implements QuestionRun {
   private final List<Relation> outputs;
   private final boolean mayWaitLonger;
 
-  private RunningQuestion(Caller caller, Question question, String account, QuestionPlan plan) {
+  private RunningQuestion(Caller caller, Question question, KeptFacts kept, QuestionPlan plan) {
     this.caller = caller;
     this.question = question;
-    this.account = account;
+    this.kept = kept;
     lookBack = plan.compiled().lookBack();
     covered = plan.covered();
     outputs = plan.compiled().plan().outputs();
@@ -35,10 +35,15 @@ public final class RunningQuestion implements QuestionRun {
 
   /** It ends when the caller goes away, if it has not been closed before. */
   public static RunningQuestion start(
-      Caller caller, String account, String source, Caller.Accepted plan, OptionalLong through) {
+      Caller caller,
+      KeptFacts kept,
+      String account,
+      String source,
+      Caller.Accepted plan,
+      OptionalLong through) {
     Change.AddProgram change =
         new Change.AddProgram("", source, Time.NEVER, false, caller.author()).with(plan.compiled());
-    KeptFacts.require(caller.fleet(), account, plan.compiled().lookBack());
+    kept.require(caller.fleet(), plan.compiled().lookBack());
     var request =
         new Questions.Request(
             account,
@@ -53,7 +58,7 @@ public final class RunningQuestion implements QuestionRun {
               node.atEnd().accept(() -> questions.close(opened, () -> {}));
               done.accept(opened);
             });
-    return new RunningQuestion(caller, question, account, plan.plan());
+    return new RunningQuestion(caller, question, kept, plan.plan());
   }
 
   @Override
@@ -80,7 +85,7 @@ public final class RunningQuestion implements QuestionRun {
     close();
     throw switch (cause) {
       case REFUSED -> {
-        KeptFacts.require(caller.fleet(), account, lookBack);
+        kept.require(caller.fleet(), lookBack);
         yield new QuestionFailed(
             QuestionFailed.Kind.REFUSED,
             "The catalog has no room for this question. Delete some programs first.");

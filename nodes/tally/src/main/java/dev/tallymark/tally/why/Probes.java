@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.question.KeptFacts;
 import dev.tallymark.tally.question.Lookup;
 import dev.tallymark.tally.question.Question;
 import dev.tallymark.tally.question.QuestionRun;
@@ -96,14 +97,23 @@ record Probes(
         () -> {
           Caller.Accepted plan =
               caller.accept(source, localWork, layout -> settings.plan(probe, layout));
-          return RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
+          return RunningQuestion.start(
+              caller,
+              KeptFacts.WITHOUT_LOST_SITES,
+              program.name(),
+              text,
+              plan,
+              OptionalLong.empty());
         };
     if (isDeployed
         && caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
       return new RunningLookup(
-          caller, new Lookup(plan, program.name(), OptionalLong.empty()), deploy);
+          caller,
+          KeptFacts.WITHOUT_LOST_SITES,
+          new Lookup(plan, program.name(), OptionalLong.empty()),
+          deploy);
     }
     return deploy.get();
   }

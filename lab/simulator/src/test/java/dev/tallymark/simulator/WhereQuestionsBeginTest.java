@@ -1,0 +1,126 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.oracle.Fact;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Questions that name no start, where facts begin late, have expired or are written off. */
+class WhereQuestionsBeginTest {
+  private static final long HOUR = 3_600_000;
+  private static final long DAY = 24 * HOUR;
+  private static final long IN_2024 = 20_000 * DAY;
+  private static final String[] ALL = {"d000", "d001", "d002"};
+  private static final String QUIET =
+      ".decl o(w: time) .output o o(w) :- tick(1d, w), !{ scan{at: t}, w <= t, t < w + 1d }.";
+
+  private final QuestionFleet fleet =
+      new QuestionFleet(
+          1, ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)", Map.of(), 2);
+
+  @Test
+  void ticksBeginAtTheFleetsFirstFact() {
+    fleet.closeAll(IN_2024 - 9 * DAY, ALL);
+    assertThat(ask(QUIET)).hasSize(0);
+    scan("d000", IN_2024 + 3 * DAY);
+    scan("d001", IN_2024 + 2 * DAY);
+    scan("d001", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 4 * DAY - 1, ALL);
+    assertThat(ask(QUIET)).containsExactly(List.of("o", IN_2024 + DAY));
+    assertThat(ask(QUIET, StartPoint.at(IN_2024 - 2 * DAY))).hasSize(3);
+  }
+
+  @Test
+  void aSilentDepotMayHaveTheFirstFact() {
+    scan("d000", IN_2024 + 2 * DAY);
+    scan("d001", IN_2024);
+    fleet.closeAll(IN_2024 + 3 * DAY, ALL);
+    var _ = fleet.world.network().isolate(ScriptedFleet.site("d001"));
+    assertThatThrownBy(() -> fleet.start(QUIET, Optional.empty(), OptionalLong.of(IN_2024)))
+        .hasMessageContainingAll("d001", "`start`");
+  }
+
+  @Test
+  void aClockThatBeganIn1970TicksFromZero() {
+    scan("d000", 2 * DAY);
+    fleet.closeAll(3 * DAY - 1, ALL);
+    assertThat(ask(QUIET)).containsExactlyInAnyOrder(List.of("o", 0L), List.of("o", DAY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_", "\"P\""})
+  void aDateInTheRulesIsNoConsentToAWriteOff(String parcel) {
+    String dated =
+        ".decl o(t: time) .output o o(t) :- scan{parcel: %s, at: t}, t >= 1h.".formatted(parcel);
+    writeOffAfter(2 * HOUR);
+    assertThatThrownBy(() -> ask(dated)).hasMessageContaining("written off");
+    assertThat(ask(dated, StartPoint.hidingBefore(HOUR))).isEmpty();
+  }
+
+  @Test
+  void norIsAnExpiry() {
+    expireThrough(50 * HOUR);
+    writeOffAfter(200 * HOUR);
+    assertThatThrownBy(
+            () -> ask(".decl o(t: time) .output o o(t) :- scan(p, _, t), scan(p, _, u), u < t."))
+        .hasMessageContaining("written off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, DAY, 7 * DAY})
+  void countsBeginAtTheFirstWholeBucketIfFactsExpiredAtTheStartOfOne(long length) {
+    expireThrough(10 * length, 11 * length + 5, 12 * length + 5);
+    String counts =
+        """
+        .decl o(w: time, n: number) .output o
+        o(w, n) :- scan{at: t}, w = bucket(t, %d), n = count : { scan{at: u}, bucket(u, %d) = w }.
+        """;
+    assertThat(ask(counts.formatted(length, length)))
+        .containsExactlyInAnyOrder(List.of("o", 11 * length, 1L), List.of("o", 12 * length, 1L));
+  }
+
+  private void expireThrough(long time, long... laterScans) {
+    scan("d000", 1);
+    for (long at : laterScans) {
+      scan("d000", at);
+    }
+    fleet.closeAll(3 * time, ALL);
+    fleet.world.run(5_000);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * time), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(time, 2 * time));
+    fleet.world.run(5_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isEqualTo(time);
+  }
+
+  private void writeOffAfter(long time) {
+    fleet.deploy("any", ".decl o(t: time) .output o o(t) :- scan{at: t}.", StartPoint.at(time - 1));
+    scan("d001", time);
+    fleet.closeAll(time, ALL);
+    fleet.world.run(10_000);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(30_000);
+  }
+
+  private Set<List<Object>> ask(String source) {
+    return fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty()));
+  }
+
+  private Set<List<Object>> ask(String source, StartPoint start) {
+    return fleet.finish(fleet.start(source, Optional.of(start), OptionalLong.empty()));
+  }
+
+  private void scan(String depot, long at) {
+    fleet.play(new Fact("scan", depot, at, List.of("P", depot, at)));
+  }
+}
