@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +35,12 @@ final class PostgresCommand implements Callable<Integer> {
   private static final Duration QUIET = Duration.ofSeconds(5);
 
   /**
-   * The classes of SQLSTATE that trying again cannot mend: bad data, a constraint, a wrong or
-   * missing password, no such database or schema, and a missing right or column.
+   * The SQLSTATEs that trying again may mend: a connection that failed but was not rejected, a
+   * standby or an ended transaction, a conflict, a lack of resources, a lock, a shutdown, and
+   * faults of the server, a pool or the driver.
    */
-  private static final List<String> HOPELESS =
-      List.of("08004", "22", "23", "28", "3D", "3F", "42", "54");
+  private static final Pattern MAY_PASS =
+      Pattern.compile("(08(?!004)|25|40|53|55|57|58|72|99|XX)...");
 
   @Mixin private ProgramOptions programs;
 
@@ -97,7 +99,9 @@ final class PostgresCommand implements Callable<Integer> {
       } catch (SQLException e) {
         // That of a batch would quote the whole statement.
         String why = Objects.requireNonNullElse(e.getNextException(), e).getMessage();
-        if (HOPELESS.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
+        if (e.getSQLState() instanceof String state
+            && !state.isEmpty()
+            && !MAY_PASS.matcher(state).matches()) {
           throw new Stop("PostgreSQL refused: " + why);
         }
         LOG.warn("still trying PostgreSQL: {}", why);

@@ -1,12 +1,14 @@
 package dev.tallymark.connect;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -14,13 +16,15 @@ import picocli.CommandLine.Option;
 /** The programs that one sink serves. Each has a thread, so that none holds up or stops another. */
 final class ProgramOptions {
   private static final Logger LOG = LoggerFactory.getLogger(ProgramOptions.class);
-  private static final long REMINDER_SECONDS = 60;
+  private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
 
   interface Work {
     void serve(String program) throws IOException, InterruptedException;
   }
 
-  private record End(String program, Optional<Throwable> failure) {}
+  /** A program's work has begun again, or has ended. */
+  private record News(String program, boolean begun, Optional<Throwable> failure) {}
 
   @Option(
       names = "--program",
@@ -37,22 +41,30 @@ final class ProgramOptions {
     return names.stream().distinct().toList();
   }
 
-  /** Returns when the work of every program has ended, or then throws the first failure. */
+  /**
+   * Starts the work of a program again after a failure, as a supervisor does with a sink of one.
+   * Once none is at work, it throws the failure of one that waits for that, or returns.
+   */
   void serveEach(Work work) throws IOException, InterruptedException {
-    var ends = new LinkedBlockingQueue<End>();
+    var news = new LinkedBlockingQueue<News>();
     List<Thread> threads =
         names().stream()
-            .map(name -> Thread.ofVirtual().start(() -> ends.add(serve(name, work))))
+            .map(name -> Thread.startVirtualThread(() -> serve(name, work, news::add)))
             .toList();
     var failures = new LinkedHashMap<String, Throwable>();
     try {
       for (int running = threads.size(); running > 0; ) {
-        failures.forEach(
-            (name, failure) ->
-                LOG.error("{} has stopped, and the others go on{}", name, Connect.causes(failure)));
-        if (ends.poll(REMINDER_SECONDS, TimeUnit.SECONDS) instanceof End end) {
-          running--;
-          end.failure.ifPresent(failure -> failures.put(end.program, failure));
+        News next = news.take();
+        running += next.begun ? 1 : -1;
+        failures.remove(next.program);
+        if (next.failure.orElse(null) instanceof Throwable failure) {
+          failures.put(next.program, failure);
+          if (running > 0) {
+            LOG.error(
+                "{} has stopped, and will be tried again while the others go on{}",
+                next.program,
+                Connect.causes(failure));
+          }
         }
       }
     } finally {
@@ -67,12 +79,24 @@ final class ProgramOptions {
     }
   }
 
-  private static End serve(String program, Work work) {
+  private static void serve(String program, Work work, Consumer<News> tell) {
     try {
-      work.serve(program);
-      return new End(program, Optional.empty());
-    } catch (IOException | InterruptedException | RuntimeException | Error failure) {
-      return new End(program, Optional.of(failure));
+      for (Duration pause = FIRST_PAUSE; ; pause = pause.multipliedBy(2)) {
+        long began = System.nanoTime();
+        try {
+          work.serve(program);
+          tell.accept(new News(program, false, Optional.empty()));
+          return;
+        } catch (IOException | RuntimeException | Error failure) {
+          tell.accept(new News(program, false, Optional.of(failure)));
+        }
+        boolean ranWell = System.nanoTime() - began > LONGEST_PAUSE.toNanos();
+        pause = ranWell ? FIRST_PAUSE : Collections.min(List.of(pause, LONGEST_PAUSE));
+        Thread.sleep(pause);
+        tell.accept(new News(program, true, Optional.empty()));
+      }
+    } catch (InterruptedException e) {
+      tell.accept(new News(program, false, Optional.of(e)));
     }
   }
 }

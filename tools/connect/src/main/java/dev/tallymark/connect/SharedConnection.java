@@ -3,6 +3,7 @@ package dev.tallymark.connect;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,14 @@ final class SharedConnection {
 
   /** What a failed transaction has written must not be committed by the next. */
   synchronized <T> T inTurn(Connection used, Transaction<T> transaction) throws SQLException {
-    try {
+    try (Statement opening = used.createStatement()) {
+      // What follows the wait for a lock must see the work of the transaction that held it.
+      opening.execute("set transaction isolation level read committed;" + DeadSessions.SETTINGS);
       return transaction.run();
     } catch (SQLException | RuntimeException | Error failure) {
+      if (failure instanceof SQLException refusal) {
+        DeadSessions.endAfter(refusal, used);
+      }
       used.close();
       throw failure;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.client.Event;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -31,6 +32,8 @@ final class Webhook implements Sink {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
+
+  private record Reply(int status, HttpHeaders headers) {}
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -76,8 +79,7 @@ final class Webhook implements Sink {
     headers.forEach(request::setHeader);
     for (long most = FIRST_PAUSE_MILLIS; ; most = Math.min(2 * most, LONGEST_PAUSE_MILLIS)) {
       long pause = ThreadLocalRandom.current().nextLong(most / 2, most);
-      if (attempt(request.build()) instanceof HttpResponse<Void> reply) {
-        int status = reply.statusCode();
+      if (attempt(request.build()) instanceof Reply(int status, HttpHeaders replied)) {
         if (status / 100 == 2) {
           return;
         }
@@ -88,7 +90,7 @@ final class Webhook implements Sink {
                   + status
                   + ". Mend that and start again: the answer will be sent again.");
         }
-        pause = Math.max(pause, RetryAfter.of(reply.headers(), Instant.now()).toMillis());
+        pause = Math.max(pause, RetryAfter.of(replied, Instant.now()).toMillis());
         LOG.warn("the webhook replied {}: trying again in {} ms", status, pause);
       }
       Thread.sleep(pause);
@@ -96,13 +98,18 @@ final class Webhook implements Sink {
   }
 
   // A request's own timeout would not cover a reply whose body never ends.
-  private @Nullable HttpResponse<Void> attempt(HttpRequest request) throws InterruptedException {
+  private @Nullable Reply attempt(HttpRequest request) throws InterruptedException {
     var reply = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
     try {
-      return reply.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      var whole = reply.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return new Reply(whole.statusCode(), whole.headers());
     } catch (ExecutionException | TimeoutException e) {
-      LOG.warn(
-          "the webhook gave no reply: {}", Objects.requireNonNullElse(e.getCause(), e).toString());
+      String why = Objects.requireNonNullElse(e.getCause(), e).toString();
+      // Java's client tells of a 204 that has a body, as some servers send, only by these words.
+      if (why.contains("with 204 response")) {
+        return new Reply(204, HttpHeaders.of(Map.of(), (_, _) -> true));
+      }
+      LOG.warn("the webhook gave no reply: {}", why);
       return null;
     } finally {
       reply.cancel(true);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,21 @@ class ManyProgramsTest {
     assertThat(posted).hasSize(2).anyMatch(body -> body.contains("\"program\":\"b\""));
     assertThat(temp.resolve("cursor/a.cursor")).hasContent("2");
     assertThat(temp.resolve("cursor/b.cursor")).hasContent("2");
+  }
+
+  @Test
+  void aProgramThatHasStoppedIsStartedAgainWhileTheOthersRun() throws Exception {
+    var refusals = new AtomicInteger();
+    URI node =
+        node(
+            request -> {
+              if (request.target().contains("/a/")) {
+                return refusals.getAndIncrement() == 0 ? new Reply(404, "{}") : Reply.stream(ALL);
+              }
+              return Reply.stream(posted.isEmpty() ? "" : ALL);
+            });
+    assertThat(webhook(node, "--program=a,b")).isZero();
+    assertThat(posted).hasSize(2);
   }
 
   @Test

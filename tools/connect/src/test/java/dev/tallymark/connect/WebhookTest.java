@@ -1,5 +1,6 @@
 package dev.tallymark.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.tallymark.client.Event;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,8 +18,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class WebhookTest {
@@ -46,6 +52,32 @@ class WebhookTest {
     hook.send("missing", answer("P2", "a"));
     hook.send("another", answer("P1", "a"));
     assertThat(Set.copyOf(keys)).hasSize(3);
+  }
+
+  /** HTTP forbids these, so Java's own server cannot send them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Content-Length: 2\r\n\r\n{}", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"})
+  @Timeout(30)
+  void a204WithABodyIsTaken(String rest) throws Exception {
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var url = URI.create("http://localhost:" + listener.getLocalPort());
+      var hook = new Webhook(url, Optional.empty(), Map.of(), Duration.ofMinutes(1));
+      var sending =
+          new FutureTask<>(
+              () -> {
+                hook.send("missing", answer("P1", "a"));
+                return true;
+              });
+      Thread.startVirtualThread(sending);
+      try (var only = listener.accept()) {
+        assertThat(only.getInputStream().read()).isEqualTo('P');
+        only.getOutputStream().write(("HTTP/1.1 204 No Content\r\n" + rest).getBytes(UTF_8));
+        assertThat(sending.get()).isTrue();
+      } finally {
+        sending.cancel(true);
+      }
+    }
   }
 
   @Test

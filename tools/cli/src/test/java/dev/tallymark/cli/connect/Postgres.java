@@ -33,6 +33,10 @@ final class Postgres implements AutoCloseable {
     Shell.succeed(start());
   }
 
+  int port() {
+    return port;
+  }
+
   String url() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=test";
   }

@@ -7,6 +7,7 @@ import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Shell;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class PostgresSinkIT {
   private static final List<String> PROGRAMS =
-      List.of("indexed", "filtered", "undone", "pooled", "earlier");
+      List.of("indexed", "filtered", "undone", "pooled", "earlier", "raised", "cut");
 
   private Path temp;
   private Postgres database;
@@ -85,6 +86,71 @@ class PostgresSinkIT {
       assertThat(sink.lastWords()).contains("trigger");
     }
     assertThat(isComplete("filtered")).isFalse();
+  }
+
+  @Test
+  void andOneThatRaisesAnError() throws Exception {
+    try (Connector sink = startAndStore("raised")) {
+      database.query(
+          """
+          create function refuse() returns trigger language plpgsql
+            as $$begin raise exception 'not here'; end$$;
+          create trigger refuse before insert on tallymark.raised
+            for each row execute function refuse()
+          """);
+      answer("raised");
+      assertThat(sink.lastWords()).contains("not here");
+    }
+  }
+
+  @Test
+  void aSinkDoesNotWaitBehindTheSessionThatAPowerCutHasLeft() throws Exception {
+    try (var line = new DeadLine(database.port())) {
+      answer("cut");
+      String relayed = database.url().replace(":" + database.port(), ":" + line.port());
+      try (Connector sink = start("cut", relayed)) {
+        assertThat(versionsOnceComplete(sink, "cut")).hasSize(1);
+        line.dieAfter("set cursor");
+        Site.eventually(sink, "the power cut", line::isDead);
+      }
+      answer("cut");
+      try (Connector sink = start("cut", database.url())) {
+        assertThat(versionsOnceComplete(sink, "cut")).hasSize(2);
+      }
+    }
+  }
+
+  /** All wait for the lock of creation, so each begins before the first has made the tables. */
+  @Test
+  void sinksThatStartTogetherUnderRepeatableReadSeeEachOthersTables() throws Exception {
+    List<String> names = List.of("strict0", "strict1", "strict2");
+    for (String name : names) {
+      deployRunaway(name, "rise");
+    }
+    long lock = 0x7461_6c6c_796dL;
+    String waiting = "select count(*) from pg_locks where locktype = 'advisory' and not granted";
+    String hold =
+        "select pg_advisory_lock(%d); do $$begin while (%s) < 3 loop perform pg_sleep(0.05); end loop; end$$";
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> database.query(hold.formatted(lock, waiting))));
+    Shell.eventually("the lock", () -> database.query(waiting.replace("not ", "")).contains("1"));
+    String strict = "&options=-c%20default_transaction_isolation=repeatable%5C%20read";
+    Object[] line = {
+      "postgres",
+      "-c",
+      cluster.dir(),
+      "--program",
+      String.join(",", names),
+      "--schema",
+      "fresh",
+      "--to",
+      database.url() + strict
+    };
+    try (var sink = new Connector(temp, line)) {
+      answer("rise");
+      String shown = "select count(suspended) from fresh._progress";
+      Site.eventually(sink, "the reasons", () -> database.query(shown).contains("3"));
+    }
   }
 
   /** Behind a pool, a connection outlives the server that has lost its last transactions. */
@@ -166,6 +232,17 @@ class PostgresSinkIT {
 
   @Test
   void theProgressTableShowsASuspension() throws Exception {
+    deployRunaway("runaway", "climb");
+    String reason = "select suspended from tallymark._progress where suspended is not null";
+    try (Connector sink = startAndStore("runaway")) {
+      assertThat(database.query(reason)).isEmpty();
+      answer("climb");
+      Site.eventually(sink, "the reason", () -> database.query(reason).size() == 1);
+    }
+  }
+
+  /** It is suspended after a scan with that status. */
+  private void deployRunaway(String name, String status) throws Exception {
     String source =
         """
         .decl runaway(at: number)
@@ -173,17 +250,11 @@ class PostgresSinkIT {
         runaway(0) :- scan{status: "runaway"}.
         runaway(n) :- climb(n), n < 0.
         .decl climb(n: number)
-        climb(0) :- scan{status: "climb"}.
+        climb(0) :- scan{status: "%s"}.
         climb(n + 1) :- climb(n).
         """;
-    String path = "/v1/programs/runaway?since=" + (second * 1_000 + 1);
-    cluster.node("t0").insist("PUT", path, source).is(201);
-    String reason = "select suspended from tallymark._progress where suspended is not null";
-    try (Connector sink = startAndStore("runaway")) {
-      assertThat(database.query(reason)).isEmpty();
-      answer("climb");
-      Site.eventually(sink, "the reason", () -> database.query(reason).size() == 1);
-    }
+    String path = "/v1/programs/" + name + "?since=" + (second * 1_000 + 1);
+    cluster.node("t0").insist("PUT", path, source.formatted(status)).is(201);
   }
 
   private void deploy(String name, String query) throws Exception {
