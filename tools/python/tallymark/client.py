@@ -7,6 +7,7 @@ import contextlib
 import copy
 import datetime
 import http.client
+import inspect
 import json
 import pathlib
 import ssl
@@ -17,6 +18,8 @@ import urllib.request
 import warnings
 from collections.abc import Iterable
 from typing import Any
+
+from ._subscribing import CaveatWatch, Seen
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
 
@@ -30,7 +33,6 @@ CATCH_UP_SECONDS = 10
 # While progress comes on each second, a node that is silent for this long is left.
 OVERDUE_SECONDS = 1.1
 QUESTION_TRIES = 3
-REMEMBERED_ANSWERS = 1_000_000
 
 Answer = collections.namedtuple("Answer", "relation row seal")
 Answer.__doc__ = "A final answer. Its row is a dict, with times in milliseconds since 1970."
@@ -235,9 +237,17 @@ class Client:
 
         If its node is lost or has no news it goes on at another, and leaves out the answers that come
         again. It warns of answers that had expired before it began, and raises `Expired` if more do
-        before it has had them.
+        before it has had them. Each `Caveat` comes once, and may follow its answer by some seconds.
         """
-        cursor, seen, end = None, collections.OrderedDict(), _millis(through)
+        def caveats():
+            described = self._description_if_served(name)
+            return _caveats(described.get("cautions", []), described.get("meters", {}).get("undefined_results"))
+
+        with contextlib.closing(Seen()) as seen:
+            yield from self._follow(name, _millis(through), seen, CaveatWatch(caveats))
+
+    def _follow(self, name, end, seen, caveats):
+        cursor = None
         progress = gone_at_first = -float("inf")
         written_off = None
         # Those since the last progress. A node goes on from its own cursor without reading its log.
@@ -255,15 +265,13 @@ class Client:
                 with self._open("GET", _program(name) + "/answers", headers=headers, first_timeout=timeout) as reply:
                     url, heard = self._urls[0], time.monotonic()
                     for event in _events(reply):
+                        _caution(caveats.news())
                         if "data" not in event:
                             if len(self._urls) > 1 and time.monotonic() - heard > QUIET_SECONDS:
                                 break
                             continue
                         kind, data = event["event"], json.loads(event["data"])
-                        if kind == "answer" and _identity(_answer(data)) not in seen:
-                            seen[_identity(_answer(data))] = True
-                            if len(seen) > REMEMBERED_ANSWERS:
-                                seen.popitem(last=False)
+                        if kind == "answer" and seen.add(_identity(_answer(data))):
                             yield _answer(data)
                         elif kind == "expired" and data["through"] > max(progress, gone_at_first):
                             if cursor is not None:
@@ -280,6 +288,7 @@ class Client:
                                 written_off = data.get("written_off")
                                 _warn_of_write_off(written_off)
                             if end is not None and progress >= end:
+                                _caution(caveats.news(last=True))
                                 return
                         if "id" in event:
                             cursor = own_cursors[url] = event["id"]
@@ -443,16 +452,29 @@ def _whole_lines(reply):
     return (line.decode().rstrip("\n") for line in reply if line.endswith(b"\n"))
 
 
-def _warn(text):
-    warnings.warn(text, Incomplete, stacklevel=3)
+def _warn(text: str, category: type[Warning] = Incomplete) -> None:
+    """It is shown at the first line outside this file, which is the caller's."""
+    level, frame = 1, inspect.currentframe()
+    while frame is not None and frame.f_globals is globals():
+        level, frame = level + 1, frame.f_back
+    warnings.warn(text, category, stacklevel=level)
+
+
+def _caveats(cautions: list[str], undefined_results: int | None) -> dict[str, str]:
+    found = {text: text for text in cautions}
+    if undefined_results:
+        text = "undefined results were skipped, so rows may be missing and sums short"
+        found[text] = f"{text}: {undefined_results}"
+    return found
+
+
+def _caution(texts: Iterable[str]) -> None:
+    for text in texts:
+        _warn(text, Caveat)
 
 
 def _warn_of_caveats(answers: Answers) -> None:
-    for text in answers.warnings:
-        warnings.warn(text, Caveat, stacklevel=3)
-    if answers.undefined_results:
-        text = f"undefined results were skipped, so rows may be missing and sums short: {answers.undefined_results}"
-        warnings.warn(text, Caveat, stacklevel=3)
+    _caution(_caveats(answers.warnings, answers.undefined_results).values())
 
 
 def _warn_of_write_off(depots):
