@@ -89,6 +89,11 @@ public interface Tally {
       task.run();
     }
 
+    /** Whether it has gone beyond the cursor that it began with. */
+    default boolean hasPassedItsStart() {
+      return true;
+    }
+
     /** How many of the answers that this node has now are still to be polled, at most. */
     default long unread() {
       return 0;

@@ -80,7 +80,9 @@ final class AnswerPage {
         answers.size() >= limit
             || bytes >= MAX_BYTES
             || (!answers.isEmpty() && session.exchange().isReplyMemoryCrowded());
-    if (more && !full && ++polls < MAX_POLLS) {
+    // A page that ended any sooner would be followed by the same page, for ever.
+    polls += session.ask(_ -> subscription.hasPassedItsStart()) ? 1 : 0;
+    if (more && !full && polls < MAX_POLLS) {
       session.exchange().later(this::read);
       return;
     }

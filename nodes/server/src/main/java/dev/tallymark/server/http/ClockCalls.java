@@ -69,7 +69,11 @@ record ClockCalls(
             ? Time.NEVER
             : new Session<>(exchange, supervisor)
                 .ask(it -> it.role() instanceof DepotNode node ? node.greatestClose() : Time.NEVER);
-    return SchemaJson.of(genesis, allowance, exchange.reads().rights()::mayRead)
+    return SchemaJson.of(
+            genesis,
+            knownFleet(exchange, genesis, supervisor).revisions(),
+            allowance,
+            exchange.reads().rights()::mayRead)
         .put("greatest_close", StartJson.orNull(closed))
         .put("depot", depot)
         .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
@@ -82,14 +86,20 @@ record ClockCalls(
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */
   static void fleetSchema(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
-    Fleet fleet =
-        supervisor.running().isEmpty()
-            ? genesis.fleet()
-            : new Session<>(exchange, supervisor).ask(it -> it.catalog().current());
+    Fleet fleet = knownFleet(exchange, genesis, supervisor);
     exchange.reply(
         200,
         SchemaJson.of(
-            genesis, ClosingClock.allowanceOf(fleet, genesis), exchange.reads().rights()::mayRead));
+            genesis,
+            fleet.revisions(),
+            ClosingClock.allowanceOf(fleet, genesis),
+            exchange.reads().rights()::mayRead));
+  }
+
+  private static Fleet knownFleet(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
+    return supervisor.running().isEmpty()
+        ? genesis.fleet()
+        : new Session<>(exchange, supervisor).ask(it -> it.catalog().current());
   }
 
   void get(Exchange exchange) {

@@ -6,6 +6,8 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.server.Json;
 import java.math.BigInteger;
 import java.util.List;
@@ -21,7 +23,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class SchemaJson {
   private SchemaJson() {}
 
-  static ObjectNode of(Genesis genesis, OptionalLong allowance, Predicate<String> mayRead) {
+  static ObjectNode of(
+      Genesis genesis, Revisions revisions, OptionalLong allowance, Predicate<String> mayRead) {
     Schema schema = genesis.schema();
     ObjectNode json = Json.object().put("clock", allowance.isPresent() ? "wall" : "manual");
     allowance.ifPresent(millis -> json.put("close_allowance_ms", millis));
@@ -34,7 +37,9 @@ final class SchemaJson {
     for (Relation one : schema.statics()) {
       ObjectNode table = relation(one, schema);
       if (mayRead.test(one.name())) {
-        table.put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size());
+        List<StaticTable> later = revisions.tablesOf(one.name());
+        int founding = genesis.statics().getOrDefault(one.name(), List.of()).size();
+        table.put("rows", later.isEmpty() ? founding : later.getLast().rows().count());
       }
       statics.add(table);
     }

@@ -163,6 +163,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public boolean hasPassedItsStart() {
+    return position > sent;
+  }
+
+  @Override
   public long unread() {
     return log.isRemoved() ? 0 : log.length() - position;
   }

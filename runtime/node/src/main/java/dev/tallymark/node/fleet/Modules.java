@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.link.Linker;
 import java.util.ArrayDeque;
@@ -43,7 +44,12 @@ public record Modules(SortedMap<String, RuleModule> byName) {
 
   /** Unchecked. A module keeps its first author. */
   public Modules after(Change.PutModule put) {
-    RuleModule held = byName.getOrDefault(put.name(), new RuleModule(0, put.by(), put.text()));
+    return after(put, 0);
+  }
+
+  private Modules after(Change.PutModule put, int removedVersion) {
+    RuleModule held =
+        byName.getOrDefault(put.name(), new RuleModule(removedVersion, put.by(), put.text()));
     return new Modules(
         PagedMap.of(byName)
             .with(put.name(), new RuleModule(held.version() + 1, held.author(), put.text())));
@@ -58,13 +64,23 @@ public record Modules(SortedMap<String, RuleModule> byName) {
         && same.text().source().equals(put.text().source())) {
       return Transition.unchanged(fleet, true);
     }
-    Modules next = held.after(put);
+    Modules next =
+        held.after(put, held.byName.containsKey(put.name()) ? 0 : lastImported(fleet, put.name()));
     boolean allowed =
         held.byName.keySet().containsAll(put.text().imports())
             && !held.leadTo(put.text().imports(), put.name())
             && fits(next.byName.values().stream(), 1)
             && (put.admin() || fits(next.of(put.by()), ANALYSTS_TO_FILL));
     return allowed ? next.putInto(fleet) : Transition.unchanged(fleet, false);
+  }
+
+  /** A program's earlier versions outlive the modules that they import, and can be restored. */
+  private static int lastImported(Fleet fleet, String module) {
+    return fleet.programs().values().stream()
+        .flatMap(program -> program.history().stream())
+        .mapToInt(version -> new LinkedText(version.source()).imports().getOrDefault(module, 0))
+        .max()
+        .orElse(0);
   }
 
   static Transition remove(Fleet fleet, Change.RemoveModule remove) {
