@@ -69,10 +69,20 @@ class ManyProgramsTest {
               if (request.target().contains("/a/")) {
                 return refusals.getAndIncrement() == 0 ? new Reply(404, "{}") : Reply.stream(ALL);
               }
-              return Reply.stream(posted.isEmpty() ? "" : ALL);
+              return Reply.stream("");
             });
-    assertThat(webhook(node, "--program=a,b")).isZero();
-    assertThat(posted).hasSize(2);
+    var sink = new FutureTask<>(() -> webhook(node, "--program=a,b"));
+    Thread thread = Thread.ofVirtual().start(sink);
+    try {
+      assertThat(posted.take()).contains("\"program\":\"a\"");
+      // Its files must be at rest before the directory is deleted.
+      while (!Files.readString(temp.resolve("cursor/a.cursor")).equals("2\n")) {
+        Thread.sleep(20);
+      }
+    } finally {
+      sink.cancel(true);
+      thread.join();
+    }
   }
 
   @Test
