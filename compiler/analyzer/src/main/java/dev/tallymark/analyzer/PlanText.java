@@ -79,14 +79,14 @@ public final class PlanText {
 
   private static String of(Send send) {
     return switch (send) {
-      case Send.ByKey(var relation, int stage, var key, int home) ->
+      case Send.ByKey(var relation, int stage, var key, int home, int sample) ->
           "send "
               + relation
               + " to "
               + stage
               + " by "
               + key
-              + (home == 0 ? "" : " at shard " + home);
+              + (home == 0 ? "" : " at shard " + home) + (sample == 0 ? "" : ", only " + sample);
       case Send.Broadcast(var relation, int stage) -> "broadcast " + relation + " to " + stage;
       case Send.Answer(var relation, _) -> "answer " + relation;
     };

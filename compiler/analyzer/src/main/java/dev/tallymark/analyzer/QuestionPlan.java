@@ -1,5 +1,9 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.plan.Stage;
+import java.util.Map;
+import dev.tallymark.analyzer.plan.Send;
+import java.util.ArrayList;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
@@ -50,6 +54,24 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
     return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked))
         .then(analysis -> Compiler.divided(analysis, asked.scope()))
         .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
+  }
+
+  /**
+   * The same, but of each of these outputs that the depots derive by themselves, each sends only so
+   * many rows. No rule may read them.
+   */
+  public QuestionPlan sampling(Map<String, Integer> samples) {
+    var stages = new ArrayList<>(compiled.plan().stages());
+    Stage depots = stages.getFirst();
+    List<Send> sends =
+        depots.sends().stream()
+            .map(send -> send instanceof Send.ByKey(var relation, int stage, var key, int home, _)
+                ? new Send.ByKey(relation, stage, key, home, samples.getOrDefault(relation, 0)) : send)
+            .toList();
+    stages.set(0, new Stage(depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()));
+    return new QuestionPlan(
+        new Compiler.Compiled(compiled.analysis(), compiled.plan().with(List.copyOf(stages)), compiled.lookBack(), compiled.mayWaitLonger()),
+        covered);
   }
 
   private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {

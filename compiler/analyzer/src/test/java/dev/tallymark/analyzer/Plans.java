@@ -55,7 +55,7 @@ public final class Plans {
           table(plan, stage, send.relation()).row().stream().map(Term.Variable::name).toList();
       String row = send.relation() + "(" + String.join(", ", columns) + ")";
       switch (send) {
-        case Send.ByKey(_, int to, var key, _) ->
+        case Send.ByKey(_, int to, var key, _, _) ->
             sends.add(row + " to " + to + " by " + key.stream().map(columns::get).toList());
         case Send.Broadcast(_, int to) -> sends.add(row + " to all of " + to);
         case Send.Answer _ -> {}

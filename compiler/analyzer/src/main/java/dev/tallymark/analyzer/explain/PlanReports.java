@@ -318,8 +318,8 @@ final class PlanReports {
 
   private static String destination(Send send, Table table) {
     return switch (send) {
-      case Send.ByKey(_, _, var key, _) when key.isEmpty() -> "gathered on one shard";
-      case Send.ByKey(_, _, var key, _) ->
+      case Send.ByKey(_, _, var key, _, _) when key.isEmpty() -> "gathered on one shard";
+      case Send.ByKey(_, _, var key, _, _) ->
           key.stream()
               .map(columns(table)::get)
               .collect(Collectors.joining(", ", "on a shard, by ", ""));

@@ -36,7 +36,7 @@ final class ChooseHome {
       outline.sends.clear();
       for (Send send : sends) {
         outline.sends.add(
-            send instanceof Send.ByKey(var relation, int stage, var key, _) && key.isEmpty()
+            send instanceof Send.ByKey(var relation, int stage, var key, _, _) && key.isEmpty()
                 ? new Send.ByKey(relation, stage, key, home)
                 : send);
       }

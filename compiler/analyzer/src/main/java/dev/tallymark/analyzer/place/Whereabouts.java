@@ -103,7 +103,7 @@ public final class Whereabouts {
   }
 
   private static String words(Plan plan, Send send) {
-    if (!(send instanceof Send.ByKey(var relation, int stage, var key, _))) {
+    if (!(send instanceof Send.ByKey(var relation, int stage, var key, _, _))) {
       return "on every shard";
     }
     if (key.isEmpty()) {

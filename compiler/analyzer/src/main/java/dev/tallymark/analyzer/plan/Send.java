@@ -6,6 +6,11 @@ import java.util.List;
 public sealed interface Send {
   String relation();
 
+  /** If it is not 0, a depot sends only its first so many tuples. No step may read those. */
+  default int sample() {
+    return 0;
+  }
+
   /** Whether its tuples go to that stage. */
   default boolean reaches(int stage) {
     return (this instanceof ByKey byKey && byKey.stage() == stage)
@@ -26,8 +31,13 @@ public sealed interface Send {
    *
    * @param home the shard that gets every tuple if there are no key columns. It is the same
    *     throughout a plan, and differs between programs. With a key it is 0.
+   * @param sample see {@link Send#sample}
    */
-  record ByKey(String relation, int stage, List<Integer> key, int home) implements Send {}
+  record ByKey(String relation, int stage, List<Integer> key, int home, int sample) implements Send {
+    public ByKey(String relation, int stage, List<Integer> key, int home) {
+      this(relation, stage, key, home, 0);
+    }
+  }
 
   /** To the table of the same name in a later stage, on every shard. */
   record Broadcast(String relation, int stage) implements Send {}

@@ -134,6 +134,11 @@ public final class Namespace {
     return new Variable(hint + "^" + ++variables, type);
   }
 
+  /** The name of the variable of which this one is a fresh copy, or else its own. */
+  public static String writtenName(Variable variable) {
+    return variable.name().replaceFirst("\\^.*", "");
+  }
+
   /** Replaces every variable but these by a fresh one. */
   public Substitution apart(Collection<Variable> kept) {
     var images = new HashMap<Variable, Variable>();

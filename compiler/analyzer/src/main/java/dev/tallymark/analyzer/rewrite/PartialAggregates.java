@@ -77,21 +77,30 @@ public final class PartialAggregates {
   }
 
   private void rewrite(Clause clause) {
-    boolean local = homes.local(clause.rule().body());
+    List<Literal> body = clause.rule().body();
+    clauses.add(clause.part(clause.rule().head(), homes.local(body) ? body : rewrite(clause, body)));
+  }
+
+  private List<Literal> rewrite(Clause clause, List<Literal> literals) {
     var body = new ArrayList<Literal>();
-    for (Literal literal : clause.rule().body()) {
-      if (!local
-          && literal instanceof Aggregate aggregate
+    for (Literal literal : literals) {
+      if (literal instanceof Aggregate aggregate
           && aggregate.fold().isDistributive()
           && !isLeftWhole.test(aggregate)
           && !StreamThresholds.streams(aggregate, clause, analysis)
           && !(isExtreme(aggregate) && savesNothing(aggregate, clause))) {
         body.add(split(clause, aggregate).orElse(aggregate));
+      } else if (literal instanceof Literal.Negation test && Points.onlyTestsAggregates(test)) {
+        Point inShares = Points.with(test, rewrite(clause, test.body()));
+        if (!inShares.equals(test)) {
+          written.put(inShares, test);
+        }
+        body.add(inShares);
       } else {
         body.add(literal);
       }
     }
-    clauses.add(clause.part(clause.rule().head(), body));
+    return body;
   }
 
   /** Where the rule looks for the rows at which the extreme is reached, they all travel anyway. */

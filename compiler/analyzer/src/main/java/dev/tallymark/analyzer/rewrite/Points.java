@@ -58,4 +58,14 @@ public final class Points {
               span);
     };
   }
+
+  /** Whether it only tests the results of aggregates, each of which its rule could compute too. */
+  static boolean onlyTestsAggregates(Literal.Negation negation) {
+    return negation.body().stream()
+        .allMatch(
+            literal ->
+                literal instanceof Literal.Comparison
+                    || (literal instanceof Literal.Aggregate aggregate
+                        && negation.outer().containsAll(aggregate.outer())));
+  }
 }

@@ -45,6 +45,13 @@ public final class SplitMeans {
   }
 
   private Stream<Literal> split(Literal literal) {
+    if (literal instanceof Literal.Negation test && Points.onlyTestsAggregates(test)) {
+      Point rewritten = Points.with(test, test.body().stream().flatMap(this::split).toList());
+      if (!rewritten.equals(test)) {
+        written.put(rewritten, test);
+      }
+      return Stream.of(rewritten);
+    }
     if (!(literal instanceof Aggregate mean)
         || mean.fold() != Literal.Fold.MEAN
         || feeds.fixed(mean)

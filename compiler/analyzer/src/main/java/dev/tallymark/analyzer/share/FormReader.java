@@ -103,6 +103,7 @@ final class FormReader {
     return switch (in.octet()) {
       case 0 -> new Send.Broadcast(relation, 1);
       case 1 -> new Send.ByKey(relation, 1, in.list(In::index), 0);
+      case 3 -> new Send.ByKey(relation, 1, in.list(In::index), in.index(), in.index());
       default -> new Send.ByKey(relation, 1, List.of(), in.index());
     };
   }

@@ -114,6 +114,8 @@ final class FormWriter {
   private void send(Send send) {
     name(send.relation());
     switch (send) {
+      case Send.ByKey(_, _, var key, int home, int sample) when sample > 0 ->
+          out.octet(3).list(key, (column, o) -> o.natural(column)).natural(home).natural(sample);
       case Send.ByKey byKey when byKey.home() > 0 -> out.octet(2).natural(byKey.home());
       case Send.ByKey byKey -> out.octet(1).list(byKey.key(), (column, o) -> o.natural(column));
       case Send.Broadcast _ -> out.octet(0);

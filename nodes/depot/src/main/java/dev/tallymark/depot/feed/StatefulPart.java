@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.engine.SamplingSink;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.share.Outline;
@@ -458,7 +459,7 @@ final class StatefulPart {
 
   private Engine.Sink sink(Fitting fitting) {
     collector = new Derivation.Collector(berth.id(), remainder.sends(), fitting.stage(), works);
-    return berth.leash().metered(collector);
+    return SamplingSink.of(fitting.stage(), berth.leash().metered(collector));
   }
 
   private Blob checkpoint() {

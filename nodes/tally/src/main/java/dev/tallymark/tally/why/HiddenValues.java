@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import java.util.function.Predicate;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Term;
@@ -39,6 +40,17 @@ final class HiddenValues {
   List<List<Term>> disclose(List<List<Term>> rows) {
     fetch(rows.stream().flatMap(List::stream).toList());
     return rows.stream().map(row -> row.stream().map(this::valueOf).toList()).toList();
+  }
+
+  /** Up to so many of the first rows, with their values. It goes on only while none is usable. */
+  List<List<Term>> discloseFirst(List<List<Term>> rows, int most, Predicate<List<Term>> isUsable) {
+    List<List<Term>> usable = List.of();
+    for (int from = 0; usable.isEmpty() && from < rows.size(); ) {
+      int to = Math.min(rows.size(), from + Math.max(most, from));
+      usable = disclose(rows.subList(from, to)).stream().filter(isUsable).sorted(ProbeRows.ORDER).limit(most).toList();
+      from = to;
+    }
+    return usable;
   }
 
   /** For one that has been fetched, or is not hidden. */

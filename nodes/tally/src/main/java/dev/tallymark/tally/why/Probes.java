@@ -1,5 +1,10 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.Map;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
@@ -56,14 +61,27 @@ record Probes(
 
   /** All that the plan of a probe depends on, besides its rules. */
   private record Settings(
-      StartPoint facts, long expiredThrough, PlanConventions conventions, boolean hasLooseTicks) {
+      StartPoint facts, long expiredThrough, PlanConventions conventions, boolean hasLooseTicks, Map<String, Integer> samples) {
     Result<QuestionPlan> plan(Program probe, Layout layout) {
       return conventions.during(
           () ->
               hasLooseTicks
                   ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
-                  : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough));
+                  : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
+          .then(plan -> Result.of(plan.sampling(samples), List.of()));
     }
+  }
+
+  /** The place of the program's local work. A selection of facts always stays at the depots. */
+  LocalWork localWork() {
+    return program.options().localWork().offloads() ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS;
+  }
+
+  /** A plan that is only looked at, within {@link #compute}. Empty if the compiler refuses it. */
+  Optional<Plan> draft(Program probe) {
+    return QuestionPlan.withLooseTicks(probe, new Layout.Fleet(1, localWork()), facts, Time.NEVER)
+        .value()
+        .map(made -> made.compiled().plan());
   }
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
@@ -77,22 +95,31 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(probe, new Settings(facts, expiredThrough, conventions, false), enough);
+    var settings = new Settings(facts, expiredThrough, conventions, false, Map.of());
+    return run(probe, settings, localWork().forQuestions(), enough);
+  }
+
+  /** Of each of these outputs that a depot derives by itself, it sends only so many rows. */
+  Outcome sample(Program probe, Map<String, Integer> samples, LocalWork where, long expiredThrough, Predicate<ProbeRows> enough) {
+    var settings = new Settings(facts, expiredThrough, conventions, false, samples);
+    return run(probe, settings, Optional.of(where), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(probe, new Settings(facts, expiredThrough, conventions, true), enough);
+    var settings = new Settings(facts, expiredThrough, conventions, true, Map.of());
+    return run(probe, settings, localWork().forQuestions(), enough);
   }
 
-  private QuestionRun start(Program probe, Settings settings) {
+  private QuestionRun start(Program probe, Settings settings, Optional<LocalWork> localWork) {
+    Fleet fleet = caller.fleet();
+    boolean isListed = fleet.programs().get(program.name()) instanceof Deployment now && now.origin() == program.origin();
+    if (!isListed && fleet.version() >= program.id()) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED, "The program was removed while it was being explained.");
+    }
     // A probe's source has no rules. Nothing may take the program's own for it.
-    // Once the program is removed, no depot discloses on its account but for the probe itself.
-    boolean isDeployed =
-        caller.fleet().programs().get(program.name()) instanceof Deployment now
-            && now.origin() == program.origin();
-    String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
-    Optional<LocalWork> localWork = program.options().localWork().forQuestions();
+    String text = QuestionName.UNDISCLOSED_PROBE;
     Supplier<QuestionRun> deploy =
         () -> {
           Caller.Accepted plan =
@@ -105,8 +132,7 @@ record Probes(
               plan,
               OptionalLong.empty());
         };
-    if (isDeployed
-        && caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
+    if (caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
       return new RunningLookup(
@@ -118,8 +144,8 @@ record Probes(
     return deploy.get();
   }
 
-  private Outcome run(Program probe, Settings settings, Predicate<ProbeRows> enough) {
-    QuestionRun run = start(probe, settings);
+  private Outcome run(Program probe, Settings settings, Optional<LocalWork> where, Predicate<ProbeRows> enough) {
+ QuestionRun run = start(probe, settings, where);
     var rows = new ProbeRows();
     Optional<DepotLogs> logs = Optional.empty();
     while (logs.isEmpty() && !enough.test(rows)) {

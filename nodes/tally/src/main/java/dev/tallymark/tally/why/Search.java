@@ -42,6 +42,11 @@ record Search(
     return new Search(body, shown, List.copyOf(columns), rule);
   }
 
+  /** Whether a binding may explain a row by that row itself. */
+  boolean isRecursive(Subject subject) {
+    return rule.filter(one -> subject.recursiveAtoms(one) > 0).isPresent();
+  }
+
   /** With the values of all the aggregates that it shows. */
   Search withResults() {
     var all = new LinkedHashSet<>(columns);

@@ -32,20 +32,18 @@ final class TooLateFacts {
   private static final int MAX_SEARCHES = 32;
   private static final int MAX_DEPTH = 4;
   private static final int MAX_SHOWN = 10;
-  private static final int MAX_ROWS = 200;
+  
 
-  /** The output of the probe that has the public columns of a companion. */
-  private record Output(String name, String companion, List<String> columns) {}
+  /** A search for the public columns of a companion. */
+  private record Output(Search search, String companion, List<String> columns) {}
 
   private final Subject subject;
   private final Map<String, Long> lateness;
-  private final ProbeProgram probe;
   private final List<Output> outputs = new ArrayList<>();
 
   private TooLateFacts(Subject subject, Map<String, Long> lateness, List<List<Literal>> bodies) {
     this.subject = subject;
     this.lateness = lateness;
-    probe = new ProbeProgram(subject);
     bodies.forEach(body -> search(body, List.of(), 0));
   }
 
@@ -75,12 +73,15 @@ final class TooLateFacts {
   }
 
   private List<Reason> run(Probes probes, long expiredThrough) {
-    ProbeRows rows =
-        probes
-            .run(probes.compute(probe::build), expiredThrough, found -> found.size() > MAX_ROWS)
-            .rows();
+    List<Sampler.Wanted> wanted =
+        outputs.stream().map(one -> new Sampler.Wanted(List.of(one.search), MAX_SHOWN, MAX_SHOWN, (_, _) -> true)).toList();
+    List<Sampler.Sample> samples = Sampler.find(subject, probes, expiredThrough, wanted).samples();
     var found = new LinkedHashMap<List<Term>, Output>();
-    outputs.forEach(output -> rows.of(output.name).forEach(row -> found.putIfAbsent(row, output)));
+    for (int i = 0; i < outputs.size(); i++) {
+      for (List<Term> row : samples.get(i).rows().getFirst()) {
+        found.putIfAbsent(row, outputs.get(i));
+      }
+    }
     List<List<Term>> shown = found.keySet().stream().limit(MAX_SHOWN).toList();
     probes.hidden().fetch(shown.stream().flatMap(List::stream).toList());
     var facts = new ArrayList<Reason>();
@@ -140,7 +141,8 @@ final class TooLateFacts {
         new Term.Call(
             Functor.ADD, List.of(clock, new Term.Numeric(millis, Type.NUMBER)), Type.TIME);
     body.add(new Literal.Comparison(Literal.Operator.GREATER, recorded, last, Span.NOWHERE));
-    outputs.add(new Output(probe.output(columns, withoutWaits(body)), late.relation(), names));
+    var search = new Search(withoutWaits(body), List.of(late), columns, Optional.empty());
+    outputs.add(new Output(search, late.relation(), names));
   }
 
   private List<Literal> withoutWaits(List<Literal> body) {

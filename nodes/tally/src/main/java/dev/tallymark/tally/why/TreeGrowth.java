@@ -12,16 +12,13 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Runs probes until a {@link ProofTree} has no task left, about one probe for each level. */
+/** Runs probes until a {@link ProofTree} has no task left, about one round for each level. */
 final class TreeGrowth {
-  private static final int MAX_PROBES = 16;
+  private static final int MAX_ROUNDS = 16;
   private static final int TASKS_A_PROBE = 32;
 
-  /** A probe is ended once it has given this many rows, since only a sample is wanted. */
-  private static final int MAX_ROWS = 2_000;
-
-  /** {@code outputs} has, for each task, the output of each of its searches. */
-  private record Round(List<ProofTree.Task> tasks, List<List<String>> outputs, Program program) {}
+  /** In a recursion the first bindings may well be circular ones. */
+  private static final int TRIES_IN_A_RECURSION = 64;
 
   private final Subject subject;
   private final Probes probes;
@@ -41,13 +38,13 @@ final class TreeGrowth {
 
   /** Returns the depots that did not reply. */
   SortedSet<String> run() {
-    for (int probe = 0; probe < MAX_PROBES && !tree.tasks().isEmpty(); probe++) {
+    for (int round = 0; round < MAX_ROUNDS && !tree.tasks().isEmpty(); round++) {
       var tasks = new ArrayList<ProofTree.Task>();
       while (tasks.size() < tasksAProbe && !tree.tasks().isEmpty()) {
         tasks.add(tree.tasks().remove());
       }
       try {
-        run(probes.compute(() -> roundOf(tasks)));
+        runRound(tasks);
       } catch (QuestionFailed failed) {
         if (failed.kind() == QuestionFailed.Kind.UNAVAILABLE) {
           throw failed;
@@ -69,79 +66,46 @@ final class TreeGrowth {
     }
   }
 
-  private Round roundOf(List<ProofTree.Task> tasks) {
-    var probe = new ProbeProgram(subject);
-    List<List<String>> outputs =
-        tasks.stream()
-            .map(
-                task ->
-                    task.searches().stream()
-                        .map(search -> probe.output(search.columns(), search.body()))
-                        .toList())
-            .toList();
-    return new Round(tasks, outputs, probe.build());
+  private Sampler.Wanted wantedBy(ProofTree.Task task) {
+    boolean anyWillDo = task.sample() == 1 && !withoutWaits.contains(task);
+    int enough =
+        task.searches().stream().anyMatch(search -> search.isRecursive(subject))
+            ? TRIES_IN_A_RECURSION
+            : task.sample() + (anyWillDo ? 0 : 1);
+    return new Sampler.Wanted(task.searches(), task.sample(), enough, (search, values) -> tree.isUsable(task, search, values));
   }
 
-  private void run(Round round) {
-    Probes.Outcome outcome =
-        probes.run(
-            round.program, expiredThrough, rows -> rows.size() > MAX_ROWS || hasAll(round, rows));
-    outcome.logs().map(DepotLogs::silent).ifPresent(unreachable::addAll);
+  private void runRound(List<ProofTree.Task> tasks) {
+    Sampler.Outcome outcome = Sampler.find(subject, probes, expiredThrough, tasks.stream().map(this::wantedBy).toList());
+    outcome.keys().logs().map(DepotLogs::silent).ifPresent(unreachable::addAll);
     // Disclosing may fail, and then no task must have been taken.
     var bindings = new ArrayList<List<List<List<Term>>>>();
     int room = tree.room();
-    for (int i = 0; i < round.tasks.size(); i++) {
-      ProofTree.Task task = round.tasks.get(i);
-      List<List<List<Term>>> found = round.outputs.get(i).stream().map(outcome.rows()::of).toList();
+    for (ProofTree.Task task : tasks) {
+      List<List<List<Term>>> found = outcome.samples().get(bindings.size()).rows();
       bindings.add(toShow(task, found, Math.clamp(room, 1, task.sample())));
       room -= bindings.getLast().stream().mapToInt(List::size).sum();
     }
     probes.compute(
         () -> {
-          for (int i = 0; i < round.tasks.size(); i++) {
-            int found = round.outputs.get(i).stream().mapToInt(outcome.rows()::count).sum();
-            take(round.tasks.get(i), bindings.get(i), found, outcome);
+          for (int i = 0; i < tasks.size(); i++) {
+            take(tasks.get(i), bindings.get(i), outcome.samples().get(i).found(), outcome.keys());
           }
-          return round;
+          return tasks;
         });
   }
 
   /** For each search, the bindings that the task will show, with their blinded values disclosed. */
-  private List<List<List<Term>>> toShow(
-      ProofTree.Task task, List<List<List<Term>>> found, int most) {
+  private List<List<List<Term>>> toShow(ProofTree.Task task, List<List<List<Term>>> found, int most) {
     var chosen = new ArrayList<List<List<Term>>>();
     for (List<List<Term>> rows : found) {
       Search search = task.searches().get(chosen.size());
-      boolean wanted = chosen.stream().allMatch(List::isEmpty);
-      var usable = new ArrayList<List<Term>>();
-      // Only its values tell whether a binding is circular, and then the next are tried.
-      for (int from = 0; wanted && usable.isEmpty() && from < rows.size(); ) {
-        int to = Math.min(rows.size(), from + Math.max(most, from));
-        probes.hidden().disclose(rows.subList(from, to)).stream()
-            .filter(row -> tree.isUsable(task, search, row))
-            .sorted(ProbeRows.ORDER)
-            .forEach(usable::add);
-        from = to;
-      }
-      chosen.add(usable);
+      chosen.add(
+          chosen.stream().allMatch(List::isEmpty)
+              ? probes.hidden().discloseFirst(rows, most, row -> tree.isUsable(task, search, ProbeRows.binding(search.columns(), row)))
+              : List.of());
     }
     return chosen;
-  }
-
-  private boolean hasAll(Round round, ProbeRows rows) {
-    for (int i = 0; i < round.tasks.size(); i++) {
-      ProofTree.Task task = round.tasks.get(i);
-      // In a recursion the first binding may well be a circular one.
-      boolean anyWillDo =
-          task.sample() == 1
-              && !withoutWaits.contains(task)
-              && task.searches().getFirst().rule().stream()
-                  .allMatch(rule -> subject.recursiveAtoms(rule) == 0);
-      if (!anyWillDo || rows.count(round.outputs.get(i).getFirst()) == 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void take(

@@ -1,5 +1,6 @@
 package dev.tallymark.node.lookup;
 
+import dev.tallymark.engine.SamplingSink;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
@@ -37,7 +38,8 @@ public final class BoundedEngine {
   public BoundedEngine(Engine.Setup setup, Limits limits) {
     this.limits = limits;
     var budget = new CompileBudget(STEPS_TO_CREATE, () -> {});
-    guarded(() -> engine = budget.attempt(() -> Engines.create(setup, this::collect)).orElse(null));
+    Engine.Sink sink = SamplingSink.of(setup.stage(), this::collect);
+ guarded(() -> engine = budget.attempt(() -> Engines.create(setup, sink)).orElse(null));
   }
 
   /** Each input is worked through before the next, so the order of the calls decides the stamps. */
