@@ -86,7 +86,8 @@ public final class PlanText {
               + stage
               + " by "
               + key
-              + (home == 0 ? "" : " at shard " + home) + (sample == 0 ? "" : ", only " + sample);
+              + (home == 0 ? "" : " at shard " + home)
+              + (sample == 0 ? "" : ", only " + sample);
       case Send.Broadcast(var relation, int stage) -> "broadcast " + relation + " to " + stage;
       case Send.Answer(var relation, _) -> "answer " + relation;
     };

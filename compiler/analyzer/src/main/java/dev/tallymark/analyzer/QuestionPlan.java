@@ -1,19 +1,19 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.plan.Stage;
-import java.util.Map;
-import dev.tallymark.analyzer.plan.Send;
-import java.util.ArrayList;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
@@ -65,12 +65,23 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
     Stage depots = stages.getFirst();
     List<Send> sends =
         depots.sends().stream()
-            .map(send -> send instanceof Send.ByKey(var relation, int stage, var key, int home, _)
-                ? new Send.ByKey(relation, stage, key, home, samples.getOrDefault(relation, 0)) : send)
+            .map(
+                send ->
+                    send instanceof Send.ByKey(var relation, int stage, var key, int home, _)
+                        ? new Send.ByKey(
+                            relation, stage, key, home, samples.getOrDefault(relation, 0))
+                        : send)
             .toList();
-    stages.set(0, new Stage(depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()));
+    stages.set(
+        0,
+        new Stage(
+            depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()));
     return new QuestionPlan(
-        new Compiler.Compiled(compiled.analysis(), compiled.plan().with(List.copyOf(stages)), compiled.lookBack(), compiled.mayWaitLonger()),
+        new Compiler.Compiled(
+            compiled.analysis(),
+            compiled.plan().with(List.copyOf(stages)),
+            compiled.lookBack(),
+            compiled.mayWaitLonger()),
         covered);
   }
 

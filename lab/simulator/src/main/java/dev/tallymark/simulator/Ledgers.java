@@ -2,11 +2,11 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
 import java.nio.ByteBuffer;

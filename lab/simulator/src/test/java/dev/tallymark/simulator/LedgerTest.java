@@ -3,8 +3,6 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.depot.disclose.Account;
-import dev.tallymark.depot.disclose.LedgerMessage;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
@@ -14,6 +12,8 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.ledger.LedgerMessage;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -77,6 +77,53 @@ class LedgerTest {
 
       assertThat(ledger(depot + "-a")).isEqualTo(before);
     }
+  }
+
+  @Test
+  void aSiteWhoseDisksHaveAllLostTheLedgerGetsItBack() {
+    lose(50);
+    forgetTheLedgers();
+
+    assertThat(valuesInAllLedgers()).isBetween(100L, 600L);
+  }
+
+  @Test
+  void whatItDisclosesBeforeThatIsAddedToIt() {
+    lose(500);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.topic() == Topic.LEDGER
+                        && message.from().startsWith("t")
+                        && LedgerMessage.decode(message.body()).kind() == LedgerMessage.Kind.PAGE);
+    forgetTheLedgers();
+    lose(1_500);
+    assertThat(fleet.answers("t0", missing)).hasSize(2_000);
+    mend.run();
+
+    assertThat(valuesInAllLedgers()).as("two depots count each").isGreaterThanOrEqualTo(4_000);
+  }
+
+  private long valuesInAllLedgers() {
+    return DEPOTS.stream()
+        .flatMap(depot -> ledger(depot + "-a").values().stream())
+        .mapToLong(LedgerTotals::values)
+        .sum();
+  }
+
+  private void forgetTheLedgers() {
+    List<String> members =
+        DEPOTS.stream().flatMap(depot -> ScriptedFleet.site(depot).stream()).toList();
+    for (String node : members) {
+      var copy = fleet.member(node).disk().copy();
+      copy.items().keySet().removeIf(Space.LEDGER::has);
+      fleet.member(node).restore(copy);
+    }
+    members.forEach(node -> fleet.member(node).start());
+    fleet.settle();
   }
 
   @Test

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Test;
  */
 class RandomQuestionsTest {
   private static final long FIRST = Long.getLong("questions.first", 0);
+  private static final long AFTER_ALL_FACTS = 1_000;
   private static final long SEEDS = Long.getLong("questions.seeds", 40);
 
   /**
@@ -188,8 +189,10 @@ class RandomQuestionsTest {
       // Half of the programs have no answers of their own, so that the probes must find them.
       Deployment program = fleet.deploy("p", subject.program(), startPoint);
       Set<List<Object>> answers = settledAnswers(fleet, program);
-      if (random.nextBoolean()) {
+      var later = new StartPoint(AFTER_ALL_FACTS, startPoint.since(), startPoint.scope());
+      if (random.nextBoolean() && fleet.compile(subject.program(), later).isPresent()) {
         fleet.catalog.apply(new Change.RemoveProgram(program.id()));
+        program = fleet.deploy("p", subject.program(), later);
         fleet.world.run(3_000);
       }
       Set<List<Object>> withoutMore = model(Event.facts(played));

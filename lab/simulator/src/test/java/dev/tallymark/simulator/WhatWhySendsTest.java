@@ -3,8 +3,8 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.why.Explanation;
 import java.math.BigInteger;
 import java.util.List;
@@ -37,8 +37,14 @@ class WhatWhySendsTest {
         Arguments.of(hourly, 40_000, Map.of("at", 3 * HOUR, "n", 5L)),
         Arguments.of(hourly, 40_000, Map.of("at", 3 * HOUR)),
         Arguments.of(hourly, 1, Map.of("at", 0L)),
-        Arguments.of(hourly.replace("count : { visit{", "max s : { visit{spent: s, "), 1_000, Map.of("n", 5L)),
-        Arguments.of(hourly.replace("n = count : { visit{", "n = 1, m < 0, m = mean s : { visit{spent: s, "), 1_000, Map.of()),
+        Arguments.of(
+            hourly.replace("count : { visit{", "max s : { visit{spent: s, "),
+            1_000,
+            Map.of("n", 5L)),
+        Arguments.of(
+            hourly.replace("n = count : { visit{", "n = 1, m < 0, m = mean s : { visit{spent: s, "),
+            1_000,
+            Map.of()),
         Arguments.of(hourly.replace("n = count", "n = 1, 0 = count"), 1_000, Map.of()),
         Arguments.of(hourly, 0, Map.of("at", 0L)),
         Arguments.of("o(h, 1) :- visit{at: t}, h = bucket(t, 1d).", 1_000, Map.of()),

@@ -3,9 +3,11 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.why.Explanation;
@@ -77,6 +79,18 @@ class WhyDisclosesTest {
     assertThat(LesserPromisesTest.disclosed(fleet.world))
         .as("only what is shown is disclosed")
         .isLessThanOrEqualTo(20);
+  }
+
+  @Test
+  void nothingIsDisclosedForAProgramThatHasBeenRemoved() {
+    Deployment missing = fleet.deploy("missing", example("missing"), StartPoint.BEGINNING);
+    scanManyParcels();
+    fleet.catalog.apply(new Change.RemoveProgram(missing.id()));
+    fleet.world.run(3_000);
+
+    assertThatThrownBy(() -> fleet.why(missing, "missing", Map.of("depot", "d000")))
+        .hasMessageContaining("was removed");
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).isZero();
   }
 
   private void scanManyParcels() {

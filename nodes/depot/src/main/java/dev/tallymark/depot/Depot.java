@@ -1,8 +1,8 @@
 package dev.tallymark.depot;
 
-import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.ledger.Account;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

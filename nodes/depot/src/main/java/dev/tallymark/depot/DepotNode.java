@@ -2,7 +2,6 @@ package dev.tallymark.depot;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.DisclosureThread;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.depot.feed.LaneFeeds;
@@ -21,6 +20,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;

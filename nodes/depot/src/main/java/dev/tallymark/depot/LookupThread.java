@@ -2,7 +2,6 @@ package dev.tallymark.depot;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.DisclosureThread;
 import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.depot.log.FactBatch;
@@ -20,6 +19,7 @@ import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.node.lookup.LookupOutcome;
 import dev.tallymark.node.lookup.LookupOutcome.NotServed;

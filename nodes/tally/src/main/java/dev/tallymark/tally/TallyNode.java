@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.node.ledger.LedgerCopies;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
@@ -221,6 +222,7 @@ public final class TallyNode implements Tally {
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
     host.network().listen(Topic.SAVED, this::receiveSaved);
     host.network().listen(Topic.DISCLOSURE, this::receiveDisclosed);
+    machine.network().listen(Topic.LEDGER, new LedgerCopies(machine, catalog::current)::receive);
     host.network().listen(Topic.COPY, this::receiveNote);
   }
 

@@ -1,13 +1,14 @@
 package dev.tallymark.engine;
 
-import java.util.Set;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import dev.tallymark.analyzer.plan.Send;
-import java.nio.ByteBuffer;
+import java.util.Set;
+
 /** Holds back the tuples of a stage that are beyond a {@linkplain Send#sample sample}. */
 public final class SamplingSink implements Engine.Sink {
   private final List<Send> sends;
@@ -21,7 +22,9 @@ public final class SamplingSink implements Engine.Sink {
 
   /** It is not saved, so an engine that is restored sends a further sample. */
   public static Engine.Sink of(Stage stage, Engine.Sink next) {
-    return stage.sends().stream().allMatch(send -> send.sample() == 0) ? next : new SamplingSink(stage.sends(), next);
+    return stage.sends().stream().allMatch(send -> send.sample() == 0)
+        ? next
+        : new SamplingSink(stage.sends(), next);
   }
 
   @Override

@@ -29,7 +29,7 @@ public enum Topic {
   /** Between tally nodes and depots: the values behind the tokens in answers. */
   DISCLOSURE,
 
-  /** Between the nodes of one depot: its ledger. It never leaves the site. */
+  /** A depot's ledger, between its nodes, and to and from the tally nodes that keep a copy. */
   LEDGER,
 
   /** From a depot's node that lacks the fleet's blinding key, to the tally nodes. */

@@ -33,7 +33,8 @@ public sealed interface Send {
    *     throughout a plan, and differs between programs. With a key it is 0.
    * @param sample see {@link Send#sample}
    */
-  record ByKey(String relation, int stage, List<Integer> key, int home, int sample) implements Send {
+  record ByKey(String relation, int stage, List<Integer> key, int home, int sample)
+      implements Send {
     public ByKey(String relation, int stage, List<Integer> key, int home) {
       this(relation, stage, key, home, 0);
     }

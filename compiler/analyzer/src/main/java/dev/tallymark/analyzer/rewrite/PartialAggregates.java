@@ -78,7 +78,8 @@ public final class PartialAggregates {
 
   private void rewrite(Clause clause) {
     List<Literal> body = clause.rule().body();
-    clauses.add(clause.part(clause.rule().head(), homes.local(body) ? body : rewrite(clause, body)));
+    clauses.add(
+        clause.part(clause.rule().head(), homes.local(body) ? body : rewrite(clause, body)));
   }
 
   private List<Literal> rewrite(Clause clause, List<Literal> literals) {

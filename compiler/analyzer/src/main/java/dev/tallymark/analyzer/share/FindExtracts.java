@@ -76,7 +76,8 @@ public final class FindExtracts {
       if (arranged.contains(stage.sends().get(send).relation())) {
         continue;
       }
-      if (ofOneFact.contains(stage.sends().get(send).relation()) && stage.sends().get(send).sample() == 0) {
+      if (ofOneFact.contains(stage.sends().get(send).relation())
+          && stage.sends().get(send).sample() == 0) {
         extracts.add(new Extract(send, slice(List.of(send), true)));
       } else {
         others.add(send);

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.LaneShard;
@@ -86,6 +87,7 @@ final class Discloser {
     if (!hasKey || !fleet.tallies().contains(from)) {
       return;
     }
+    ledger.askedBy(from);
     var asker = new Asker(from, message.asker());
     if (message.requests().isEmpty() && ledger.isResponsive()) {
       unsent.put(asker, new ArrayList<>());

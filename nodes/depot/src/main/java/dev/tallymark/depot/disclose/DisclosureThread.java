@@ -11,9 +11,12 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.ledger.LedgerMessage;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.seal.In;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,7 +67,7 @@ public final class DisclosureThread {
     host.clock().after(0, () -> parts = new Parts(first));
     catalog.watch(this::follow);
     node.network().listen(Topic.DISCLOSURE, this::receiveRequests);
-    node.network().listen(Topic.LEDGER, this::receiveFromSite);
+    node.network().listen(Topic.LEDGER, this::receiveLedger);
     reportWrongKey();
   }
 
@@ -134,7 +137,7 @@ public final class DisclosureThread {
     }
   }
 
-  private void receiveFromSite(String from, byte[] body) {
+  private void receiveLedger(String from, byte[] body) {
     handMessage(from, body, it -> it.ledger.receive(from, LedgerMessage.decode(body)));
   }
 
@@ -174,7 +177,7 @@ public final class DisclosureThread {
     final Discloser discloser;
 
     Parts(Fleet fleet) {
-      ledger = new Ledger(host, siteIn(fleet), this::collectTraffic, this::retry);
+      ledger = new Ledger(host, siteIn(fleet), keepersIn(fleet), this::collectTraffic, this::retry);
       traffic = new TrafficCollector(host.clock(), genesis, fleet, ledger);
       discloser =
           new Discloser(
@@ -186,7 +189,7 @@ public final class DisclosureThread {
     }
 
     void follow(Fleet fleet) {
-      ledger.follow(siteIn(fleet));
+      ledger.follow(siteIn(fleet), keepersIn(fleet));
       traffic.follow(fleet);
       discloser.follow(fleet);
     }
@@ -198,6 +201,11 @@ public final class DisclosureThread {
     private void retry() {
       hasLedger = ledger.isCaughtUp();
       discloser.retry();
+    }
+
+    /** With no key, nothing is ever disclosed. */
+    private List<String> keepersIn(Fleet fleet) {
+      return cipher.isPresent() ? fleet.tallies() : List.of();
     }
 
     private Site siteIn(Fleet fleet) {

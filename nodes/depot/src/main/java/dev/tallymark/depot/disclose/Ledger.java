@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.ledger.LedgerEntry;
+import dev.tallymark.node.ledger.LedgerMessage;
+import dev.tallymark.node.ledger.LedgerStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,8 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * Counts what leaves a depot, by account. The count of disclosed values is never too low, whichever
- * member crashes or loses its disk. Tuples and bytes are saved afterwards, so a crash can lose the
- * last of those.
+ * of its members crash, or lose their disks. Tuples and bytes are saved afterwards, so a crash can
+ * lose the last of those.
  */
 final class Ledger {
   /** An account that has disclosed nothing for this long returns its reservation. */
@@ -51,24 +55,29 @@ final class Ledger {
   private OptionalLong pushingSince = OptionalLong.empty();
 
   /**
+   * @param tallies those that keep copies of its reservations
    * @param collectTraffic has {@link #addTraffic} called with what has left since it last ran
    * @param reserved is run when {@link #covers} may have become true
    */
-  Ledger(Host host, Site site, Runnable collectTraffic, Runnable reserved) {
+  Ledger(Host host, Site site, List<String> tallies, Runnable collectTraffic, Runnable reserved) {
     this.host = host;
     this.collectTraffic = collectTraffic;
     this.reserved = reserved;
-    store = new LedgerStore(host.disk());
+    store = new LedgerStore(host.disk(), Optional.empty());
     store.mergeDamagedStores();
-    replication = new LedgerReplication(host, store, site, new FromPartner());
+    replication = new LedgerReplication(host, store, site, tallies, new FromPartner());
     saving = new Alarm(host.clock(), this::save);
     sweep = new Alarm(host.clock(), this::sweep);
     readDeadline = new Alarm(host.clock(), this::answerReaders);
     replication.pull();
   }
 
-  void follow(Site site) {
-    replication.follow(site);
+  void follow(Site site, List<String> tallies) {
+    replication.follow(site, tallies);
+  }
+
+  void askedBy(String tally) {
+    replication.askedBy(tally);
   }
 
   void receive(String from, LedgerMessage message) {
@@ -84,7 +93,7 @@ final class Ledger {
   boolean isResponsive() {
     return isCaughtUp()
         && replication.isInPair()
-        && now() - pushingSince.orElse(now()) < STALLED_MILLIS;
+        && (now() - pushingSince.orElse(now()) < STALLED_MILLIS || replication.awaitsOnlyOffSite());
   }
 
   boolean covers(Account account, long values) {
@@ -121,7 +130,7 @@ final class Ledger {
   private OpenAccount opened(Account account) {
     sweep.within(SWEEP_MILLIS);
     return open.computeIfAbsent(
-        account, _ -> new OpenAccount(store.get(account, host.name()), now()));
+        account, _ -> new OpenAccount(store.get(account, replication.ownName()), now()));
   }
 
   private void save() {
@@ -129,12 +138,18 @@ final class Ledger {
       return;
     }
     var entries = new ArrayList<LedgerEntry>();
+    var reserving = new ArrayList<LedgerEntry>();
     while (!unsaved.isEmpty() && entries.size() < LedgerStore.ENTRIES_PER_PAGE) {
-      entries.add(requireNonNull(open.get(unsaved.removeFirst())).entry());
+      OpenAccount account = requireNonNull(open.get(unsaved.removeFirst()));
+      entries.add(account.entry());
+      if (account.hasUnconfirmed()) {
+        reserving.add(account.entry());
+      }
     }
     pushingSince = OptionalLong.of(now());
     replication.push(
         entries,
+        reserving,
         () -> {
           pushingSince = OptionalLong.empty();
           entries.forEach(entry -> requireNonNull(open.get(entry.account())).confirm(entry));
@@ -176,7 +191,7 @@ final class Ledger {
     var waiting = List.copyOf(readers);
     readers.clear();
     readDeadline.cancel();
-    if (!isCaughtUp()) {
+    if (!isCaughtUp() || !replication.hasCopyFromOffSite()) {
       waiting.forEach(reader -> reader.accept(Optional.empty()));
       return;
     }

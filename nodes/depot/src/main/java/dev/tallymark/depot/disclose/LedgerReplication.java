@@ -4,6 +4,9 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.ledger.LedgerEntry;
+import dev.tallymark.node.ledger.LedgerMessage;
+import dev.tallymark.node.ledger.LedgerStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing waits for a spare. But a spare is sent each push once, and its copy is pulled too,
  * because a member that has just left the pair may have the only one.
+ *
+ * <p>Both disks may go back together, so a reservation must also be saved by a tally node. After a
+ * start it pulls the copies of all those. One of them may be down for long, so until then it counts
+ * under a name that no earlier life had, and what it learns later adds up with that.
  */
 final class LedgerReplication {
   interface Listener {
@@ -30,19 +39,22 @@ final class LedgerReplication {
     void settle();
   }
 
+  /** Besides the tally node that asked last, so many are sent each reservation. */
+  private static final int FURTHER_TALLIES = 2;
+
   private static final long FIRST_RETRY_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 1_000;
 
-  /** A request to another node, which is repeated until it is answered or replaced. */
+  /** A request, which is repeated until one of its receivers answers or it is replaced. */
   private final class Exchange {
     private final Alarm alarm = new Alarm(host.clock(), this::send);
-    private final Supplier<String> peer;
+    private final Supplier<List<String>> peers;
     private @Nullable LedgerMessage request;
     private Consumer<LedgerMessage> done = _ -> {};
     private long retryMillis;
 
-    Exchange(Supplier<String> peer) {
-      this.peer = peer;
+    Exchange(Supplier<List<String>> peers) {
+      this.peers = peers;
     }
 
     void begin(LedgerMessage.Kind kind, List<LedgerEntry> entries, Consumer<LedgerMessage> then) {
@@ -54,7 +66,8 @@ final class LedgerReplication {
 
     void send() {
       if (request != null) {
-        host.network().send(peer.get(), Topic.LEDGER, request.encode());
+        byte[] body = request.encode();
+        peers.get().forEach(peer -> host.network().send(peer, Topic.LEDGER, body));
         alarm.moveTo(host.clock().steadyMillis() + retryMillis);
         retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
       }
@@ -73,25 +86,55 @@ final class LedgerReplication {
   private final LedgerStore store;
   private final Listener listener;
   private final Exchange push;
+  private final Exchange pushOffSite;
+  private final String thisLife;
   private final Map<String, Exchange> pulls = new HashMap<>();
 
   /** The nodes whose copies it has asked for and does not have yet. */
   private final Set<String> unpulled = new HashSet<>();
 
+  /** The tally nodes whose copies it has had since it started. */
+  private final Set<String> pulledTallies = new HashSet<>();
+
   private Site site;
+  private List<String> tallies;
+  private Optional<String> lastAsker = Optional.empty();
   private long lastId;
   private boolean caughtUp;
 
-  LedgerReplication(Host host, LedgerStore store, Site site, Listener listener) {
+  LedgerReplication(
+      Host host, LedgerStore store, Site site, List<String> tallies, Listener listener) {
+    this.tallies = tallies;
     this.host = host;
     this.store = store;
     this.site = site;
     this.listener = listener;
     lastId = host.random().nextLong();
-    push = new Exchange(this::partner);
+    thisLife = host.name() + "/" + Long.toHexString(lastId);
+    push = new Exchange(() -> List.of(partner()));
+    pushOffSite = new Exchange(this::keepers);
   }
 
-  void follow(Site newer) {
+  /** This tally node is within reach. */
+  void askedBy(String tally) {
+    lastAsker = Optional.of(tally);
+  }
+
+  /** The name under which this node may count now. */
+  String ownName() {
+    return pulledTallies.containsAll(tallies) ? host.name() : thisLife;
+  }
+
+  /** Whether it has a copy from outside its site, if there is any. */
+  boolean hasCopyFromOffSite() {
+    return tallies.isEmpty() || !pulledTallies.isEmpty();
+  }
+
+  void follow(Site newer, List<String> newerTallies) {
+    tallies = newerTallies;
+    tallies.stream()
+        .filter(tally -> !pulls.containsKey(tally))
+        .forEach(tally -> pullAfter(tally, List.of()));
     boolean newPair = newer.epoch() != site.epoch();
     site = newer;
     if (newPair) {
@@ -115,14 +158,25 @@ final class LedgerReplication {
       unpulled.add(node);
       pullAfter(node, List.of());
     }
+    tallies.stream()
+        .filter(tally -> !pulledTallies.contains(tally))
+        .forEach(tally -> pullAfter(tally, List.of()));
+  }
+
+  /** A far tally node is no sign of trouble at the site. */
+  boolean awaitsOnlyOffSite() {
+    return push.request == null && pushOffSite.request != null;
   }
 
   boolean hasPulledAll() {
-    return unpulled.isEmpty();
+    return unpulled.isEmpty() && pulledTallies.containsAll(tallies);
   }
 
-  /** One at a time. Calls back when the entries are durable on both members. */
-  void push(List<LedgerEntry> entries, Runnable saved) {
+  /**
+   * One at a time. Calls back when the entries are durable on both members, and those with a new
+   * reservation at a tally node too.
+   */
+  void push(List<LedgerEntry> entries, List<LedgerEntry> reserving, Runnable saved) {
     int[] disksLeft = {2};
     Runnable onOneDisk =
         () -> {
@@ -130,6 +184,10 @@ final class LedgerReplication {
             saved.run();
           }
         };
+    if (!reserving.isEmpty() && !tallies.isEmpty()) {
+      disksLeft[0]++;
+      pushOffSite.begin(LedgerMessage.Kind.PUSH, reserving, _ -> onOneDisk.run());
+    }
     push.begin(LedgerMessage.Kind.PUSH, entries, _ -> onOneDisk.run());
     var copy = new LedgerMessage(LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), entries);
     others().stream()
@@ -140,11 +198,11 @@ final class LedgerReplication {
   }
 
   void receive(String from, LedgerMessage message) {
-    if (!site.nodes().contains(from)) {
+    if (!site.nodes().contains(from) && !tallies.contains(from)) {
       return;
     }
     switch (message.kind()) {
-      case SAVED -> push.take(message);
+      case SAVED -> (tallies.contains(from) ? pushOffSite : push).take(message);
       case PAGE -> pullFrom(from).take(message);
       case PUSH -> {
         store.merge(message.entries());
@@ -166,7 +224,14 @@ final class LedgerReplication {
   }
 
   private Exchange pullFrom(String node) {
-    return pulls.computeIfAbsent(node, _ -> new Exchange(() -> node));
+    return pulls.computeIfAbsent(
+        node,
+        _ ->
+            new Exchange(
+                () ->
+                    site.nodes().contains(node) || tallies.contains(node)
+                        ? List.of(node)
+                        : List.of()));
   }
 
   private void pullAfter(String node, List<LedgerEntry> last) {
@@ -187,6 +252,9 @@ final class LedgerReplication {
 
   private void pulled(String node) {
     unpulled.remove(node);
+    if (tallies.contains(node)) {
+      pulledTallies.add(node);
+    }
     caughtUp |= node.equals(partner());
     listener.pulled();
   }
@@ -195,6 +263,14 @@ final class LedgerReplication {
       String to, LedgerMessage request, LedgerMessage.Kind kind, List<LedgerEntry> entries) {
     var reply = new LedgerMessage(kind, request.id(), site.epoch(), entries);
     host.network().send(to, Topic.LEDGER, reply.encode());
+  }
+
+  private List<String> keepers() {
+    int first = Math.floorMod(site.depot().hashCode(), tallies.size());
+    Stream<String> further =
+        IntStream.range(first, first + FURTHER_TALLIES)
+            .mapToObj(at -> tallies.get(at % tallies.size()));
+    return Stream.concat(lastAsker.filter(tallies::contains).stream(), further).distinct().toList();
   }
 
   private List<String> others() {

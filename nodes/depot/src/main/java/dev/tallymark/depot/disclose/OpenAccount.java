@@ -1,11 +1,13 @@
 package dev.tallymark.depot.disclose;
 
+import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.ledger.LedgerEntry;
 import dev.tallymark.seal.Invariant;
 
 /**
  * This node's entry for an account that is in use. A value may be disclosed only out of a
- * reservation that both members have saved. Reserving ahead keeps the disks off an answer's wait,
- * and a crash turns what was left of the reservation into a small overcount.
+ * reservation that both members and a tally node have saved. Reserving ahead keeps the disks off an
+ * answer's wait, and a crash turns what was left of the reservation into a small overcount.
  */
 final class OpenAccount {
   private static final long LEAST_HEADROOM = 16;
@@ -19,7 +21,7 @@ final class OpenAccount {
   private long tuples;
   private long bytes;
 
-  /** The greatest {@link #reserved} that both members are known to have saved. */
+  /** The greatest {@link #reserved} that those are known to have saved. */
   private long confirmed;
 
   /** The values that it has disclosed, or must assume that an earlier life of the node did. */
@@ -63,10 +65,14 @@ final class OpenAccount {
     wantedAt = now;
     long headroom = Math.clamp(2 * (values + usedInWindow), LEAST_HEADROOM, MOST_HEADROOM);
     if (unused() >= values + headroom * 3 / 4) {
-      return confirmed < reserved;
+      return hasUnconfirmed();
     }
     reserved += values + headroom - unused();
     return true;
+  }
+
+  boolean hasUnconfirmed() {
+    return confirmed < reserved;
   }
 
   void confirm(LedgerEntry saved) {

@@ -2,6 +2,7 @@ package dev.tallymark.depot.disclose;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.engine.SamplingSink;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.share.Outline;
@@ -12,6 +11,7 @@ import dev.tallymark.depot.log.LogFollower;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.SamplingSink;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Leash;

@@ -7,6 +7,8 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.ledger.LedgerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +49,7 @@ class LedgerSpareTest {
   }
 
   private Ledger boot(Host host) {
-    var ledger = new Ledger(host, site, () -> {}, () -> {});
+    var ledger = new Ledger(host, site, List.of(), () -> {}, () -> {});
     host.network()
         .listen(Topic.LEDGER, (from, body) -> ledger.receive(from, LedgerMessage.decode(body)));
     return ledger;

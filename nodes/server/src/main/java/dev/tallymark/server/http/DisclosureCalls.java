@@ -2,9 +2,9 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.privacy.BlindedTests;
 import dev.tallymark.depot.Depot;
-import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.fleet.InferenceAccount;
+import dev.tallymark.node.ledger.Account;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.util.Optional;

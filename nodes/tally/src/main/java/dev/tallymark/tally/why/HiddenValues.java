@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import java.util.function.Predicate;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Term;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The blinded values in the rows of probes. Only those that an explanation shows are disclosed. */
 final class HiddenValues {
@@ -47,7 +47,12 @@ final class HiddenValues {
     List<List<Term>> usable = List.of();
     for (int from = 0; usable.isEmpty() && from < rows.size(); ) {
       int to = Math.min(rows.size(), from + Math.max(most, from));
-      usable = disclose(rows.subList(from, to)).stream().filter(isUsable).sorted(ProbeRows.ORDER).limit(most).toList();
+      usable =
+          disclose(rows.subList(from, to)).stream()
+              .filter(isUsable)
+              .sorted(ProbeRows.ORDER)
+              .limit(most)
+              .toList();
       from = to;
     }
     return usable;

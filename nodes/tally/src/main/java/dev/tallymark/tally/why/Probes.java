@@ -1,15 +1,11 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.seal.Time;
-import dev.tallymark.tally.question.QuestionFailed;
-import java.util.Map;
-import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -17,19 +13,23 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.KeptFacts;
 import dev.tallymark.tally.question.Lookup;
 import dev.tallymark.tally.question.Question;
+import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.question.QuestionRun;
 import dev.tallymark.tally.question.RunningLookup;
 import dev.tallymark.tally.question.RunningQuestion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -61,13 +61,18 @@ record Probes(
 
   /** All that the plan of a probe depends on, besides its rules. */
   private record Settings(
-      StartPoint facts, long expiredThrough, PlanConventions conventions, boolean hasLooseTicks, Map<String, Integer> samples) {
+      StartPoint facts,
+      long expiredThrough,
+      PlanConventions conventions,
+      boolean hasLooseTicks,
+      Map<String, Integer> samples) {
     Result<QuestionPlan> plan(Program probe, Layout layout) {
-      return conventions.during(
-          () ->
-              hasLooseTicks
-                  ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
-                  : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
+      return conventions
+          .during(
+              () ->
+                  hasLooseTicks
+                      ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
+                      : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
           .then(plan -> Result.of(plan.sampling(samples), List.of()));
     }
   }
@@ -100,7 +105,12 @@ record Probes(
   }
 
   /** Of each of these outputs that a depot derives by itself, it sends only so many rows. */
-  Outcome sample(Program probe, Map<String, Integer> samples, LocalWork where, long expiredThrough, Predicate<ProbeRows> enough) {
+  Outcome sample(
+      Program probe,
+      Map<String, Integer> samples,
+      LocalWork where,
+      long expiredThrough,
+      Predicate<ProbeRows> enough) {
     var settings = new Settings(facts, expiredThrough, conventions, false, samples);
     return run(probe, settings, Optional.of(where), enough);
   }
@@ -113,7 +123,9 @@ record Probes(
 
   private QuestionRun start(Program probe, Settings settings, Optional<LocalWork> localWork) {
     Fleet fleet = caller.fleet();
-    boolean isListed = fleet.programs().get(program.name()) instanceof Deployment now && now.origin() == program.origin();
+    boolean isListed =
+        fleet.programs().get(program.name()) instanceof Deployment now
+            && now.origin() == program.origin();
     if (!isListed && fleet.version() >= program.id()) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED, "The program was removed while it was being explained.");
@@ -144,8 +156,9 @@ record Probes(
     return deploy.get();
   }
 
-  private Outcome run(Program probe, Settings settings, Optional<LocalWork> where, Predicate<ProbeRows> enough) {
- QuestionRun run = start(probe, settings, where);
+  private Outcome run(
+      Program probe, Settings settings, Optional<LocalWork> where, Predicate<ProbeRows> enough) {
+    QuestionRun run = start(probe, settings, where);
     var rows = new ProbeRows();
     Optional<DepotLogs> logs = Optional.empty();
     while (logs.isEmpty() && !enough.test(rows)) {

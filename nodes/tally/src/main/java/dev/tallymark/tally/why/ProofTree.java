@@ -106,7 +106,7 @@ final class ProofTree {
 
   /** Whether a row of one of the task's searches would not explain some row by itself. */
   boolean isUsable(Task task, Search search, Map<Variable, Term> values) {
- var found = new Found(search.body(), values, task.above);
+    var found = new Found(search.body(), values, task.above);
     return search.rule().isEmpty() || !isCircular(search, found);
   }
 

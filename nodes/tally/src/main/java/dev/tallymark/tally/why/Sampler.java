@@ -1,15 +1,16 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.plan.LocalWork;
-import java.util.function.BiPredicate;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import dev.tallymark.language.core.Term.Variable;
-import java.util.List;
 import java.util.TreeSet;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
+import java.util.function.BiPredicate;
+
 /** Finds a few bindings of each of several searches, and lets few more than those leave a depot. */
 final class Sampler {
   /** A probe for keys is ended once it has given this many rows. */
@@ -21,7 +22,11 @@ final class Sampler {
    * @param enough how many must be found to choose those, and to tell whether there are more
    * @param isUsable may be given only some of a binding's values
    */
-  record Wanted(List<Search> searches, int shown, int enough, BiPredicate<Search, Map<Variable, Term>> isUsable) {}
+  record Wanted(
+      List<Search> searches,
+      int shown,
+      int enough,
+      BiPredicate<Search, Map<Variable, Term>> isUsable) {}
 
   /**
    * @param rows of each search. They may hold tokens.
@@ -61,10 +66,17 @@ final class Sampler {
   private Outcome run(List<Wanted> wanted) {
     List<Asked> all = probes.compute(() -> wanted.stream().map(this::ask).toList());
     Probes.Outcome keys =
-        probes.sample(probes.compute(keyProbe::build), keySamples, probes.localWork(), expiredThrough,
-            rows -> rows.size() > MAX_ROWS
-                || all.stream().allMatch(one -> rows.count(one.outputs.getFirst()) >= one.wanted.enough));
-    List<List<List<Completion>>> chosen = all.stream().map(one -> choose(one, keys.rows())).toList();
+        probes.sample(
+            probes.compute(keyProbe::build),
+            keySamples,
+            probes.localWork(),
+            expiredThrough,
+            rows ->
+                rows.size() > MAX_ROWS
+                    || all.stream()
+                        .allMatch(one -> rows.count(one.outputs.getFirst()) >= one.wanted.enough));
+    List<List<List<Completion>>> chosen =
+        all.stream().map(one -> choose(one, keys.rows())).toList();
     ProbeRows parts = partSamples.isEmpty() ? new ProbeRows() : findParts();
     var samples = new ArrayList<Sample>();
     for (Asked asked : all) {
@@ -86,8 +98,12 @@ final class Sampler {
   }
 
   private Asked ask(Wanted wanted) {
-    List<SplitSearch> searches = wanted.searches.stream().map(one -> new SplitSearch(subject, probes, one)).toList();
-    List<String> outputs = searches.stream().map(one -> keyProbe.output(one.first().columns(), one.first().body())).toList();
+    List<SplitSearch> searches =
+        wanted.searches.stream().map(one -> new SplitSearch(subject, probes, one)).toList();
+    List<String> outputs =
+        searches.stream()
+            .map(one -> keyProbe.output(one.first().columns(), one.first().body()))
+            .toList();
     outputs.forEach(output -> keySamples.put(output, wanted.enough));
     return new Asked(wanted, searches, outputs);
   }
@@ -111,8 +127,14 @@ final class Sampler {
 
   private List<List<Term>> usableAmong(List<List<Term>> keys, SplitSearch search, Wanted wanted) {
     List<Variable> columns = search.first().columns();
-    return probes.hidden().discloseFirst(keys, wanted.shown,
-        key -> wanted.isUsable.test(search.search(), search.valuesOf(ProbeRows.binding(columns, key))));
+    return probes
+        .hidden()
+        .discloseFirst(
+            keys,
+            wanted.shown,
+            key ->
+                wanted.isUsable.test(
+                    search.search(), search.valuesOf(ProbeRows.binding(columns, key))));
   }
 
   private Completion askForParts(SplitSearch search, List<Term> key, int sample) {
@@ -126,17 +148,26 @@ final class Sampler {
   }
 
   private ProbeRows findParts() {
-    return probes.sample(probes.compute(partProbe::build), partSamples, LocalWork.AT_DEPOTS, expiredThrough,
-            rows -> partSamples.entrySet().stream().allMatch(one -> rows.count(one.getKey()) >= one.getValue()))
+    return probes
+        .sample(
+            probes.compute(partProbe::build),
+            partSamples,
+            LocalWork.AT_DEPOTS,
+            expiredThrough,
+            rows ->
+                partSamples.entrySet().stream()
+                    .allMatch(one -> rows.count(one.getKey()) >= one.getValue()))
         .rows();
   }
 
-  private static List<Map<Variable, Term>> bindingsOf(Completion completion, ProbeRows rows, int most) {
+  private static List<Map<Variable, Term>> bindingsOf(
+      Completion completion, ProbeRows rows, int most) {
     List<Map<Variable, Term>> bindings = List.of(completion.key);
     for (Map.Entry<String, List<Variable>> part : completion.parts.entrySet()) {
       var longer = new ArrayList<Map<Variable, Term>>();
       for (Map<Variable, Term> binding : bindings) {
-        for (List<Term> row : rows.of(part.getKey()).stream().limit(most - longer.size()).toList()) {
+        for (List<Term> row :
+            rows.of(part.getKey()).stream().limit(most - longer.size()).toList()) {
           longer.add(ProbeRows.binding(part.getValue(), row));
           longer.getLast().putAll(binding);
         }

@@ -1,15 +1,16 @@
 package dev.tallymark.tally.why;
 
-import java.util.Set;
 import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.rewrite.Namespace;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** Asks the planner which values must leave the depots to find out whether a body holds. */
 final class SharedValues {
   private SharedValues() {}
@@ -20,7 +21,10 @@ final class SharedValues {
     String output = probe.output(List.of(), body);
     return probes
         .draft(probe.build())
-        .filter(plan -> plan.stages().getFirst().sends().stream().noneMatch(send -> send.relation().equals(output)))
+        .filter(
+            plan ->
+                plan.stages().getFirst().sends().stream()
+                    .noneMatch(send -> send.relation().equals(output)))
         .map(plan -> usedByShards(plan, body));
   }
 

@@ -1,21 +1,22 @@
 package dev.tallymark.tally.why;
 
-import java.util.Collections;
-import java.util.HashSet;
-import dev.tallymark.language.core.Term;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Optional;
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Term.Variable;
-import java.util.Set;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
-import java.util.List;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
-import java.util.LinkedHashMap;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
-import dev.tallymark.analyzer.ir.Literals;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * A search in two steps, so that whole facts leave a depot only to be shown (I1). The first finds
  * keys: the values that must leave anyway for the body to be evaluated. Given a key, the body falls
@@ -41,8 +42,13 @@ final class SplitSearch {
     columns = rule.head().arguments().stream().map(Variable.class::cast).toList();
     body = rule.body();
     Optional<Set<Variable>> shared =
-        Literals.atoms(body).size() == 1 ? Optional.empty() : SharedValues.of(subject, probes, body);
-    key = shared.map(some -> split(some, subject.privateVariables(body))).orElse(columns.stream().distinct().toList());
+        Literals.atoms(body).size() == 1
+            ? Optional.empty()
+            : SharedValues.of(subject, probes, body);
+    key =
+        shared
+            .map(some -> split(some, subject.privateVariables(body)))
+            .orElse(columns.stream().distinct().toList());
   }
 
   Search search() {
@@ -61,7 +67,9 @@ final class SplitSearch {
   /** What is left to find for one row of the first step. */
   List<Part> parts(List<Term> row) {
     List<Literal> given = Subject.fixing(key, ProbeRows.binding(key, row));
-    return parts.stream().map(part -> new Part(part.columns, Subject.join(part.body, given))).toList();
+    return parts.stream()
+        .map(part -> new Part(part.columns, Subject.join(part.body, given)))
+        .toList();
   }
 
   /** By the search's own variables. */
@@ -80,22 +88,29 @@ final class SplitSearch {
     List<Literal> comparisons = body.stream().filter(Literal.Comparison.class::isInstance).toList();
     // To ask for a threshold's value would make the probe wait.
     Set<Variable> chosen =
-        Variables.bound(body.stream().filter(one -> !(one instanceof Literal.Point)).toList(), new LinkedHashSet<>(columns));
+        Variables.bound(
+            body.stream().filter(one -> !(one instanceof Literal.Point)).toList(),
+            new LinkedHashSet<>(columns));
     chosen.retainAll(shared);
     chosen.removeAll(secrets);
     Set<Variable> known = Variables.bound(comparisons, chosen);
     columns.stream().filter(known::contains).forEach(chosen::add);
     List<Literal> definitions =
         comparisons.stream()
-            .filter(one -> known.containsAll(Variables.of(one)) && !chosen.containsAll(Variables.of(one)))
+            .filter(
+                one ->
+                    known.containsAll(Variables.of(one)) && !chosen.containsAll(Variables.of(one)))
             .toList();
     var lacking = new LinkedHashSet<>(columns);
     lacking.removeAll(known);
     var used = new HashSet<>(columns);
     while (!lacking.isEmpty()) {
       Set<Variable> linked = linkedWith(lacking.getFirst(), known);
-      List<Literal> own = body.stream().filter(one -> !Collections.disjoint(Variables.of(one), linked)).toList();
-      parts.add(new Part(lacking.stream().filter(linked::contains).toList(), Subject.join(own, definitions)));
+      List<Literal> own =
+          body.stream().filter(one -> !Collections.disjoint(Variables.of(one), linked)).toList();
+      parts.add(
+          new Part(
+              lacking.stream().filter(linked::contains).toList(), Subject.join(own, definitions)));
       used.addAll(Variables.of(parts.getLast().body));
       lacking.removeAll(linked);
     }

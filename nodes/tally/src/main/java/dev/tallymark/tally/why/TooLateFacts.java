@@ -32,7 +32,6 @@ final class TooLateFacts {
   private static final int MAX_SEARCHES = 32;
   private static final int MAX_DEPTH = 4;
   private static final int MAX_SHOWN = 10;
-  
 
   /** A search for the public columns of a companion. */
   private record Output(Search search, String companion, List<String> columns) {}
@@ -74,7 +73,11 @@ final class TooLateFacts {
 
   private List<Reason> run(Probes probes, long expiredThrough) {
     List<Sampler.Wanted> wanted =
-        outputs.stream().map(one -> new Sampler.Wanted(List.of(one.search), MAX_SHOWN, MAX_SHOWN, (_, _) -> true)).toList();
+        outputs.stream()
+            .map(
+                one ->
+                    new Sampler.Wanted(List.of(one.search), MAX_SHOWN, MAX_SHOWN, (_, _) -> true))
+            .toList();
     List<Sampler.Sample> samples = Sampler.find(subject, probes, expiredThrough, wanted).samples();
     var found = new LinkedHashMap<List<Term>, Output>();
     for (int i = 0; i < outputs.size(); i++) {

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
@@ -72,11 +71,16 @@ final class TreeGrowth {
         task.searches().stream().anyMatch(search -> search.isRecursive(subject))
             ? TRIES_IN_A_RECURSION
             : task.sample() + (anyWillDo ? 0 : 1);
-    return new Sampler.Wanted(task.searches(), task.sample(), enough, (search, values) -> tree.isUsable(task, search, values));
+    return new Sampler.Wanted(
+        task.searches(),
+        task.sample(),
+        enough,
+        (search, values) -> tree.isUsable(task, search, values));
   }
 
   private void runRound(List<ProofTree.Task> tasks) {
-    Sampler.Outcome outcome = Sampler.find(subject, probes, expiredThrough, tasks.stream().map(this::wantedBy).toList());
+    Sampler.Outcome outcome =
+        Sampler.find(subject, probes, expiredThrough, tasks.stream().map(this::wantedBy).toList());
     outcome.keys().logs().map(DepotLogs::silent).ifPresent(unreachable::addAll);
     // Disclosing may fail, and then no task must have been taken.
     var bindings = new ArrayList<List<List<List<Term>>>>();
@@ -96,13 +100,19 @@ final class TreeGrowth {
   }
 
   /** For each search, the bindings that the task will show, with their blinded values disclosed. */
-  private List<List<List<Term>>> toShow(ProofTree.Task task, List<List<List<Term>>> found, int most) {
+  private List<List<List<Term>>> toShow(
+      ProofTree.Task task, List<List<List<Term>>> found, int most) {
     var chosen = new ArrayList<List<List<Term>>>();
     for (List<List<Term>> rows : found) {
       Search search = task.searches().get(chosen.size());
       chosen.add(
           chosen.stream().allMatch(List::isEmpty)
-              ? probes.hidden().discloseFirst(rows, most, row -> tree.isUsable(task, search, ProbeRows.binding(search.columns(), row)))
+              ? probes
+                  .hidden()
+                  .discloseFirst(
+                      rows,
+                      most,
+                      row -> tree.isUsable(task, search, ProbeRows.binding(search.columns(), row)))
               : List.of());
     }
     return chosen;

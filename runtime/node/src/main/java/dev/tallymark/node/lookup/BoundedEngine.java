@@ -1,9 +1,9 @@
 package dev.tallymark.node.lookup;
 
-import dev.tallymark.engine.SamplingSink;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
+import dev.tallymark.engine.SamplingSink;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.seal.Cut;
@@ -39,7 +39,7 @@ public final class BoundedEngine {
     this.limits = limits;
     var budget = new CompileBudget(STEPS_TO_CREATE, () -> {});
     Engine.Sink sink = SamplingSink.of(setup.stage(), this::collect);
- guarded(() -> engine = budget.attempt(() -> Engines.create(setup, sink)).orElse(null));
+    guarded(() -> engine = budget.attempt(() -> Engines.create(setup, sink)).orElse(null));
   }
 
   /** Each input is worked through before the next, so the order of the calls decides the stamps. */

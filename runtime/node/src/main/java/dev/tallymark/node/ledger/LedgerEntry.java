@@ -1,4 +1,4 @@
-package dev.tallymark.depot.disclose;
+package dev.tallymark.node.ledger;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -7,14 +7,15 @@ import dev.tallymark.seal.Out;
  * What one node of a site has let out for one account. Only that node changes it, and each figure
  * only rises. So two copies are merged by taking the greater of each, in any order.
  *
+ * @param node its name, perhaps followed by that of one of its lives
  * @param reserved how many values it has been ready to disclose
  * @param returned how many of those it has since promised never to use
  */
-record LedgerEntry(
+public record LedgerEntry(
     Account account, String node, long reserved, long returned, long tuples, long bytes) {
 
   /** Never less than the values that the node has disclosed. */
-  long values() {
+  public long values() {
     return reserved - returned;
   }
 

@@ -1,4 +1,4 @@
-package dev.tallymark.depot.disclose;
+package dev.tallymark.node.ledger;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
@@ -9,20 +9,24 @@ import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.Optional;
 
-/** A node's copy of its site's ledger, on disk. Entries are never deleted. */
-record LedgerStore(Disk disk) {
-  static final int ENTRIES_PER_PAGE = 1_000;
+/**
+ * A node's copy of a site's ledger, on disk. Entries are never deleted.
+ *
+ * @param depot empty for the node's own site
+ */
+public record LedgerStore(Disk disk, Optional<String> depot) {
+  public static final int ENTRIES_PER_PAGE = 1_000;
 
   private static final int BYTES_PER_PAGE = 1 << 20;
 
-  LedgerEntry get(Account account, String node) {
+  public LedgerEntry get(Account account, String node) {
     return disk.get(keyOf(account, node)) instanceof byte[] stored
         ? LedgerEntry.read(new In(stored))
         : new LedgerEntry(account, node, 0, 0, 0, 0);
   }
 
   /** Takes at most one entry for each account and node. They are durable after the next sync. */
-  void merge(List<LedgerEntry> entries) {
+  public void merge(List<LedgerEntry> entries) {
     var batch = new Batch();
     for (LedgerEntry entry : entries) {
       LedgerEntry held = get(entry.account(), entry.node());
@@ -38,17 +42,17 @@ record LedgerStore(Disk disk) {
   }
 
   /** Takes what the node's damaged stores still have, since its partner's may be damaged too. */
-  void mergeDamagedStores() {
+  public void mergeDamagedStores() {
     for (DamagedStore damaged : disk.damagedStores()) {
-      for (byte[] stored : damaged.readableUnder(Space.LEDGER.key().toBytes())) {
+      for (byte[] stored : damaged.readableUnder(prefix().toBytes())) {
         merge(List.of(LedgerEntry.read(new In(stored))));
       }
     }
   }
 
   /** The entries that follow this one, or the first ones. It is empty at the end. */
-  List<LedgerEntry> pageAfter(Optional<LedgerEntry> last) {
-    byte[] prefix = Space.LEDGER.key().toBytes();
+  public List<LedgerEntry> pageAfter(Optional<LedgerEntry> last) {
+    byte[] prefix = prefix().toBytes();
     byte[] from =
         last.map(it -> new Out().raw(keyOf(it.account(), it.node())).octet(0).toBytes())
             .orElse(prefix);
@@ -57,7 +61,13 @@ record LedgerStore(Disk disk) {
         .toList();
   }
 
-  private static byte[] keyOf(Account account, String node) {
-    return Space.LEDGER.key().text(account.program()).text(account.author()).text(node).toBytes();
+  private Out prefix() {
+    Out key = Space.LEDGER.key();
+    depot.ifPresent(key::text);
+    return key;
+  }
+
+  private byte[] keyOf(Account account, String node) {
+    return prefix().text(account.program()).text(account.author()).text(node).toBytes();
   }
 }

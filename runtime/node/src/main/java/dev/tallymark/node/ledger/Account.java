@@ -1,4 +1,4 @@
-package dev.tallymark.depot.disclose;
+package dev.tallymark.node.ledger;
 
 import dev.tallymark.node.fleet.QuestionName;
 

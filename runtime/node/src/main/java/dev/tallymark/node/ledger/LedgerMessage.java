@@ -1,17 +1,17 @@
-package dev.tallymark.depot.disclose;
+package dev.tallymark.node.ledger;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 
 /**
- * What the nodes of a site tell each other about its ledger.
+ * What the nodes of a site tell each other, and the tally nodes, about its ledger.
  *
  * @param id is the asker's, and the reply repeats it
  * @param epoch of the pair, as the sender knows it
  */
 public record LedgerMessage(Kind kind, long id, long epoch, List<LedgerEntry> entries) {
-  enum Kind {
+  public enum Kind {
     /** Asks the partner to save these entries. */
     PUSH,
     /** It has, durably. */
@@ -22,7 +22,7 @@ public record LedgerMessage(Kind kind, long id, long epoch, List<LedgerEntry> en
     PAGE
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     Out out = new Out().octet(kind.ordinal()).fixed(id).natural(epoch);
     return out.list(entries, LedgerEntry::write).toBytes();
   }
