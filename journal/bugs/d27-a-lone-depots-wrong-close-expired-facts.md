@@ -6,8 +6,11 @@
 
 **Cause.** Depots that have nothing have no say in the fleet's time, so one depot's close decided it.
 
-**It is open.** We tried this: where one of several depots decides alone, facts expire only once they are a retention older than its newest fact as well. The case above then held on real processes.
-But all four tests of `LastCopyTest` begin by expiring a scan with just such a lone close, so they failed. They need another way to that state first.
+**Fix.** Where one of several depots decides alone, and no clock checks its closes, facts expire only once they are a retention older than its newest fact as well.
+
+**What failed.** The first try was taken back, because all four tests of `LastCopyTest` began by expiring a scan with just such a lone close. Their setup now has one later scan, and their checks are as they were.
 Counting the empty depots against the lone one would stop expiry for good in a fleet with depots that are never used.
 
-**Test.** `WrongTimeTest.norDoesAWrongCloseWhileTheOthersHaveNothingYet`, which is expected to fail.
+**What is left.** In a fleet of one depot, its closes are the fleet's time.
+
+**Test.** `WrongTimeTest.norDoesAWrongCloseWhileTheOthersHaveNothingYet`.

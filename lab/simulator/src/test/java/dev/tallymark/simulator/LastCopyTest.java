@@ -91,6 +91,7 @@ class LastCopyTest {
   private static void expireAScan(ScriptedFleet fleet) {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.scan("bears the close out", "d000", 5 * HOUR, "delivered");
     fleet.close(5 * HOUR, "d000");
     fleet.world.run(45_000);
     assertThat(fleet.member("d000-a").node().log().start()).isPositive();

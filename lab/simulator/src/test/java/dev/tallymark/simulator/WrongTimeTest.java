@@ -66,7 +66,6 @@ class WrongTimeTest {
   }
 
   @Test
-  @KnownBug("a lone wrong close")
   void norDoesAWrongCloseWhileTheOthersHaveNothingYet() {
     fleet.world.setWallMillis(50 * YEAR);
     retain(7 * DAY);

@@ -108,7 +108,15 @@ final class Owner {
     sponsor = new Sponsor(depot, catalog, log, lead, limits);
     reaper =
         new Reaper(
-            host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
+            host,
+            catalog,
+            log,
+            streams,
+            lead,
+            readers,
+            limits,
+            closesReporter,
+            () -> pause.isResting() || aheadCloses.isBeginningARest());
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */

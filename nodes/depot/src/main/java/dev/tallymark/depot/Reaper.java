@@ -149,6 +149,10 @@ final class Reaper {
     if (!limits.fleetIsOnWallClock()) {
       // No clock checks these closes, so most of the depots must agree that the time has come.
       wanted = Math.min(wanted, agreedDue(fleet, millis));
+      if (!limits.closesByClock() && SiteCloses.isDecidedByOne(fleet)) {
+        // Only its facts can bear its closes out.
+        wanted = Math.min(wanted, dueAt(log.index().newestClock(), millis));
+      }
       Change.ReportCloses report = closes.report();
       if (fleet.sites().size() > 1
           && (!closes.known().reported()
@@ -224,7 +228,8 @@ final class Reaper {
     }
     long closed = ClosesReporter.leastFinite(marks);
     // A close ahead of the clock makes no fact older.
-    return dueAt(limits.followsTimeOfDay() ? Math.min(closed, lead.now()) : closed, millis);
+    boolean mayBeAhead = limits.followsTimeOfDay() || isResting.getAsBoolean();
+    return dueAt(mayBeAhead ? Math.min(closed, lead.now()) : closed, millis);
   }
 
   private static long dueAt(long closed, long millis) {

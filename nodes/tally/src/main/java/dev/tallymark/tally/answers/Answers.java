@@ -290,7 +290,21 @@ public final class Answers {
     OptionalLong kept = keptMillis();
     return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
         ? here
-        : Math.max(here, progress - kept.getAsLong());
+        : Math.max(here, timeAt(progress, clerk.latestTimeOfDay()) - kept.getAsLong());
+  }
+
+  /** The time by which the answers of a program with this progress age. */
+  long timeAt(long progress) {
+    return timeAt(progress, clerk.earliestTimeOfDay());
+  }
+
+  private long timeAt(long progress, long timeOfDay) {
+    return clerk.isOnWallClock() || progress <= timeOfDay
+        ? Math.min(progress, timeOfDay)
+        : fleet.sites().values().stream()
+            .mapToLong(site -> site.status().timeAt(progress, timeOfDay))
+            .min()
+            .orElse(progress);
   }
 
   public long count(Deployment program) {

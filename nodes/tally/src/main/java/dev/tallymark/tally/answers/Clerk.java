@@ -115,9 +115,15 @@ final class Clerk {
    * An event time that has come, whatever the depots have closed. This node's clock may be fast.
    */
   long presentTime() {
-    return wallClock
-        ? Math.min(clock.wallMillis(), sitesTime.get().orElse(VersionStarts.FIRST_CLOCK))
-        : VersionStarts.FIRST_CLOCK;
+    return wallClock ? earliestTimeOfDay() : VersionStarts.FIRST_CLOCK;
+  }
+
+  boolean isOnWallClock() {
+    return wallClock;
+  }
+
+  long earliestTimeOfDay() {
+    return Math.min(clock.wallMillis(), sitesTime.get().orElse(VersionStarts.FIRST_CLOCK));
   }
 
   /** No node has had a later {@link #presentTime}, even if this one's clock is slow. */

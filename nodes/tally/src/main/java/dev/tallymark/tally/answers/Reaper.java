@@ -13,7 +13,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Expires answers and thins out evidence, if the operator has asked for that. An answer expires
- * when its program's progress has passed its stamp by the time asked for.
+ * when its program's progress has passed its stamp by the time asked for. Progress that comes of
+ * closes ahead counts only up to the time of day.
  */
 final class Reaper {
   /** It goes by the progress of its previous look, so a subscriber has this long after any leap. */
@@ -67,7 +68,8 @@ final class Reaper {
       long progress = progressSeen.getOrDefault(log.program(), Time.NEVER);
       // When every depot has left, time stands still.
       seen.put(log.program(), log.progress() == Time.FOR_EVER ? progress : log.progress());
-      long through = progress < Time.NEVER + keep ? Time.NEVER : progress - keep;
+      long now = answers.timeAt(progress);
+      long through = now < Time.NEVER + keep ? Time.NEVER : now - keep;
       latest = Math.max(latest, through);
       long done =
           Math.max(log.expiredThrough(), searchedThrough.getOrDefault(log.program(), Time.NEVER));

@@ -30,26 +30,38 @@ public record SiteCloses(long through, List<Integer> endedStreams, boolean repor
    * contradict it.
    */
   public static long agreedThrough(Fleet fleet, long wallMillis) {
-    List<SiteCloses> all =
-        fleet.sites().values().stream()
-            .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
-            .map(site -> site.status().closes())
-            .toList();
+    List<SiteStatus> all = of(fleet);
     long[] open =
         all.stream()
-            .filter(one -> one.through != Time.FOR_EVER)
-            .filter(one -> one.through != Time.NEVER || !one.reported)
-            .mapToLong(SiteCloses::through)
+            .filter(one -> one.closes().hasSay())
+            .mapToLong(one -> one.timeAt(one.closes().through, wallMillis))
             .sorted()
             .toArray();
     if (all.size() == 1) {
       return Time.FOR_EVER;
     }
     if (open.length == 1) {
-      boolean someHaveLeft = all.stream().anyMatch(one -> one.through == Time.FOR_EVER);
+      boolean someHaveLeft = all.stream().anyMatch(one -> one.closes().through == Time.FOR_EVER);
       return Math.min(open[0], wallMillis + (someHaveLeft ? 0 : FIRST_AHEAD_MILLIS));
     }
     return open.length == 0 ? Time.NEVER : open[(open.length - 1) / 2];
+  }
+
+  /** Whether one of several depots decides {@link #agreedThrough} with nobody to check it. */
+  public static boolean isDecidedByOne(Fleet fleet) {
+    List<SiteStatus> all = of(fleet);
+    return all.size() > 1 && all.stream().filter(one -> one.closes().hasSay()).count() == 1;
+  }
+
+  private static List<SiteStatus> of(Fleet fleet) {
+    return fleet.sites().values().stream()
+        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+        .map(Site::status)
+        .toList();
+  }
+
+  private boolean hasSay() {
+    return through != Time.FOR_EVER && (through != Time.NEVER || !reported);
   }
 
   /** Closes never go back, so reports may come in any order. */
