@@ -17,6 +17,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
+import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.node.lookup.LookupReply;
 import dev.tallymark.node.lookup.LookupRound;
@@ -114,6 +115,7 @@ public final class WireTarget {
     readers.add(bytes -> PlanCodec.decode(bytes, Stage.GENESIS.schema()));
     readers.add(LookupRound::decode);
     readers.add(LookupReply::decode);
+    readers.add(SeenPoints::decode);
     return readers;
   }
 

@@ -25,6 +25,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -326,6 +327,62 @@ class RestoredSiteTest {
     fleet.close(9 * HOUR, "d000");
     fleet.closeAhead(20 * HOUR, "d000");
     return fleet.member("d000-a").disk().copy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at once", "one by one", "while the third node is down"})
+  void anOldBackupIsFoundOutAfterBothTwinsHaveLostTheirDisks(String how) {
+    FakeDisk.Copy backup = loseTheSiteAsAThirdNodeGetsAnAnswer();
+
+    switch (how) {
+      case "at once" -> TALLIES.forEach(fleet::wipeAndStart);
+      case "one by one" -> {
+        for (String node : List.of("t0", "t1", "t2")) {
+          fleet.wipeAndStart(node);
+          fleet.world.run(1_000);
+        }
+      }
+      default -> {
+        fleet.tally("t2").crash();
+        TALLIES.forEach(fleet::wipeAndStart);
+        fleet.world.after(8_000, fleet.tally("t2")::start);
+      }
+    }
+    restore(backup, "d000-a");
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
+  void soAreRolledBackMachinesOnceTheOnlyNodeThatKnowsMoreIsBack() {
+    FakeDisk.Copy old = loseTheSiteAsAThirdNodeGetsAnAnswer();
+    fleet.tally("t2").crash();
+    TALLIES.forEach(fleet::wipeAndStart);
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+
+    fleet.tally("t2").start();
+    fleet.settle();
+
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  /** Gives a backup that lacks the close on which the answer rests. */
+  private FakeDisk.Copy loseTheSiteAsAThirdNodeGetsAnAnswer() {
+    fleet = new ScriptedFleet(1, 3, 1);
+    Deployment program = fleet.deploy("missing", missing.source());
+    FakeDisk.Copy backup = backUp();
+    fleet.member("d000-a").call(node -> node.close(26 * HOUR, Depot.ALL_STREAMS, _ -> {}));
+    for (int look = 0;
+        ScriptedFleet.rowsOf(fleet.events("t2", program, Optional.empty())).isEmpty();
+        look++) {
+      assertThat(look).isLessThan(1_000);
+      fleet.world.run(5);
+    }
+    site("d000").forEach(member -> fleet.member(member).crash());
+    return backup;
   }
 
   @Test

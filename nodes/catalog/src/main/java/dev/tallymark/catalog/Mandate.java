@@ -14,7 +14,8 @@ public final class Mandate {
     return fleet.tallies().contains(message.from())
         || switch (message.topic()) {
           // Their receivers look the sender up in the roster.
-          case PAIR, FLOW, SITE, LOG_END, LOOKUP, REVISIONS, DISCLOSURE, LEDGER, WRONG_KEY -> true;
+          case PAIR, FLOW, SITE, LOG_END, LOOKUP, REVISIONS, DISCLOSURE, LEDGER, WRONG_KEY, SEEN ->
+              true;
           case CATALOG -> coversInCatalog(fleet, message.from(), message.body());
           default -> false;
         };

@@ -22,6 +22,7 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.RevisionReport;
+import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -73,6 +74,7 @@ public final class DepotNode implements Depot {
     calls = new Calls(host, new Routing());
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
+    host.network().listen(Topic.SEEN, this::receiveSeen);
     host.network().watchHangUps(this::hungUp);
     LogEndReplies.serve(host, catalog, committed, log.index());
     RevisionReport.serve(
@@ -311,6 +313,12 @@ public final class DepotNode implements Depot {
   private void hungUp(String node) {
     if (site != null) {
       site.member.hungUp(node);
+    }
+  }
+
+  private void receiveSeen(String from, byte[] body) {
+    if (site != null && catalog.current().tallies().contains(from)) {
+      site.member.heardFromTally(from, SeenPoints.decode(body));
     }
   }
 

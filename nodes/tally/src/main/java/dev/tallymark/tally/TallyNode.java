@@ -42,6 +42,7 @@ import dev.tallymark.tally.replace.Workers;
 import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Lacks;
+import dev.tallymark.tally.twin.SharedPoints;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
@@ -208,6 +209,7 @@ public final class TallyNode implements Tally {
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
+    new SharedPoints(machine, catalog);
     new Understudy(host, catalog, answers, sharesMachine);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));

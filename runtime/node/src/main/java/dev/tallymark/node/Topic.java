@@ -47,5 +47,7 @@ public enum Topic {
   /** Between tally nodes: the outputs of a plan that one of them cannot run. */
   OUTPUTS,
   /** Between a tally node and a depot's owner: questions about a few facts, and their tuples. */
-  LOOKUP
+  LOOKUP,
+  /** Between tally nodes, and with a depot's owner: how much of each log has been seen. */
+  SEEN
 }

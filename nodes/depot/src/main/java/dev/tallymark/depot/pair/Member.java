@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
@@ -135,6 +136,14 @@ public final class Member {
   /** A twin has said something about a flow, whether or not this node serves any. */
   public void heardFromTwin(String from, Route route, Reply reply) {
     restoreCheck().ifPresent(check -> check.receive(from, route, reply));
+  }
+
+  public void heardFromTally(String from, SeenPoints seen) {
+    restoreCheck().ifPresent(check -> check.receive(from, seen));
+    LogPoint point = seen.of(self.depot);
+    if (point.position() > 0 && self.oldCopies.isLacking(point)) {
+      contradictedBy(point);
+    }
   }
 
   private Optional<RestoreCheck> restoreCheck() {

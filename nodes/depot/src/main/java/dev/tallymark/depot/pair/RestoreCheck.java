@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
  * open one, and serves none of them. The log passes once no twin, and no close that the catalog
  * holds, has named a point that it lacks.
  *
+ * <p>The twins may all be new, so it also asks every tally node what earlier twins had seen. They
+ * share that, so it does not wait long for a minority.
+ *
  * <p>A log that bears no mark is checked too when both members have just started. But such a site
  * must serve while it is cut off, so it goes by the twins that answer within a moment.
  */
@@ -34,6 +38,9 @@ final class RestoreCheck {
 
   /** How long a log with no mark waits for the first twin. */
   private static final long BRIEF_MILLIS = 1_400;
+
+  /** How long a restored log waits for a few tally nodes that are no twins. */
+  private static final long MINORITY_MILLIS = 10_000;
 
   private static final Comparator<LogPoint> BY_POSITION =
       Comparator.comparingLong(LogPoint::position);
@@ -47,6 +54,11 @@ final class RestoreCheck {
   private final Consumer<Optional<LogPoint>> done;
 
   private final Set<Twin> agreed = new HashSet<>();
+
+  private final Set<String> agreedNodes = new HashSet<>();
+
+  /** Tells the replies to this check from older ones. */
+  private final long round;
 
   /** The furthest point of each reply. */
   private final List<LogPoint> named = new ArrayList<>();
@@ -62,6 +74,7 @@ final class RestoreCheck {
     this.session = session;
     this.done = done;
     self = session.self;
+    round = session.name;
   }
 
   boolean needsEveryTwin() {
@@ -87,16 +100,19 @@ final class RestoreCheck {
           });
     }
     List<Twin> unheard = unheard();
+    List<String> unheardNodes = unheardNodes();
     Optional<LogPoint> lacking =
         self.site().status().closedAhead().map(ClosedAhead::end).filter(self.oldCopies::isLacking);
     boolean passes =
         needsEveryTwin
-            ? catalogIsFresh && unheard.isEmpty()
+            ? catalogIsFresh && unheard.isEmpty() && awaitedNodes().isEmpty()
             : unheard.isEmpty() || !agreed.isEmpty() || waitedMillis >= BRIEF_MILLIS;
     waitedMillis += Session.RESEND_MILLIS;
     if (lacking.isPresent() || passes) {
       finish(lacking);
     } else {
+      byte[] question = SeenPoints.question(round).encode();
+      unheardNodes.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
       unheard.forEach(twin -> say(twin, new Forward.Hello(self.site().epoch())));
       session.after(Session.RESEND_MILLIS, this::ask);
     }
@@ -110,16 +126,25 @@ final class RestoreCheck {
     if (reply instanceof Reply.Ack ack) {
       say(twin, new Forward.Gone(ack.flow()));
     } else if (reply instanceof Reply.Open open && !mayYetTakeATail()) {
-      List<LogPoint> points = Order.decode(open.have()).points().toList();
-      points.stream().max(BY_POSITION).ifPresent(named::add);
-      points.stream()
-          .filter(point -> point.position() > 0 && self.oldCopies.isLacking(point))
-          .findFirst()
-          .ifPresentOrElse(point -> finish(Optional.of(point)), () -> agreed.add(twin));
+      weigh(Order.decode(open.have()).points().toList(), () -> agreed.add(twin));
       if (!finished && !needsEveryTwin && unheard().isEmpty()) {
         finish(Optional.empty());
       }
     }
+  }
+
+  void receive(String from, SeenPoints seen) {
+    if (!finished && seen.round() == round && !mayYetTakeATail()) {
+      weigh(List.of(seen.of(self.depot)), () -> agreedNodes.add(from));
+    }
+  }
+
+  private void weigh(List<LogPoint> points, Runnable agree) {
+    points.stream().max(BY_POSITION).ifPresent(named::add);
+    points.stream()
+        .filter(point -> point.position() > 0 && self.oldCopies.isLacking(point))
+        .findFirst()
+        .ifPresentOrElse(point -> finish(Optional.of(point)), agree);
   }
 
   /** A fresh catalog may have the entries that the log lacks. The twins are asked again. */
@@ -137,7 +162,22 @@ final class RestoreCheck {
 
   /** The tally nodes that it still waits for. */
   List<String> awaited() {
-    return unheard().stream().map(Twin::node).distinct().sorted().toList();
+    return Stream.concat(unheard().stream().map(Twin::node), awaitedNodes().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<String> awaitedNodes() {
+    List<String> unheard = unheardNodes();
+    boolean areFew = 2 * unheard.size() < self.catalog.current().tallies().size();
+    return areFew && waitedMillis >= MINORITY_MILLIS ? List.of() : unheard;
+  }
+
+  private List<String> unheardNodes() {
+    return self.catalog.current().tallies().stream()
+        .filter(node -> !agreedNodes.contains(node))
+        .toList();
   }
 
   private List<Twin> unheard() {

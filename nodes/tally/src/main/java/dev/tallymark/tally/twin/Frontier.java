@@ -116,9 +116,8 @@ final class Frontier implements DepotSource.Owner {
     this.host = host;
     this.place = place;
 
-    furthest = new FurthestPoints(host);
-
     fleet = genesis.fleet();
+    furthest = new FurthestPoints(host, () -> fleet.tallies());
     pacer =
         new RowPacer(
             host.clock(),

@@ -8,14 +8,17 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Remembers how much of each depot's log this node has seen, apart from any checkpoint. A
@@ -33,6 +36,8 @@ final class FurthestPoints {
   private record Waiter(long urgent, Runnable task) {}
 
   private final Disk disk;
+  private final Network network;
+  private final Supplier<List<String>> tallies;
   private final Alarm saving;
   private final SortedMap<String, LogPoint> unsaved = new TreeMap<>();
   private final Map<String, Long> highest = new HashMap<>();
@@ -41,13 +46,15 @@ final class FurthestPoints {
   private long urgentHeard;
   private long urgentDurable;
 
-  FurthestPoints(Host host) {
+  FurthestPoints(Host host, Supplier<List<String>> tallies) {
+    this.tallies = tallies;
+    network = host.network();
     disk = host.disk();
     saving = new Alarm(host.clock(), this::save);
   }
 
   LogPoint of(String depot) {
-    return unsaved.get(depot) instanceof LogPoint point ? point : saved(depot);
+    return unsaved.get(depot) instanceof LogPoint point ? point : saved(disk, depot);
   }
 
   void heard(String depot, LogPoint point) {
@@ -88,7 +95,7 @@ final class FurthestPoints {
    * fact on which an answer rests is known for an old copy.
    */
   Host behindCloses(Host host) {
-    var network =
+    var delayed =
         new Network() {
           @Override
           public void send(String to, Topic topic, byte[] body) {
@@ -100,7 +107,7 @@ final class FurthestPoints {
             host.network().listen(topic, listener);
           }
         };
-    return host.withNetwork(network);
+    return host.withNetwork(delayed);
   }
 
   private void whenDurable(Runnable task) {
@@ -131,23 +138,32 @@ final class FurthestPoints {
 
   /** Before a checkpoint is written, which may hold tuples that no seal has counted. */
   void save() {
+    if (!unsaved.isEmpty()) {
+      raise(disk, unsaved);
+      // They leave ahead of the answers that rest on them.
+      byte[] news = SeenPoints.telling(SeenPoints.UNASKED, unsaved).encode();
+      tallies.get().forEach(node -> network.send(node, Topic.SEEN, news));
+      unsaved.clear();
+    }
+  }
+
+  static void raise(Disk disk, SortedMap<String, LogPoint> points) {
     var batch = new Batch();
-    unsaved.forEach(
+    points.forEach(
         (depot, point) -> {
           // The node's other twins write the same keys, and this one may be catching up.
-          if (point.position() >= saved(depot).position()) {
+          if (point.position() > saved(disk, depot).position()) {
             var value = new Out();
             point.write(value);
             batch.put(keyOf(depot), value.toBytes());
           }
         });
-    unsaved.clear();
     if (!batch.edits().isEmpty()) {
       disk.write(batch);
     }
   }
 
-  private LogPoint saved(String depot) {
+  static LogPoint saved(Disk disk, String depot) {
     return disk.get(keyOf(depot)) instanceof byte[] value
         ? LogPoint.read(new In(value))
         : LogPoint.START;
