@@ -1,7 +1,10 @@
 package dev.tallymark.input;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Facts in delimited text, whose first row is a header. */
@@ -30,7 +33,7 @@ final class CsvFacts implements RowReader {
     if (row == null || header == null) {
       return null;
     }
-    if (linesAsWideAs(header.width(), row) > 1) {
+    if (hasLineBreak(row) && linesLikeRows(header.width(), row) > 1) {
       throw new BadInput(
           cells.line(),
           "opens a quote that a later line closes, and those lines look like rows of their own. Write a quote that is a value as \"\"\"\". If they are one value, give the file as JSON");
@@ -38,25 +41,33 @@ final class CsvFacts implements RowReader {
     return header.read(row, cells.line());
   }
 
-  /** How many of a row's lines would have so many cells, if no quote reached over a line's end. */
-  private int linesAsWideAs(int width, String[] row) {
-    int wideLines = 0;
-    int cellsInLine = 0;
+  private static boolean hasLineBreak(String... row) {
     for (String cell : row) {
-      cellsInLine++;
-      if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
-        continue;
-      }
-      for (int i = 0; i < cell.length(); i++) {
-        char next = cell.charAt(i);
-        if (next == delimiter) {
-          cellsInLine++;
-        } else if (next == '\n' || next == '\r') {
-          wideLines += cellsInLine >= width ? 1 : 0;
-          cellsInLine = 1;
-        }
+      if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+        return true;
       }
     }
-    return wideLines + (cellsInLine >= width ? 1 : 0);
+    return false;
+  }
+
+  /** How many lines would have so many cells and a time, if no quote reached over a line's end. */
+  private long linesLikeRows(int width, String[] row) {
+    var lines = new ArrayList<List<String>>();
+    lines.add(new ArrayList<>());
+    for (String cell : row) {
+      if (!hasLineBreak(cell)) {
+        lines.getLast().add(cell);
+        continue;
+      }
+      for (String part : cell.split("[\r\n]", -1)) {
+        lines.getLast().addAll(List.of(part.split(Pattern.quote(String.valueOf(delimiter)), -1)));
+        lines.add(new ArrayList<>());
+      }
+      lines.removeLast();
+    }
+    return lines.stream()
+        .filter(line -> line.size() >= width)
+        .filter(line -> line.stream().map(String::strip).anyMatch(ValueParser::mayBeTime))
+        .count();
   }
 }

@@ -20,13 +20,17 @@ final class CsvTable implements RowReader {
       Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?\\t[-\\d.,\\t]*|\\(\\d+ rows?[ a-z]*\\)");
   private static final Pattern RULER = Pattern.compile("(?=.*(?:---|===))[-=+:|\\s]++");
   private static final Pattern JSON_ARRAY = Pattern.compile("\\[[\\[\\s]*+(?:\".*)?");
+  private static final Pattern NO_TABLE =
+      Pattern.compile("null|undefined|\\{\\s*+}?|<[!?a-zA-Z].*[>\"]");
   private static final Pattern SECOND_DELIMITER = Pattern.compile("[,;|](?:\\t|$)|\\t[,;|]");
-  private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s_]++|(?<=\\p{Ll})(?=\\p{Lu})");
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("\\P{L}++|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private final Fields fields;
   private final int required;
   private final HeaderHint hint;
   private final char delimiter;
+  private final boolean delimiterIsDeclared;
+  private final boolean isBlank;
   private final Cells cells;
   private final ValueParser values;
   private @Nullable Header header;
@@ -45,12 +49,17 @@ final class CsvTable implements RowReader {
     this.fields = fields;
     required =
         (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
+    isBlank = text.opening().isBlank();
+    delimiterIsDeclared = Cells.declaredDelimiter(text.firstLine()).isPresent();
     delimiter = delimiterOf(text);
     cells = new Cells(text, delimiter);
     this.values = values.inTextDelimitedBy(delimiter);
   }
 
-  /** A tab, unless a header shows another, or the rows cannot be whole without another. */
+  /**
+   * A tab, unless a header shows another, or the rows cannot be whole without another. One column
+   * shows none, and is read as CSV unless it is in Soufflé's form.
+   */
   private char delimiterOf(RowText text) throws IOException {
     String first = text.firstLine();
     long line = Math.max(1, first.lines().count());
@@ -61,7 +70,10 @@ final class CsvTable implements RowReader {
     }
     char ofHeader = Cells.delimitersWithMost(this::isName, first).getFirst();
     if (Cells.count(this::isName, first, ofHeader) >= Math.max(1, required)) {
-      return ofHeader;
+      return Cells.count(_ -> true, first, ofHeader) == 1 ? ',' : ofHeader;
+    }
+    if (fields.size() == 1 && hint != HeaderHint.BY_DELIMITER) {
+      return ',';
     }
     if (fields.size() < 2 || text.opening().contains("\t")) {
       return '\t';
@@ -86,6 +98,9 @@ final class CsvTable implements RowReader {
       }
     }
     if (row == null) {
+      if (firstLine == 0 && !isBlank) {
+        throw new BadInput(1, "has neither a header nor a value, as after an export that failed");
+      }
       requireNoTitleOrTotals();
       if (firstRowMayBeHeader) {
         throw new BadInput(
@@ -100,10 +115,30 @@ final class CsvTable implements RowReader {
           cells.line(), "looks like a ruler. Delete it, or move it down if it is data");
     }
     Row read = header == null ? readByPosition(row, cells.line()) : header.read(row, cells.line());
+    if (hasSecondDelimiter(row)) {
+      throw new BadInput(
+          cells.line(),
+          "has a second delimiter beside a value. Delete it. If it is part of the value, give the table as JSON");
+    }
     rows++;
     last = row;
     lastLine = cells.line();
     return read;
+  }
+
+  private boolean hasSecondDelimiter(String[] row) {
+    if (delimiterIsDeclared) {
+      return false;
+    }
+    if (row.length == 1 && !isSouffles()) {
+      return row[0].contains(";") || row[0].contains("|");
+    }
+    return (delimiter == '\t' || (header == null && rows == 0))
+        && SECOND_DELIMITER.matcher(String.join("\t", row)).find();
+  }
+
+  private boolean isSouffles() {
+    return header == null && hint == HeaderHint.BY_DELIMITER && delimiter == '\t';
   }
 
   private boolean isName(String cell) {
@@ -144,22 +179,23 @@ final class CsvTable implements RowReader {
         }
       }
     }
-    boolean isSouffles = hint == HeaderHint.BY_DELIMITER && delimiter == '\t';
     if (rows == 0) {
       firstRowMayBeHeader =
           hint != HeaderHint.ABSENT
               && Arrays.stream(read).noneMatch(Number.class::isInstance)
-              && (!isSouffles || mentionsAColumn(row));
-    } else if (firstRowMayBeHeader && isSouffles && rows == 1 && mentionsAColumn(row)) {
+              && (!isSouffles() || mentionsAColumn(row));
+    } else if (firstRowMayBeHeader && isSouffles() && rows == 1 && mentionsAColumn(row)) {
       firstRowMayBeHeader = false; // as "Depot North" above "Depot South"
     }
     return new Row(line, read);
   }
 
-  /** As "Depot code" and "depotId" do, and "depot 7" does not. */
+  /** As "Depot code", "Depots" and "depotId" do, and "depot 7" does not. */
   private boolean mentionsAColumn(String[] row) {
     return Arrays.stream(row).flatMapToInt(String::chars).noneMatch(Character::isDigit)
-        && Arrays.stream(row).flatMap(BETWEEN_WORDS::splitAsStream).anyMatch(this::isName);
+        && Arrays.stream(row)
+            .flatMap(BETWEEN_WORDS::splitAsStream)
+            .anyMatch(word -> isName(word) || isName(word.replaceFirst("[sS]$", "")));
   }
 
   private void requireData(String[] row, long line) throws BadInput {
@@ -174,8 +210,9 @@ final class CsvTable implements RowReader {
         throw new BadInput(
             line, "looks like a JSON array of values. Write an object for each row. " + IF_DATA);
       }
-      if (SECOND_DELIMITER.matcher(joined).find()) {
-        throw new BadInput(line, "has a second delimiter beside a value. Delete it. " + IF_DATA);
+      if (row.length == 1 && NO_TABLE.matcher(joined).matches()) {
+        throw new BadInput(
+            line, "looks like JSON or HTML, as from an export that failed. " + IF_DATA);
       }
       if (hint != HeaderHint.ABSENT
           && IntStream.range(0, row.length).anyMatch(i -> fields.find(row[i]) == i)) {

@@ -36,14 +36,22 @@ record ValueParser(
   private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_SEPARATORS = Pattern.compile("[-+]?\\d++[.,'\\h][\\d.,'\\h]++");
 
-  /**
-   * What becomes of a long barcode that is taken for a number, or guarded against that: 9.4E+21,
-   * 94001100.0, 9,400,110,000, ="0094" or '00940011.
-   */
+  /** What becomes of a barcode that is taken for a number, or guarded against that. */
   private static final Pattern RESPELLED_DIGITS =
       Pattern.compile(
-          "\\d(?:[.,]\\d++[eE]\\+?|[eE]\\+)0?[1-9]\\d|\\d{8,}+[.,]0++|\\d{1,3}+(?:,\\d{3}){3,}+(?:\\.0++)?"
-              + "|=\"\\w++\"|'\\d{6,}+");
+          """
+          \\d (?: [.,]\\d++[eE]\\+? | [eE]\\+ ) \\d{1,3}   # 9.4E+21
+          | \\d{5,}+ [.,]0++                               # 94001100.0
+          | \\d{1,3}+ (?: (?:[.,'’\\h&&[^\\x20]]\\d{3}){2,}+ # 9.400.110
+                       | (?:\\x20\\d{3}){3,}+              # longer than a telephone number
+                       | (?:,\\d\\d){2,},\\d{3}            # 94,00,110
+                     ) (?:[.,]0++)?
+          | =".*" | '\\d{3,}+ | \\t.++                     # guards
+          """,
+          Pattern.COMMENTS);
+
+  private static final Pattern IP_ADDRESS =
+      Pattern.compile("(?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.|$)){4}");
 
   private static final String NO_BREAK_SPACES = "\u00A0\u2007\u202F";
 
@@ -218,10 +226,15 @@ record ValueParser(
     }
   }
 
+  static boolean mayBeTime(String text) {
+    return DECIMAL.matcher(text).matches() || IsoTime.parse(text).isPresent();
+  }
+
   private static boolean isRespelled(String cell) {
     return !isDigits(cell)
         && !Character.isLetter(cell.charAt(0))
-        && RESPELLED_DIGITS.matcher(cell).matches();
+        && RESPELLED_DIGITS.matcher(cell).matches()
+        && !IP_ADDRESS.matcher(cell).matches();
   }
 
   private static boolean isDigits(String text) {

@@ -66,6 +66,17 @@ class FactsTest {
   }
 
   @Test
+  void aListInTheLastColumnIsNoRow() throws IOException {
+    assertThat(read("depot,at,who\nd0,1,\"Contents:\n2 shoes, 4 socks, 1 hat\"\n")).hasSize(1);
+    refuses("depot,at,who\nd0,2027-01-04,\"\nd0, 2027-01-04 09:30:00Z,\"\n", 2, "look like rows");
+  }
+
+  @Test
+  void aTabThatGuardsDigitsIsRefused() {
+    refuses("depot,at,who\nd0,1,\"\t0094006\"", 2, "respelled");
+  }
+
+  @Test
   void anAddressMayHaveLinesAndCommas() throws IOException {
     assertThat(read("depot,at,who,kg\nd0,1,\"Kim, c/o Lee\n1 Quay, Hull\nUK\",2\nd0,2,,3"))
         .hasSize(2);
@@ -79,6 +90,16 @@ class FactsTest {
         "9.40011e+21",
         "9.40011E21",
         "1E+15",
+        "9.4E+9",
+        "9.400.110.001",
+        "9\u00A0400\u00A0110",
+        "9\u202F400\u202F110,00",
+        "9 400 110 002",
+        "9'400'110",
+        "940,011,003",
+        "9,40,01,10,001",
+        "9400115.0",
+        "=\"NG-0094\"",
         "940011000017.0",
         "940,011,000,017",
         "=\"00940011\"",
@@ -92,7 +113,17 @@ class FactsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"009400110000000000000017", "1E15", "1Z999AA10123456784", "2.0", "10.0.0.1", ""})
+      strings = {
+        "009400110000000000000017",
+        "1E15",
+        "1Z999AA10123456784",
+        "2.0",
+        "10.0.0.1",
+        "192.168.100.200",
+        "612 345 678",
+        "8471.00",
+        ""
+      })
   void aBarcodeKeepsEveryCharacter(String code) throws IOException {
     assertThat(read("depot,at,who\nd0,1," + code))
         .containsExactly("{\"depot\":\"d0\",\"at\":1,\"who\":\"" + code + "\"}");

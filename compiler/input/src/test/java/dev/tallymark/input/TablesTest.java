@@ -92,6 +92,35 @@ class TablesTest {
     refuses("route\nR0\n(1 row)\n", "line 3 looks like a row of totals.*", ROUTE);
   }
 
+  @Test
+  void aTableOfOneColumnIsCsvToo() throws IOException {
+    assertThat(read("route\nR0,\n\"a, b\",\n", ROUTE)).containsExactly("[R0]", "[a, b]");
+    assertThat(read("sep=,\nroute\na;b\n", ROUTE)).containsExactly("[a;b]");
+    refuses("route\nR0\nR1,new\n", "line 3 has 2 fields.*", ROUTE);
+    refuses("route\nR0\nR1,7\n", "line 3 has 2 fields.*", ROUTE, STOPS);
+    refuses("route\nR0\nR1;new\n", "line 3 has a second delimiter.*", ROUTE);
+    assertThatThrownBy(() -> read(HeaderHint.ABSENT, "R0\nR1,new\n", ROUTE))
+        .hasMessageStartingWith("line 2 has 2 values");
+  }
+
+  @Test
+  void noRowMayHaveACommaBesideATab() {
+    refuses("R0\nR1,\n", "line 2 has a second delimiter.*", ROUTE);
+    refuses("route\tdepot\nR0\td0\nR1,\td1\n", "line 3 has a second delimiter.*", ROUTE, DEPOT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "{}", "<html><body>502</body></html>", "sep=,\n", "\"\"\n"})
+  void whatAFailedExportLeavesIsNoTable(String text) {
+    refuses(text, "line 1 .*export that failed.*", ROUTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Routes\tSites", "Route-Code\tSite", "Tour\tSite (depot)"})
+  void aHeaderInOtherWordsIsNoRow(String header) {
+    refuses(header + "\nR0\td0\n", "line 1 may be a header or a row.*", ROUTE, DEPOT);
+  }
+
   private static void refuses(String text, String message, Field... columns) {
     assertThatThrownBy(() -> read(text, columns)).hasMessageMatching(message);
   }
