@@ -4,7 +4,7 @@ info:
   version: 0.1.0
   description: >-
     Distributed Datalog whose answers are final. docs/api.md says what each call promises.
-    The admin's token may make every call. After a 429, a 503 or no reply, send the call again, to any node of that role.
+    The admin's token may make every call. After a 429, a 503 or no reply, a read, facts, a close or a call with `If-Match` can be sent again, to any node of that role.
 servers:
   - url: '{node}'
     variables:
