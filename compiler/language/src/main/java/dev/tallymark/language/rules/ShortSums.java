@@ -22,12 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds each {@code sum} and {@code mean} that takes equal values of different rows for one. In a
- * body with several atoms, {@code _} tells no rows apart. So if the atom that gives the value has
- * no other variable of its own, two sales at one price count once.
+ * body with several atoms, {@code _} tells no rows apart. So an atom that leaves a column out must
+ * say what does, or two sales at one price count once.
  */
 public final class ShortSums {
   private final Aggregate sum;
@@ -36,8 +37,13 @@ public final class ShortSums {
   /** For each variable, the terms that the body says it equals. */
   private final Map<Term, List<Term>> equals = new HashMap<>();
 
+  private final Map<Variable, Integer> uses = new HashMap<>();
+
   private ShortSums(Aggregate sum) {
     this.sum = sum;
+    Stream.concat(sum.target().stream(), sum.body().stream().flatMap(ShortSums::terms))
+        .flatMap(ShortSums::variables)
+        .forEach(variable -> uses.merge(variable, 1, Integer::sum));
     for (Literal literal : sum.body()) {
       if (literal instanceof Atom atom) {
         atoms.add(atom);
@@ -83,25 +89,33 @@ public final class ShortSums {
     Set<Term> value = valueVariables();
     List<Atom> givers =
         atoms.stream().filter(atom -> atom.arguments().stream().anyMatch(value::contains)).toList();
-    if (givers.isEmpty()) {
-      boolean countsOtherRows =
-          atoms.stream().anyMatch(atom -> !isTable(atom, program) && namesItsRows(atom, program));
-      return leavingOut.stream()
-          .filter(atom -> !namesItsRows(atom, program))
-          .filter(atom -> !(countsOtherRows && isTable(atom, program)))
+    if (!givers.isEmpty()
+        && givers.stream().flatMap(this::ownVariables).allMatch(value::contains)) {
+      return Stream.concat(givers.stream().filter(this::leavesOut), leavingOut.stream())
           .findFirst();
     }
-    return givers.stream().flatMap(this::ownVariables).allMatch(value::contains)
-        ? Stream.concat(givers.stream().filter(this::leavesOut), leavingOut.stream()).findFirst()
-        : Optional.empty();
+    boolean tablesAreLookedUp = !atoms.stream().allMatch(atom -> isTable(atom, program));
+    return leavingOut.stream()
+        .filter(atom -> givers.contains(atom) || !(tablesAreLookedUp && isTable(atom, program)))
+        .filter(atom -> !namesItsRows(atom, program))
+        .findFirst();
   }
 
-  /** A time does not do that where all values are equal, since a batch of facts shares one. */
+  /**
+   * Schemas declare no keys. But a variable with no other use is there only to tell rows apart. A
+   * time or an owner cannot do that, since a batch of facts shares them.
+   */
   private boolean namesItsRows(Atom atom, Program program) {
     List<Column> columns = program.relation(atom.relation()).columns();
-    return !leavesOut(atom)
-        || ownVariables(atom)
-            .anyMatch(own -> columns.get(atom.arguments().indexOf(own)).type() != Type.TIME);
+    return IntStream.range(0, columns.size())
+        .filter(
+            i -> columns.get(i).type() != Type.TIME && columns.get(i).role() != Column.Role.OWNER)
+        .mapToObj(atom.arguments()::get)
+        .anyMatch(
+            term ->
+                term instanceof Variable own
+                    && sum.over().contains(own)
+                    && uses.getOrDefault(own, 0) == 1);
   }
 
   private static boolean isTable(Atom atom, Program program) {
@@ -191,6 +205,16 @@ public final class ShortSums {
     return atoms
         .flatMap(atom -> atom.arguments().stream())
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static Stream<? extends Term> terms(Literal literal) {
+    return switch (literal) {
+      case Atom atom -> atom.arguments().stream();
+      case Literal.Comparison test -> Stream.of(test.left(), test.right());
+      case Literal.Range range ->
+          Stream.concat(Stream.of(range.value(), range.from(), range.to()), range.step().stream());
+      case Literal.Point point -> point.outer().stream();
+    };
   }
 
   private static Stream<Variable> variables(Term term) {
