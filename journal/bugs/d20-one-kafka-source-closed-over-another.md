@@ -19,4 +19,4 @@ Dropping an append in silence when its `reached` is not new would have lost the 
 **Cost.** A topic that is no longer read holds its stream until its claim is withdrawn, since nothing tells it from one whose source is down. The other sources log its name.
 A close that is held back adds an entry to the log, and a lone source's adds none. A standby that comes second makes two more calls for each batch.
 
-**Left.** A source is waited for only from its first start, and not by a depot that is restored from an earlier backup while it is down. A close that names no claim, such as an operator's, is not held back.
+**Left.** A source is waited for only from its first start, and not by a depot that is restored from an earlier backup while it is down. A close that names no claim, such as an operator's, is not held back. This fix [had holes](d20-the-claims-had-holes.md).

@@ -135,7 +135,9 @@ final class LoggedSources {
         .filter(
             claim -> {
               int fed = schema.streamNumber(claim.getValue().stream());
-              return fed == stream || (fed >= 0 && Streams.companionOf(fed) == stream);
+              return fed == stream
+                  || claim.getValue().stream().equals(SourceClaim.EVERY_STREAM)
+                  || (fed >= 0 && Streams.companionOf(fed) == stream);
             });
   }
 

@@ -12,6 +12,8 @@ import dev.tallymark.seal.Time;
  *     that took effect need not be kept, since a close never goes back.
  */
 public record SourceClaim(String stream, long through) {
+  static final String EVERY_STREAM = "*";
+
   void write(Out out) {
     out.text(stream).signed(through);
   }

@@ -89,7 +89,12 @@ public final class SourceClient {
   }
 
   public Optional<String> note(String name) throws IOException, InterruptedException {
-    return nodes.call("GET", "/v1/sources", "").path("ids").path(name).stringValueOpt();
+    return Optional.ofNullable(notes().get(name));
+  }
+
+  /** Those of all the depot's sources, by name. */
+  public Map<String, String> notes() throws IOException, InterruptedException {
+    return texts("ids");
   }
 
   /** An empty text removes the note. */
@@ -99,12 +104,16 @@ public final class SourceClient {
 
   /** The stream that each log feeds, by the log's name. Those of all the depot's sources. */
   public Map<String, String> claims() throws IOException, InterruptedException {
-    var claims = new TreeMap<String, String>();
+    return texts("claims");
+  }
+
+  private Map<String, String> texts(String member) throws IOException, InterruptedException {
+    var texts = new TreeMap<String, String>();
     nodes
         .call("GET", "/v1/sources", "")
-        .path("claims")
-        .forEachEntry((name, stream) -> claims.put(name, stream.stringValue()));
-    return claims;
+        .path(member)
+        .forEachEntry((name, text) -> texts.put(name, text.stringValue()));
+    return texts;
   }
 
   /** An empty stream withdraws its claim. */

@@ -83,6 +83,8 @@ final class KafkaSource {
   private final Grace grace;
   private @Nullable Survey survey;
   private boolean assigned;
+  private boolean hasWithdrawn;
+  private boolean hasBegun;
 
   /** Records that have come back with an earlier leader may be older than the last mark. */
   private boolean readsAgain;
@@ -122,6 +124,7 @@ final class KafkaSource {
         if (terms.closes != Closes.NONE) {
           DepotRetries.run(claim::make);
         }
+        hasWithdrawn = false;
         progress.forget();
         assigned = false;
         survey = null;
@@ -168,6 +171,11 @@ final class KafkaSource {
     } catch (OffsetOutOfRangeException e) {
       assigned = false;
       partitions.recover(e);
+    } catch (Partitions.NoSuchTopic e) {
+      if (terms.closes == Closes.NONE) {
+        DepotRetries.run(() -> claim.withdraw(e.topics));
+      }
+      throw e;
     }
   }
 
@@ -180,9 +188,13 @@ final class KafkaSource {
       RecordReader reader = Objects.requireNonNull(readers.get(topic.getKey()));
       delivery.deliver(topic.getValue(), reader.read(records.records(topic.getKey())));
     }
-    boolean needsTheEnds = terms.closes == Closes.CLOCK || readsAgain;
+    boolean needsTheEnds = terms.closes != Closes.MARKS || readsAgain;
     if (survey != null && (!needsTheEnds || partitions.hasRead(survey.ends))) {
       readsAgain = false;
+      if (terms.closes == Closes.NONE && !hasWithdrawn) {
+        DepotRetries.run(() -> claim.withdraw(terms.streams.keySet()));
+        hasWithdrawn = true;
+      }
       close(survey);
       survey = null;
     }
@@ -207,6 +219,11 @@ final class KafkaSource {
     }
     delivery.confirm(terms.closing.getFirst(), partitions.offsetsWithoutRecords());
     assigned = true;
+    if (!hasBegun && terms.closes != Closes.NONE) {
+      // After a change of stream, the offsets have only now become this source's.
+      DepotRetries.run(claim::make);
+    }
+    hasBegun = true;
     partitions.commit();
     if (roundAt - reportAt >= REPORT_NANOS) {
       reportAt = roundAt;

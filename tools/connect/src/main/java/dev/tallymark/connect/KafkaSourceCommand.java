@@ -137,9 +137,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     DepotRetries.get(client::schemaAtEachNode).values().forEach(this::checkNode);
     String name = Objects.requireNonNullElse(group, "tallymark-" + depot);
     var claim = new ClosingClaim(client.source(), name, streams);
-    if (closes == KafkaSource.Closes.NONE) {
-      DepotRetries.run(claim::withdraw);
-    } else {
+    if (closes != KafkaSource.Closes.NONE) {
       DepotRetries.run(claim::make);
       // The depot may have been handed to its clock just before it had the note.
       checkNode(DepotRetries.get(client::schema));
@@ -154,7 +152,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             progress,
             new TopicSettings(kafka.admin(), topics),
             kafka,
-            topics);
+            streams);
     var readers = new LinkedHashMap<String, RecordReader>();
     streams.forEach(
         (topic, stream) ->

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
@@ -41,6 +42,15 @@ final class Partitions {
   /** Kafka has lost records that were read. The next survey takes the partitions up again. */
   static final class SetBack extends RuntimeException {}
 
+  static final class NoSuchTopic extends RetriableException {
+    final Set<String> topics;
+
+    NoSuchTopic(Set<String> topics) {
+      super("it has no topic " + String.join(" or ", topics));
+      this.topics = topics;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -51,7 +61,10 @@ final class Partitions {
   private final KafkaOptions kafka;
   private final ConsumerGroup group;
   private final SourceProgress progress;
-  private final List<String> topics;
+
+  /** By topic. */
+  private final Map<String, String> streams;
+
   private final TopicSettings settings;
   private final LeaderLogs surveyedLogs;
   private final TrailCheck trails;
@@ -73,7 +86,7 @@ final class Partitions {
       SourceProgress progress,
       TopicSettings settings,
       KafkaOptions kafka,
-      List<String> topics)
+      Map<String, String> streams)
       throws IOException {
     var brokers = new BrokerCalls(kafka.network());
     surveyedLogs = new LeaderLogs(brokers);
@@ -84,7 +97,7 @@ final class Partitions {
     this.kafka = kafka;
     this.group = group;
     consumer = kafka.consumer(List.of());
-    this.topics = topics;
+    this.streams = streams;
     this.settings = settings;
   }
 
@@ -120,7 +133,7 @@ final class Partitions {
    */
   private void leaveDeposedLeaders(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
     var followed = new HashSet<TopicPartition>();
-    for (String topic : topics) {
+    for (String topic : streams.keySet()) {
       for (PartitionInfo one : consumer.partitionsFor(topic)) {
         var partition = new TopicPartition(topic, one.partition());
         if (found.get(partition) instanceof LeaderLogs.End end
@@ -152,12 +165,16 @@ final class Partitions {
   /** Stops if a topic is no longer the one that has been read. Returns them as they are now. */
   Collection<TopicDescription> requireSameTopics() throws InterruptedException {
     var now = new ArrayList<TopicDescription>();
-    for (var asked : admin.describeTopics(topics).topicNameValues().entrySet()) {
+    var missing = new TreeSet<String>();
+    for (var asked : admin.describeTopics(streams.keySet()).topicNameValues().entrySet()) {
       try {
         now.add(await(asked.getValue()));
-      } catch (UnknownTopicOrPartitionException e) {
-        throw new UnknownTopicOrPartitionException("it has no topic " + asked.getKey(), e);
+      } catch (UnknownTopicOrPartitionException _) {
+        missing.add(asked.getKey());
       }
+    }
+    if (!missing.isEmpty()) {
+      throw new NoSuchTopic(missing);
     }
     for (TopicDescription topic : now) {
       if (!ids.computeIfAbsent(topic.name(), _ -> topic.topicId()).equals(topic.topicId())) {
@@ -197,11 +214,16 @@ final class Partitions {
       return;
     }
     Map<TopicPartition, Long> resets = isStart ? group.resets(all) : Map.of();
-    progress.load(fresh, topic -> requireNonNull(ids.get(topic)).toString(), resets);
+    progress.load(fresh, this::useOf, resets);
     group.replaceResets(progress.of(resets.keySet()));
     known = Set.copyOf(all);
     consumer.assign(all);
     fresh.forEach(this::seekAcknowledged);
+  }
+
+  private TopicUse useOf(String topic) {
+    return new TopicUse(
+        requireNonNull(ids.get(topic)).toString(), requireNonNull(streams.get(topic)));
   }
 
   private void seekAcknowledged(TopicPartition partition) {

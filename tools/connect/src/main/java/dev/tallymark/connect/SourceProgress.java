@@ -42,32 +42,31 @@ final class SourceProgress {
    * not at the earliest that is left, since Kafka may have deleted records.
    *
    * @param resets offsets that the operator has chosen. They are written to the depot first, and
-   *     accept the loss of an earlier topic of that name.
+   *     accept the loss of an earlier topic of that name, or a change of its stream.
    */
   void load(
       Set<TopicPartition> partitions,
-      Function<String, String> topicIds,
+      Function<String, TopicUse> uses,
       Map<TopicPartition, Long> resets)
       throws InterruptedException {
     Map<TopicPartition, Offset> held = heldByDepot();
     var changed = new HashMap<TopicPartition, Offset>();
     for (String topic : partitions.stream().map(TopicPartition::topic).distinct().toList()) {
-      String id = topicIds.apply(topic);
+      TopicUse use = uses.apply(topic);
       boolean isReset = resets.keySet().stream().anyMatch(it -> it.topic().equals(topic));
       held.forEach(
           (partition, offset) -> {
-            if (partition.topic().equals(topic) && !offset.topicId().equals(id)) {
-              if (!isReset) {
-                throw madeAgain(topic);
-              }
-              changed.put(partition, bare(id, 0));
+            if (partition.topic().equals(topic) && !TopicUse.of(offset).equals(use)) {
+              changed.put(partition, takeOver(topic, offset, use, isReset));
             }
           });
     }
     resets.forEach(
-        (partition, to) -> changed.put(partition, bare(topicIds.apply(partition.topic()), to)));
-    if (!changed.isEmpty()) {
+        (partition, to) -> changed.put(partition, bare(uses.apply(partition.topic()), to)));
+    if (!resets.isEmpty()) {
       LOG.warn("the group's offsets were reset, so the source goes on from {}", resets);
+    }
+    if (!changed.isEmpty()) {
       DepotRetries.run(() -> depot.reset(named(changed)));
       held.putAll(changed);
     }
@@ -75,7 +74,7 @@ final class SourceProgress {
       if (held.get(partition) instanceof Offset offset) {
         advance(partition, offset, true);
       } else {
-        advance(partition, bare(topicIds.apply(partition.topic()), 0), false);
+        advance(partition, bare(uses.apply(partition.topic()), 0), false);
       }
     }
   }
@@ -107,8 +106,24 @@ final class SourceProgress {
     return held;
   }
 
-  private static Offset bare(String topicId, long offset) {
-    return new Offset(topicId, -1, offset, Long.MIN_VALUE);
+  private Offset takeOver(String topic, Offset held, TopicUse use, boolean isReset) {
+    TopicUse earlier = TopicUse.of(held);
+    boolean isSameTopic = earlier.topicId().equals(use.topicId());
+    if (!isReset && !isSameTopic) {
+      throw madeAgain(topic);
+    }
+    if (!isReset && earlier.feedsAnotherThan(use.stream())) {
+      throw new Stop(
+          "The group %s reads %s into `%s`. To read it into `%s` too, give this source a --group of its own. To change its stream, reset the group's offsets."
+              .formatted(group, topic, earlier.stream(), use.stream()));
+    }
+    return isSameTopic
+        ? new Offset(use.text(), held.epoch(), held.offset(), held.mark(), held.trail())
+        : bare(use, 0);
+  }
+
+  private static Offset bare(TopicUse use, long offset) {
+    return new Offset(use.text(), -1, offset, Long.MIN_VALUE);
   }
 
   static Stop madeAgain(String topic) {

@@ -134,7 +134,7 @@ class DeliveryTest {
   private void deliver(boolean hasRejects, List<String> ignored) throws Exception {
     var depot = new DepotClient(List.of(nodes.start(this::reply)), "token", Patience.DEFAULT);
     var progress = new SourceProgress(depot.source(), "g");
-    progress.load(Set.of(new TopicPartition("t", 0)), _ -> "id", Map.of());
+    progress.load(Set.of(new TopicPartition("t", 0)), _ -> new TopicUse("id", "s"), Map.of());
     Optional<Outlet> outlet = Optional.of(new Outlet(rejects, "rejects")).filter(_ -> hasRejects);
     new Delivery(
             depot.source(), progress, _ -> progress.heldByDepot(), DepotClient.Late.DROP, outlet)

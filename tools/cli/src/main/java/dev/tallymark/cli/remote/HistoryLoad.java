@@ -219,7 +219,12 @@ final class HistoryLoad {
               + ". Its depot had closed that time already, so the load has stopped. With --keep-late it goes on, and puts such rows in the _late companions.");
     }
     if (!options.keepOpen) {
-      String close = Json.object().put("through", Math.min(through, lastClose)).toString();
+      // A close that names a claim is bound by all others, so it overtakes no Kafka source.
+      String close =
+          Json.object()
+              .put("through", Math.min(through, lastClose))
+              .set("claims", Json.tree(List.of("history")))
+              .toString();
       Together.each(
           byDepot.keySet().stream().filter(manual::contains).toList(),
           depot -> sender.site(depot).call("POST", "/v1/close", close));
