@@ -50,7 +50,7 @@ final class ClosingClaim {
   Map<String, String> othersOn(List<String> closing) throws IOException, InterruptedException {
     var others = new TreeMap<>(depot.claims());
     others.keySet().removeAll(names());
-    others.values().retainAll(closing);
+    others.values().removeIf(stream -> !stream.equals(EVERY_STREAM) && !closing.contains(stream));
     return others;
   }
 
