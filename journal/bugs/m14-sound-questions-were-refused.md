@@ -6,3 +6,9 @@
 | --- | --- | --- | --- |
 | Once facts had expired through a full hour, an hourly count "reads all facts" | The search for a start took 12 steps, each a multiple of the shortfall, which was 1 ms | Steps grow until one will do, and are then halved back | `WhereQuestionsBeginTest` |
 | A chain of 3,500 relations was "a defect in Tallymark" | `ExactStamps` recursed for each | Beyond 400 it shows nothing, which is its safe side | `ReportsIT` |
+| Once anything had expired, `why` of a recent parcel that `lost.dl` does not report got 422 | A candidate is the part of a rule that need not wait. That part had lost the windows which run through the rest, so it read all of history | After such a refusal, the probe is made again with the windows that follow from the whole rule | `WhyAfterExpiryTest` |
+| A `.state` of parcels with `+held("P1") @ 0.` was refused, with diagnostics that were not true of it | A read says "no later insert", only for the sake of its wait. After the split into listed and blinded inserts, that looked a token up in the list | It is said of the blinded part alone, if the listed part waits for nothing | two programs in `blinded.dl`, against the oracle |
+
+**Tried first.** Judging the relations from the bottom up would have changed which member of a recursion is met first, and so some plans. And the prover bounds `a - b` only by constants on each: it must be asked for `a` with `b` known.
+
+**Left.** Such a state is still refused as `blinded-mixed` if it is read under a negation, as in `!held(p) @ t`, since a token then meets the list inside braces. `SeededStateTest` has that as a known bug.

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.blind;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.rewrite.AnyInsertBefore;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
@@ -14,6 +15,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,7 +36,14 @@ final class SplitMixedRelation {
   private final String openPart;
   private final String blindedPart;
 
-  private SplitMixedRelation(String relation, int column, BlindedColumns blinded, Namespace names) {
+  /**
+   * Whether the open part follows from constants and tables alone, so that nothing waits for it.
+   */
+  private final boolean isFixed;
+
+  private SplitMixedRelation(
+      String relation, int column, boolean isFixed, BlindedColumns blinded, Namespace names) {
+    this.isFixed = isFixed;
     this.names = names;
     this.blinded = blinded;
     this.relation = relation;
@@ -60,7 +69,19 @@ final class SplitMixedRelation {
             && ListedValues.of(value, rule.body(), feeds, blinded, names).isPresent()
             && rules.stream().anyMatch(reader -> atomsOf(relation, reader.body()) > 0)
             && rules.stream().allMatch(reader -> canSplit(relation, reader))) {
-          return new SplitMixedRelation(relation, column, blinded, names).split(program);
+          boolean isFixed =
+              rules.stream()
+                  .filter(
+                      it -> it.head().relation().equals(relation) && isOpen(it, column, blinded))
+                  .allMatch(it -> it.body().stream().allMatch(feeds::fixed));
+          boolean isRecursive =
+              rules.stream()
+                  .anyMatch(
+                      it ->
+                          it.head().relation().equals(relation)
+                              && atomsOf(relation, it.body()) > 0);
+          return new SplitMixedRelation(relation, column, isFixed && !isRecursive, blinded, names)
+              .split(program);
         }
       }
     }
@@ -85,7 +106,7 @@ final class SplitMixedRelation {
   private List<Rule> split(Program program) {
     var rules = new ArrayList<Rule>();
     for (Rule rule : program.rules()) {
-      for (List<Literal> body : alternatives(rule.body())) {
+      for (List<Literal> body : alternatives(rule.body(), Variables.of(rule.head()))) {
         var one = new Rule(rule.head(), body, rule.span());
         String part = isOwn(rule) && isOpen(one, column, blinded) ? openPart : blindedPart;
         rules.add(
@@ -104,10 +125,14 @@ final class SplitMixedRelation {
   }
 
   /** The bodies over the two parts, of which one holds exactly if this body does. */
-  private List<List<Literal>> alternatives(List<Literal> body) {
+  private List<List<Literal>> alternatives(List<Literal> body, Collection<Term.Variable> kept) {
+    List<Literal.Negation> needless = isFixed ? AnyInsertBefore.needlessIn(body, kept) : List.of();
     List<List<Literal>> bodies = List.of(List.of());
     for (Literal literal : body) {
-      List<List<Literal>> choices = choices(literal);
+      List<List<Literal>> choices =
+          literal instanceof Literal.Negation negation && needless.contains(negation)
+              ? List.of(List.of(ofBlindedPart(negation)))
+              : choices(literal);
       bodies =
           bodies.stream()
               .flatMap(
@@ -118,13 +143,26 @@ final class SplitMixedRelation {
     return bodies;
   }
 
+  /** It is there only for its wait. A shard could not look a token up in the open part. */
+  private Literal ofBlindedPart(Literal.Negation needless) {
+    return Points.with(
+        needless,
+        needless.body().stream()
+            .map(
+                it ->
+                    it instanceof Atom atom && atom.relation().equals(relation)
+                        ? Steps.renamed(atom, blindedPart)
+                        : it)
+            .toList());
+  }
+
   private List<List<Literal>> choices(Literal literal) {
     if (atomsOf(relation, List.of(literal)) == 0) {
       return List.of(List.of(literal));
     }
     if (literal instanceof Literal.Negation negation) {
       return List.of(
-          alternatives(negation.body()).stream()
+          alternatives(negation.body(), negation.outer()).stream()
               .map(body -> names.apart(negation.outer()).apply(Points.with(negation, body)))
               .toList());
     }

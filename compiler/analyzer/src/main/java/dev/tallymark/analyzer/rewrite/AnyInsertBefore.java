@@ -9,9 +9,11 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Lets a read of a state take any insert that no delete has followed, and not only the last one.
@@ -66,15 +68,32 @@ public final class AnyInsertBefore {
 
   /** Whether the rule uses the insert's time only in its atom, one limit, and these negations. */
   static boolean isOneRead(Clause clause, NoneBetween inserts, NoneBetween deletes) {
+    return isOneRead(clause.rule().body(), Variables.of(clause.rule().head()), inserts, deletes);
+  }
+
+  /**
+   * The negations that say "no later insert" in a body's reads of states. They change no answer.
+   *
+   * @param kept the body's variables that are used outside it
+   */
+  public static List<Negation> needlessIn(List<Literal> body, Collection<Variable> kept) {
+    List<NoneBetween> all = body.stream().flatMap(l -> NoneBetween.of(l).stream()).toList();
+    return IntStream.range(1, all.size())
+        .filter(i -> isOneRead(body, kept, all.get(i - 1), all.get(i)))
+        .mapToObj(i -> all.get(i - 1).negation())
+        .toList();
+  }
+
+  private static boolean isOneRead(
+      List<Literal> body, Collection<Variable> kept, NoneBetween inserts, NoneBetween deletes) {
     Variable at = inserts.from();
-    List<Literal> uses =
-        clause.rule().body().stream().filter(l -> Variables.of(l).contains(at)).toList();
+    List<Literal> uses = body.stream().filter(l -> Variables.of(l).contains(at)).toList();
     return deletes.from().equals(at)
         && deletes.to().equals(inserts.to())
         && deletes.hasTheKeyOf(inserts.atom(), inserts.time())
         && !deletes.atom().relation().equals(inserts.atom().relation())
         && uses.size() == 4
-        && !Variables.of(clause.rule().head()).contains(at)
+        && !kept.contains(at)
         && uses.stream()
             .anyMatch(
                 l ->

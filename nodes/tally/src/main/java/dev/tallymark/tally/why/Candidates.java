@@ -51,10 +51,14 @@ final class Candidates {
   private final List<PhaseRows> phases = new ArrayList<>();
 
   /** Adds what it has to know to the probe. */
-  Candidates(Subject subject, TickArithmetic ticks, ProbeProgram probe, Rule rule) {
+  Candidates(
+      Subject subject, TickArithmetic ticks, ProbeProgram probe, Rule rule, boolean inWindows) {
     this.rule = rule;
+    List<Literal> whole = ticks.pastAndFuture(rule.body());
     List<Phase> all =
-        Phase.of(subject, ticks.pastAndFuture(rule.body()), Variables.of(rule.head()));
+        Phase.of(subject, whole, Variables.of(rule.head())).stream()
+            .map(phase -> inWindows ? phase.withinWindowsOf(subject, whole) : phase)
+            .toList();
     // With nothing to wait for, a candidate is an answer, and the probe has those already.
     if (all.size() > 1 || !all.getFirst().negations().isEmpty()) {
       all.forEach(phase -> phases.add(new PhaseRows(subject, ticks, probe, phase)));

@@ -1,12 +1,16 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -55,6 +59,45 @@ record Phase(
       phases.add(new Phase(List.copyOf(body), open, negations, added, open.size() == key.size()));
     } while (!added.isEmpty());
     return phases;
+  }
+
+  /**
+   * With the windows between its times that follow from the whole body, and not from its own part.
+   * A candidate outside them can give no row, and the search for one would read all of history.
+   */
+  Phase withinWindowsOf(Subject subject, List<Literal> whole) {
+    Set<Variable> secrets = subject.privateVariables(whole);
+    List<Variable> times =
+        Variables.of(body.stream().filter(Literal.Atom.class::isInstance).toList()).stream()
+            .filter(it -> it.type() == Type.TIME && !secrets.contains(it))
+            .toList();
+    var narrow = new ArrayList<>(body);
+    for (Variable one : times) {
+      for (Variable other : times) {
+        // With a bound on one side alone, the other time could be so large that the sum wraps.
+        if (mostAfter(subject, body, one, other).isEmpty()
+            && mostAfter(subject, whole, other, one).isPresent()) {
+          mostAfter(subject, whole, one, other).stream()
+              .mapToObj(most -> Linear.of(other).plus(most).toTerm())
+              .map(
+                  end ->
+                      new Literal.Comparison(
+                          Literal.Operator.LESS_OR_EQUAL, one, end, Span.NOWHERE))
+              .forEach(narrow::add);
+        }
+      }
+    }
+    return new Phase(List.copyOf(narrow), key, negations, next, exact);
+  }
+
+  /** By how much one time can be after another in a body. Empty if no bound is known. */
+  private static OptionalLong mostAfter(
+      Subject subject, List<Literal> body, Variable one, Variable other) {
+    return subject.needs().upperBounds(body, Set.of(other), one).stream()
+        .map(bound -> Linear.of(bound).minus(Linear.of(other)))
+        .filter(Linear::isConstant)
+        .mapToLong(Linear::constant)
+        .min();
   }
 
   /** Whether the next phase can have several bindings for one of this phase, at different times. */

@@ -36,8 +36,16 @@ final class VerdictProbe {
   private final ProbeProgram probe;
   private final Program program;
 
-  /** {@code row} has the values that are given, by column. */
-  VerdictProbe(Subject subject, TickArithmetic ticks, String relation, Map<Integer, Term> row) {
+  /**
+   * @param row the values that are given, by column
+   * @param inWindows whether to leave out candidates that lie outside their rule's windows
+   */
+  VerdictProbe(
+      Subject subject,
+      TickArithmetic ticks,
+      String relation,
+      Map<Integer, Term> row,
+      boolean inWindows) {
     this.subject = subject;
     List<Variable> columns = subject.freshColumns(relation);
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
@@ -53,7 +61,8 @@ final class VerdictProbe {
         alternatives.add(Subject.unified(new Rule(asked, Subject.join(body, given), rule.span())));
       }
     }
-    alternatives.forEach(rule -> candidates.add(new Candidates(subject, ticks, probe, rule)));
+    alternatives.forEach(
+        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows)));
     if (!subject.isDerived(relation)) {
       alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
     }

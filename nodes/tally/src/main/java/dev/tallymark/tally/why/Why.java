@@ -162,14 +162,33 @@ public final class Why {
   /** Empty if this version derives the row, but by no derivation that is its to give. */
   private Optional<Explanation> probe(
       Timeline.Period period, Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+    try {
+      return probe(period, output, row, log, false);
+    } catch (QuestionFailed failed) {
+      if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
+        throw failed;
+      }
+      return probe(period, output, row, log, true);
+    }
+  }
+
+  private Optional<Explanation> probe(
+      Timeline.Period period,
+      Relation output,
+      SortedMap<Integer, Term> row,
+      LoggedAnswers log,
+      boolean inWindows) {
     TickArithmetic ticks = ticks();
     var tree = new ProofTree(subject, ticks);
     List<List<Term>> answers;
     try {
       VerdictProbe probe =
-          probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
+          probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row, inWindows));
       asked = probe.asked();
-      caller.charge(probes.compute(() -> guessesOf(probe)));
+      if (!inWindows) {
+        // A second try makes the same guesses.
+        caller.charge(probes.compute(() -> guessesOf(probe)));
+      }
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
       RunScope scope = scopeOf(period);
       Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
