@@ -32,6 +32,7 @@ public final class FakeCatalog {
   private final Map<String, View> views = new TreeMap<>();
   private final Set<String> cutOff = new HashSet<>();
   private boolean down;
+  private boolean readOnly;
   private long maxLagMillis = 2;
 
   public FakeCatalog(World world, Genesis genesis) {
@@ -82,6 +83,11 @@ public final class FakeCatalog {
     views.values().forEach(View::hearLater);
   }
 
+  /** As if the voters' disks hung: it answers reads, but commits nothing. */
+  public void setReadOnly(boolean readOnly) {
+    this.readOnly = readOnly;
+  }
+
   /** As {@link #setDown}, for one node. */
   public void setCutOff(String node, boolean off) {
     if (off) {
@@ -125,7 +131,7 @@ public final class FakeCatalog {
 
     @Override
     public void propose(Change change, Consumer<Outcome> done) {
-      ask(() -> apply(change), Outcome.UNKNOWN, done);
+      ask(() -> readOnly ? Outcome.UNKNOWN : apply(change), Outcome.UNKNOWN, done);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
+import dev.tallymark.node.Pace;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
@@ -26,11 +27,17 @@ final class Follower implements Catalog {
   private static final long READ_MILLIS = 2_000;
 
   private static final long CHANGE_MILLIS = 3_000;
+
+  /** The most that slow replies add to those. */
+  private static final long MAX_EXTRA_MILLIS = 120_000;
+
   private static final long SYNC_MILLIS = 1_000;
   private static final int MAX_PENDING = 10_000;
 
   /** A request must fit a message. The catalog has no room for a larger change anyway. */
   private static final int MAX_CHANGE_BYTES = Network.MAX_BODY_BYTES - (64 << 10);
+
+  private record Asked(long at, Pace kind) {}
 
   private final Host host;
   private final Copy copy;
@@ -38,6 +45,14 @@ final class Follower implements Catalog {
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
+
+  /** When each request was made. It outlasts the wait, since a late reply shows a false alarm. */
+  private final Map<Long, Asked> askedAt = new HashMap<>();
+
+  // Timed apart, since a read needs no sync.
+  private final Pace reads = new Pace();
+  private final Pace changes = new Pace();
+  private long repliedAt;
 
   /** By node: the reign that it last said had added it. */
   private final Map<String, Long> saidAddedIn = new HashMap<>();
@@ -101,7 +116,7 @@ final class Follower implements Catalog {
     Runnable submit =
         () -> {
           // After a pause the caller may have given up, had it done elsewhere, and undone it.
-          boolean overdue = host.clock().steadyMillis() - calledAt > CHANGE_MILLIS;
+          boolean overdue = host.clock().steadyMillis() - calledAt > CHANGE_MILLIS + extraMillis();
           long basis = overdue ? versionAtCall : copy.version();
           ask(
               Optional.of(new Proposal(host.random().nextLong(), basis, change)),
@@ -186,6 +201,10 @@ final class Follower implements Catalog {
       case Message.Pull pull -> send(from, offers.answer(pull));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
         copy.learn(delta);
+        if (askedAt.remove(id) instanceof Asked asked) {
+          repliedAt = host.clock().steadyMillis();
+          asked.kind.note(asked.at, repliedAt);
+        }
         if (pending.containsKey(id) && copy.version() >= delta.to()) {
           likelyLeader = Math.max(0, voters.indexOf(from));
           finish(id, outcome);
@@ -206,12 +225,24 @@ final class Follower implements Catalog {
     }
     long id = host.random().nextLong();
     pending.put(id, done);
-    attempt(id, proposal, likelyLeader, patience / RESEND_MILLIS);
+    askedAt.put(id, new Asked(host.clock().steadyMillis(), proposal.isEmpty() ? reads : changes));
+    attempt(id, proposal, likelyLeader, (patience + extraMillis()) / RESEND_MILLIS);
+  }
+
+  /** Voters that have been answering slowly of late are waited for. */
+  private long extraMillis() {
+    long usual = Math.max(reads.usualMillis(), changes.usualMillis());
+    boolean isSlow =
+        usual > READ_MILLIS / 2 && host.clock().steadyMillis() - repliedAt < 10 * usual;
+    return isSlow ? Math.min(2 * usual, MAX_EXTRA_MILLIS) : 0;
   }
 
   /** Counts attempts instead of time, so that a pause of this node does not use them up. */
   private void attempt(long id, Optional<Proposal> proposal, int voter, long left) {
     if (left == 0) {
+      if (askedAt.containsKey(id)) {
+        host.clock().after(MAX_EXTRA_MILLIS, () -> askedAt.remove(id));
+      }
       finish(id, Outcome.UNKNOWN);
     } else if (pending.containsKey(id)) {
       send(

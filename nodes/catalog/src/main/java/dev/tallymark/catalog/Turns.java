@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Pace;
 import dev.tallymark.seal.Invariant;
 import io.microraft.executor.RaftNodeExecutor;
 import java.time.Instant;
@@ -27,12 +28,28 @@ final class Turns implements RaftNodeExecutor {
   /** MicroRaft takes 0 for the time of a heartbeat that never came. */
   private static final long CLOCK_START = 1L << 40;
 
+  /** A vote this quick fits the shortest election twice. */
+  private static final long QUICK_VOTE_MILLIS = 125;
+
+  private static final long MAX_STRETCH = 512;
+
+  /** By MicroRaft's clock. Heartbeats keep their rate when the timeouts stretch. */
+  static final int HEARTBEAT_SECONDS = 1;
+
   private final Host host;
+  private final Pace syncs = new Pace();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private Batch batch = new Batch();
   private List<Runnable> effects = new ArrayList<>();
   private boolean inTurn;
   private boolean syncing;
+
+  /** MicroRaft's timeouts last this many times their length. */
+  private long stretch = 1;
+
+  // The steady time and MicroRaft's, when the stretch was last set.
+  private long stretchedAt;
+  private long raftMillisThen = CLOCK_START;
 
   /** What an earlier process wrote may not be durable yet. */
   private boolean unsynced = true;
@@ -42,9 +59,34 @@ final class Turns implements RaftNodeExecutor {
   }
 
   java.time.Clock clock() {
-    InstantSource source =
-        () -> Instant.ofEpochMilli(CLOCK_START + host.clock().steadyMillis() * SPEED);
+    InstantSource source = () -> Instant.ofEpochMilli(raftMillis());
     return source.withZone(ZoneOffset.UTC);
+  }
+
+  private long raftMillis() {
+    return raftMillisThen + (host.clock().steadyMillis() - stretchedAt) * SPEED / stretch;
+  }
+
+  void allowForVotesOf(long millis) {
+    raftMillisThen = raftMillis();
+    stretchedAt = host.clock().steadyMillis();
+    stretch = Math.clamp(1 + millis / QUICK_VOTE_MILLIS, 1, MAX_STRETCH);
+  }
+
+  boolean isStretched() {
+    return stretch > 1;
+  }
+
+  /** An idle voter would not find out otherwise that its disk is quick again. */
+  void retimeSlowDisk() {
+    if (!syncing && syncs.lastMillis() >= QUICK_VOTE_MILLIS) {
+      unsynced = true;
+      release();
+    }
+  }
+
+  Pace syncs() {
+    return syncs;
   }
 
   Batch batch() {
@@ -91,7 +133,26 @@ final class Turns implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long millis = unit.toMillis(delay) / SPEED;
-    host.clock().after(millis - host.random().nextLong(millis / 2 + 1), () -> take(task));
+    long jittered = millis - host.random().nextLong(millis / 2 + 1);
+    if (unit.toSeconds(delay) <= HEARTBEAT_SECONDS) {
+      host.clock().after(jittered, () -> take(task));
+    } else {
+      waitStretched(jittered, 1, task);
+    }
+  }
+
+  /** In slices, so that a long timeout ends when the slowness does. */
+  private void waitStretched(long millis, long slice, Runnable task) {
+    host.clock()
+        .after(
+            millis,
+            () -> {
+              if (slice < stretch) {
+                waitStretched(millis, slice + 1, task);
+              } else {
+                take(task);
+              }
+            });
   }
 
   /** Effects may start turns, whose own effects wait until these are through. */
@@ -110,7 +171,13 @@ final class Turns implements RaftNodeExecutor {
         };
     if (unsynced) {
       unsynced = false;
-      host.disk().sync(run);
+      long began = host.clock().steadyMillis();
+      host.disk()
+          .sync(
+              () -> {
+                syncs.note(began, host.clock().steadyMillis());
+                run.run();
+              });
     } else {
       run.run();
     }

@@ -13,7 +13,9 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
@@ -29,12 +31,17 @@ import org.slf4j.LoggerFactory;
 final class Voter implements Transport {
 
   private static final long ASK_AGAIN_MILLIS = 200;
+  private static final long LOOK_MILLIS = 1000;
+
+  /** Callers give up on a change that takes a few such rounds. */
+  private static final long SLOW_VOTE_MILLIS = 3000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
   /** By our clock: a heartbeat every 200 ms at most, and an election after 800 ms without one. */
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
-          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatPeriodSecs(Turns.HEARTBEAT_SECONDS)
           .setLeaderHeartbeatTimeoutSecs(4)
           .setLeaderElectionTimeoutMillis(500 * Turns.SPEED)
           .setCommitCountToTakeSnapshot(SnapshotSchedule.MOST_ENTRIES)
@@ -55,12 +62,14 @@ final class Voter implements Transport {
   private final Wire wire;
   private final SnapshotSchedule snapshots = new SnapshotSchedule();
   private final Rejoin rejoin;
+  private final VoteTime voteTime;
 
   /** Requests that Raft is working on, so that a resent one does not take another log entry. */
   private final Set<Long> underWay = new HashSet<>();
 
   private @Nullable RaftNode raft;
   private boolean hasUsedPermit;
+  private long votedAt = Long.MIN_VALUE;
 
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
@@ -76,6 +85,9 @@ final class Voter implements Transport {
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
     wire = new Wire(host, this::receive);
+    List<String> others =
+        Catalogs.voters(copy.genesis()).stream().filter(name -> !name.equals(host.name())).toList();
+    voteTime = new VoteTime(host.clock(), wire, turns.syncs(), others);
     rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start);
   }
 
@@ -94,7 +106,25 @@ final class Voter implements Transport {
   }
 
   Optional<String> trouble() {
-    return rejoin.trouble();
+    long millis = voteTime.millis();
+    return millis < SLOW_VOTE_MILLIS
+        ? rejoin.trouble()
+        : Optional.of(
+            "a vote of the catalog takes %d ms: the voters' disks or lines are slow"
+                .formatted(millis));
+  }
+
+  /**
+   * Fits the timeouts to the time that a vote takes, or slow voters would never end an election.
+   */
+  private void look(RaftNode node, int lastTerm) {
+    turns.allowForVotesOf(voteTime.millis());
+    int term = node.getTerm().getTerm();
+    if (term != lastTerm || node.getTerm().getLeaderEndpoint() == null || turns.isStretched()) {
+      voteTime.ping();
+    }
+    turns.retimeSlowDisk();
+    host.clock().after(LOOK_MILLIS, () -> look(node, term));
   }
 
   /** A request that cannot be served is dropped. Its origin tries the next voter. */
@@ -116,6 +146,12 @@ final class Voter implements Transport {
 
   @Override
   public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+    long now = host.clock().steadyMillis();
+    if (message instanceof VoteResponse vote && vote.isGranted()) {
+      votedAt = now;
+    } else if (message instanceof PreVoteRequest && votedAt > now - 3 * voteTime.millis()) {
+      return; // MicroRaft would stand against the candidate before this vote has reached it
+    }
     // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
     // none.
     if (target != null) {
@@ -201,6 +237,7 @@ final class Voter implements Transport {
             .build();
     raft = node;
     turns.take(node::start);
+    host.clock().after(LOOK_MILLIS, () -> look(node, node.getTerm().getTerm()));
     checkAlive(node);
     survey.doubtfulAfter().ifPresent(this::skipVersionsAfter);
   }
@@ -229,6 +266,12 @@ final class Voter implements Transport {
       }
       case ASK -> rejoin.asked(from, in);
       case TELL -> rejoin.told(from, in);
+      case PING -> {
+        if (raft != null) {
+          voteTime.pinged(from, in);
+        }
+      }
+      case PONG -> voteTime.answered(from, in);
       case HELLO, PART -> {}
     }
   }

@@ -23,7 +23,10 @@ final class Wire {
     /** Corrects a sender that has the wrong incarnation. */
     HELLO,
     /** Of a frame that is too long for the network, as a log of large programs can be. */
-    PART
+    PART,
+    /** See {@link VoteTime}. */
+    PING,
+    PONG
   }
 
   record Header(Kind kind, long from, long to) {

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Time;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -13,6 +14,8 @@ import java.util.function.LongSupplier;
  * <p>The allowance is for scanners whose facts are being taken. So it does not close while facts
  * cannot be, and afterwards waits for the backlog (I2). Nor does the time count that a call spends
  * within the site: closes go by when the oldest call came that is still under way.
+ *
+ * <p>Commits that are always slow are no outage. Closes then go on, behind the scanners that wait.
  */
 final class Closer {
   private static final long SECOND = 1000;
@@ -51,7 +54,11 @@ final class Closer {
 
   private static final long LEAST_STRETCH_LIMIT_MILLIS = 1000;
 
+  /** Longer than any grace that no backlog stretches. */
+  private static final long OVERDUE_MILLIS = 15_000;
+
   private final Clock clock;
+  private final WaitingScanners waiting;
   private final Lead lead;
   private final LongConsumer close;
   private final AwaitedCalls<String> awaited = new AwaitedCalls<>();
@@ -65,9 +72,17 @@ final class Closer {
 
   private long stretchMillis;
 
+  /** The steady time that the last close went by, or at which the first outage since then ended. */
+  private long upToDateAt;
+
+  private boolean hasBeenOut;
+  private long turnedAwayAt = Long.MIN_VALUE;
+
   // The outage that is under way: the longest wait for a commit, and this process's own pauses.
   private long stalledMillis;
   private long pausedMillis;
+
+  private long lastSlownessMillis;
 
   /** Only the latest timer counts. */
   private long sleeps;
@@ -85,7 +100,8 @@ final class Closer {
     this.lead = lead;
     this.allowance = allowance;
     this.close = close;
-    holdUntil = holdLimit = clock.steadyMillis();
+    waiting = new WaitingScanners(lead);
+    upToDateAt = holdUntil = holdLimit = clock.steadyMillis();
   }
 
   /** {@code lastClose} tells how long the depot has been out. */
@@ -109,7 +125,25 @@ final class Closer {
 
   /** A scanner has been told to try again. */
   void turnedAway() {
+    turnedAwayAt = clock.steadyMillis();
     hold(BUSY_RETRY_GRACE_MILLIS);
+  }
+
+  /** Why the closes are overdue, if they are. Closing anyway would make punctual scans late. */
+  Optional<String> trouble() {
+    long steady = clock.steadyMillis();
+    if (steady - upToDateAt < OVERDUE_MILLIS) {
+      return Optional.empty();
+    }
+    String cause = "scanners are still sending their backlog";
+    if (lead.pace().lastMillis() > STALL_MILLIS) {
+      cause = "a member's disk, or the line between the members, is slow";
+    } else if (turnedAwayAt > steady - OVERDUE_MILLIS) {
+      cause = "scanners keep being told to try again";
+    }
+    return Optional.of(
+        "its closes have been held back for %d s, because %s"
+            .formatted((steady - upToDateAt) / SECOND, cause));
   }
 
   /** The age of the oldest call at that node whose facts may not be in the log yet. */
@@ -119,6 +153,9 @@ final class Closer {
 
   /** Facts were taken, the oldest with this clock. Backlog is what only the grace let in. */
   void took(LongSupplier oldest) {
+    if (lead.pace().lastMillis() > PAUSE_MILLIS) {
+      waiting.took(oldest.getAsLong());
+    }
     if (isHolding() && oldest.getAsLong() <= lead.now() - allowance) {
       unansweredBatches++;
       // By the next task the facts are in the log.
@@ -144,7 +181,7 @@ final class Closer {
       pausedMillis += steady - due;
       awaited.paused(steady - due);
     }
-    if (lead.stalledMillis() > STALL_MILLIS) {
+    if (lead.stalledMillis() > STALL_MILLIS + 2 * slownessMillis()) {
       stalledMillis = Math.max(stalledMillis, lead.stalledMillis());
       sleep(RECHECK_MILLIS);
       wakeAtCommit();
@@ -154,6 +191,11 @@ final class Closer {
     long offset = lead.now() - steady;
     long leap = offset - timeOffset >= LEAP_MILLIS ? offset - timeOffset : 0;
     timeOffset = offset;
+    // The end of slowness is like that of a stall: the scanners' queues come now.
+    if (slownessMillis() == 0) {
+      stalledMillis = Math.max(stalledMillis, lastSlownessMillis);
+    }
+    lastSlownessMillis = slownessMillis();
     long outage = Math.max(leap, Math.max(stalledMillis, pausedMillis));
     boolean noCallFailed =
         leap == 0
@@ -162,6 +204,8 @@ final class Closer {
     stalledMillis = 0;
     pausedMillis = 0;
     if (outage > PAUSE_MILLIS) {
+      upToDateAt = hasBeenOut ? upToDateAt : steady;
+      hasBeenOut = true;
       hold(noCallFailed ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
     if (isHolding()) {
@@ -184,7 +228,19 @@ final class Closer {
   }
 
   private void closeAsAt(long timeOfDay) {
-    close.accept(timeOfDay - Math.floorMod(timeOfDay, SECOND) - allowance);
+    long asAt = timeOfDay;
+    if (slownessMillis() > 0) {
+      asAt = Math.min(timeOfDay - slownessMillis() - allowance, waiting.limit()) + allowance;
+    }
+    upToDateAt = clock.steadyMillis() - (lead.now() - asAt);
+    hasBeenOut = false;
+    close.accept(asAt - Math.floorMod(asAt, SECOND) - allowance);
+  }
+
+  /** How long a commit usually takes, or 0 if that is too little to keep a scanner waiting. */
+  private long slownessMillis() {
+    long usual = lead.pace().usualMillis();
+    return usual > PAUSE_MILLIS ? usual : 0;
   }
 
   /** The grace starts when the stall ends, and not at the next look. */

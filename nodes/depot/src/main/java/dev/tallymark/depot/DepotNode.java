@@ -241,7 +241,7 @@ public final class DepotNode implements Depot {
     }
     return log.setAside()
         .warning()
-        .or(() -> site == null ? Optional.empty() : site.member.clockWarning());
+        .or(() -> site == null ? Optional.empty() : site.member.warning());
   }
 
   @Override
@@ -325,6 +325,7 @@ public final class DepotNode implements Depot {
   private void receiveTime(String from, byte[] body) {
     List<String> tallies = catalog.current().tallies();
     if (site != null && tallies.contains(from)) {
+      site.member.heardTally();
       site.member.time().witnessed(from, SiteReport.decodeTime(body), tallies.size());
     }
   }
@@ -389,7 +390,8 @@ public final class DepotNode implements Depot {
     Optional<String> trouble() {
       return member
           .trouble()
-          .or(() -> admitted() ? Optional.empty() : Optional.of(Member.NOT_ADMITTED));
+          .or(() -> admitted() ? Optional.empty() : Optional.of(Member.NOT_ADMITTED))
+          .or(() -> owner == null ? Optional.empty() : owner.trouble());
     }
 
     void catalogChanged() {
@@ -441,8 +443,8 @@ public final class DepotNode implements Depot {
 
     @Override
     public void called(String from, long id, byte[] request) {
-      if (owner != null) {
-        forwarded.receive(owner, from, id, request);
+      if (owner instanceof Owner serving) {
+        member.work(() -> forwarded.receive(serving, from, id, request));
       }
     }
 
@@ -496,8 +498,8 @@ public final class DepotNode implements Depot {
       if (site != null) {
         site.member.announce(request.weight());
       }
-      if (owner != null) {
-        owner.carryOut(request, response -> calls.answer(id, response));
+      if (site != null && owner instanceof Owner serving) {
+        site.member.work(() -> serving.carryOut(request, response -> calls.answer(id, response)));
         return true;
       }
       if (site != null && !site.member.owner().equals(host.name())) {

@@ -18,6 +18,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -197,6 +198,10 @@ final class Owner {
     pause.report();
     reaper.logCommitted();
     tailReporter.report();
+  }
+
+  Optional<String> trouble() {
+    return closer == null ? Optional.empty() : closer.trouble();
   }
 
   boolean holdsFeeds() {

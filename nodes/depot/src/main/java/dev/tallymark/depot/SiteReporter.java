@@ -13,9 +13,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Tells the tally nodes how the site is doing, and asks them the time if its own clocks disagree.
- */
+/** Tells the tally nodes how the site is doing, and each replies with its time of day. */
 final class SiteReporter {
   private static final Logger LOG = LoggerFactory.getLogger(SiteReporter.class);
   private static final long REPORT_MILLIS = 5_000;
@@ -68,7 +66,6 @@ final class SiteReporter {
                 lead.now(),
                 allowance.get(),
                 time.gapMillis(),
-                time.isDisputed(),
                 health.get(),
                 lateness.recent(),
                 traffic.profile())

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import java.util.Comparator;
 import java.util.Optional;
@@ -52,6 +53,10 @@ final class Failover {
   private static final long WEIGHT_PER_MILLI = 2000;
 
   private static final long HEAVY_CALL_MILLIS = 10_000;
+  private static final long LONGEST_CALL_MILLIS = 30_000;
+
+  /** After an outage of the tally nodes, the partner needs time to find that they are back. */
+  private static final long UNFIT_MILLIS = 4000;
 
   /** A spare is told of new entries once a second, so it is warm though this far behind. */
   private static final long WARM_ENTRIES = 2000;
@@ -79,6 +84,9 @@ final class Failover {
 
   /** Since when the partner has been doubted or leaving, in steady time. */
   private OptionalLong preparingSince = OptionalLong.empty();
+
+  /** Since when the catalog has answered, while a fit spare could have relieved the partner. */
+  private long unfitSince = Long.MAX_VALUE;
 
   private long slackMillis;
   private long slackUntil = Long.MIN_VALUE;
@@ -124,13 +132,26 @@ final class Failover {
 
   /** Else each owner in turn is replaced while it takes the call, and the call is never taken. */
   void expectHeavyCall(long weight) {
-    slackMillis = Math.max(slack(), Math.min(weight / WEIGHT_PER_MILLI, HEAVY_CALL_MILLIS));
-    slackUntil = self.host.clock().steadyMillis() + HEAVY_CALL_MILLIS;
+    allowSilence(Math.min(weight / WEIGHT_PER_MILLI, HEAVY_CALL_MILLIS), HEAVY_CALL_MILLIS);
+  }
+
+  /** The same for a call whose weight did not show how long it would take. */
+  void expectLongCall(long tookMillis) {
+    long millis = 2 * Math.min(tookMillis, LONGEST_CALL_MILLIS);
+    allowSilence(millis, HEAVY_CALL_MILLIS + millis);
+  }
+
+  private void allowSilence(long millis, long forMillis) {
+    slackMillis = Math.max(slack(), millis);
+    slackUntil = Math.max(slackUntil, now() + forMillis);
   }
 
   /** Looks at what is known now. It may be called at any time. */
   void tick() {
     Reconcile recruiting = sessions.recruiting();
+    if (relief().isEmpty()) {
+      unfitSince = Long.MAX_VALUE;
+    }
     if (self.fencedOff()) {
       propose();
     } else if (recruiting != null) {
@@ -142,7 +163,32 @@ final class Failover {
       if (!asking && spareDue().isPresent()) {
         // Without the catalog no pair can change, and the old one is then the best hope.
         ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
+      } else if (!asking && relief().isPresent()) {
+        ifCatalogAnswers(this::relievePartner, () -> unfitSince = Long.MAX_VALUE);
       }
+    }
+  }
+
+  /** A spare with which this member would do better than with its partner, who is unfit. */
+  private Optional<String> relief() {
+    if (!whole
+        || !partner().unfit
+        || now() - partner().beatAt > SPARE_SILENCE_MILLIS
+        || self.fitness.isUnfit()) {
+      return Optional.empty();
+    }
+    return spares()
+        .filter(spare -> !spare.unfit && isWarm(spare, partner().length))
+        .map(spare -> spare.name)
+        .findFirst();
+  }
+
+  private void relievePartner() {
+    unfitSince = Math.min(unfitSince, now());
+    if (maySurvive()
+        && sessions.recruiting() == null
+        && partner().beatAt - unfitSince >= UNFIT_MILLIS) {
+      relief().ifPresent(this::recruit);
     }
   }
 
@@ -190,20 +236,19 @@ final class Failover {
 
   /** The spare has the whole log on its disk. */
   void recruited(Reconcile session) {
-    // Only the catalog can lift a fence, and the copy may have taken long: so ask once more.
-    ifCatalogAnswers(
-        () -> {
+    // Only a change of the catalog lifts a fence, and voters whose disks hang still answer reads.
+    // So it first commits a change that is always refused: a pair of one node.
+    asking = true;
+    self.catalog.propose(
+        new Change.ChangePair(self.depot, self.pair().epoch(), self.name(), self.name()),
+        outcome -> {
+          asking = false;
           if (session.ended()) {
             return;
           }
-          if (lostChanges.areRuledOut()) {
+          if (outcome != Catalog.Outcome.UNKNOWN && lostChanges.areRuledOut()) {
             fence(session.peer);
           } else {
-            sessions.reset();
-          }
-        },
-        () -> {
-          if (!session.ended()) {
             sessions.reset();
           }
         });

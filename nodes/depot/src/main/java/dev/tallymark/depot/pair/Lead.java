@@ -7,6 +7,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.CloseTrace;
+import dev.tallymark.node.Pace;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Lead extends Session {
   private final Runnable onQuestion;
   private final long outageMillis;
   private final Alarm resend;
+  private final Pace pace = new Pace();
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>();
   private final ArrayDeque<Waiter> probeWaiters = new ArrayDeque<>();
@@ -142,9 +144,20 @@ public final class Lead extends Session {
     return flights.isEmpty() ? 0 : clock.steadyMillis() - flights.getFirst().since();
   }
 
+  /** How long entries take to be committed. */
+  public Pace pace() {
+    return pace;
+  }
+
   /** For people to look at: the replica has replied of late, and no entry has waited long. */
   public boolean canCommit() {
-    return Math.max(clock.steadyMillis() - lastAckAt, stalledMillis()) < Member.IN_STEP_MILLIS;
+    return clock.steadyMillis() - lastAckAt < Member.IN_STEP_MILLIS && !isTooSlow();
+  }
+
+  /** Whether commits take so long that calls are given up. */
+  boolean isTooSlow() {
+    return Math.max(stalledMillis(), flights.isEmpty() ? 0 : pace.usualMillis())
+        >= Member.IN_STEP_MILLIS;
   }
 
   void start() {
@@ -224,6 +237,7 @@ public final class Lead extends Session {
       log.commit(committed);
       long weightBefore = weightInFlight;
       while (!flights.isEmpty() && flights.getFirst().end() <= committed) {
+        pace.note(flights.getFirst().since(), clock.steadyMillis());
         weightInFlight -= flights.removeFirst().weight();
       }
       long weight = weightBefore - weightInFlight;

@@ -154,7 +154,16 @@ public final class Member {
     return self.time;
   }
 
-  public Optional<String> clockWarning() {
+  public void heardTally() {
+    self.fitness.heardTally();
+  }
+
+  public Optional<String> warning() {
+    if (self.fitness.isCutOff()) {
+      return Optional.of("it reaches no tally node, so answers that need this depot wait");
+    } else if (self.fitness.hasSlowDisk()) {
+      return Optional.of("its disk is too slow for a member");
+    }
     return inStep() ? self.time.warning(self.partner()) : Optional.empty();
   }
 
@@ -194,6 +203,24 @@ public final class Member {
     if (weight >= HEAVY_WEIGHT && peers.includeSpares()) {
       failover.expectHeavyCall(weight);
       peers.all().forEach(peer -> self.send(peer.name, new Message.Heavy(weight)));
+    }
+  }
+
+  /** Carries out a call. If that takes long, the site learns that the silence was a false alarm. */
+  public void work(Runnable call) {
+    long began = self.host.clock().steadyMillis();
+    call.run();
+    long millis = self.host.clock().steadyMillis() - began;
+    if (millis >= Patience.LEAST_MILLIS && peers.includeSpares()) {
+      allowForCallsOf(millis);
+      peers.all().forEach(peer -> self.send(peer.name, new Message.WasBusy(millis)));
+    }
+  }
+
+  private void allowForCallsOf(long millis) {
+    patience.noteDelay(millis);
+    if (millis >= Patience.MOST_MILLIS / 2) {
+      failover.expectLongCall(millis);
     }
   }
 
@@ -256,7 +283,14 @@ public final class Member {
     } else if (!self.isMember()) {
       return spareTrouble();
     } else if (inStep()) {
-      return Optional.empty();
+      return lead()
+          .filter(Lead::isTooSlow)
+          .map(
+              lead ->
+                  self.fitness.hasSlowDisk()
+                      ? "its disk is too slow for calls to be answered in time"
+                      : "commits take too long: a member's disk, or the line to %s, is slow"
+                          .formatted(lead.peer));
     } else if (self.oldCopies.lacking().isPresent()) {
       return Optional.of(
           OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
@@ -368,6 +402,7 @@ public final class Member {
       case Message.Offer offer -> mending.receive(from.name, offer);
       case Message.FactsUnderWay(OptionalLong age) -> listener.peerHasFactsUnderWay(from.name, age);
       case Message.TurnedAway() -> listener.peerTurnedAway();
+      case Message.WasBusy(long millis) -> allowForCallsOf(millis);
       case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
@@ -416,7 +451,7 @@ public final class Member {
         listener.changed(); // the calls that it holds can go on
       }
     }
-    if (beat.leaving()) {
+    if (beat.leaving() || beat.unfit()) {
       failover.tick();
     }
   }
@@ -540,13 +575,14 @@ public final class Member {
   private void tick(long passedMillis) {
     peers.passed(passedMillis);
     outOfStep.tick(passedMillis);
+    self.fitness.tick(passedMillis, hasBeenInStep && !isRetired() && owner().equals(self.name()));
     sinceBeatMillis += passedMillis;
     boolean everyone =
         sinceBeatMillis > SLOW_TICK_MILLIS - FAST_TICK_MILLIS / 2 || !orientation.done();
     sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
-      if (partner ? !inStep() || self.isLeaving() : everyone) {
+      if (partner ? !inStep() || self.isLeaving() || self.fitness.isUnfit() : everyone) {
         beat(peer);
       } else if (partner && session instanceof Follow && peers.includeSpares()) {
         self.send(peer.name, new Message.Pong());
@@ -622,6 +658,7 @@ public final class Member {
               self.standing().fenced(),
               serving,
               self.isLeaving(),
+              self.fitness.isUnfit(),
               log.name(),
               ofAnotherHistory ? 0 : log.length(),
               committed,

@@ -20,6 +20,7 @@ sealed interface Message {
    * @param echo the receiver's incarnation, which shows that this was sent since it started
    * @param serving the sender owns a pair that is in step
    * @param leaving the sender has been told to stop
+   * @param unfit see {@link Fitness}
    * @param termId the last of its {@link Ancestry}
    * @param hadLog the sender's disk shows that the depot is not a new one. Only a node with no
    *     entries is told so.
@@ -31,6 +32,7 @@ sealed interface Message {
       boolean fenced,
       boolean serving,
       boolean leaving,
+      boolean unfit,
       long log,
       long length,
       Point committed,
@@ -108,6 +110,9 @@ sealed interface Message {
 
   /** To the owner: the sender has told a scanner to try again. */
   record TurnedAway() implements Message {}
+
+  /** One call has kept the sender silent for so long, and may do the same to any owner. */
+  record WasBusy(long millis) implements Message {}
 
   /**
    * Asks whether the receiver runs. The sender misses a word of its partner's, or of the owner's.

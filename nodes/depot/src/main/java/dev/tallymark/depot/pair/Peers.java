@@ -34,6 +34,9 @@ final class Peers {
     /** Its process has been told to stop. */
     boolean leaving;
 
+    /** What its last beat said of its {@link Fitness}. */
+    boolean unfit;
+
     /** Its socket has closed, and it has not been heard since. */
     boolean hungUp;
 
@@ -137,6 +140,7 @@ final class Peers {
     peer.pair = beat.pair();
     peer.serving = beat.serving();
     peer.leaving = beat.leaving();
+    peer.unfit = beat.unfit();
     peer.log = beat.log();
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();

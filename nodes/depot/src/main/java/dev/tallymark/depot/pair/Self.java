@@ -31,6 +31,7 @@ final class Self {
 
   final Host host;
   final Catalog catalog;
+  final Fitness fitness;
   final String depot;
   final Log log;
   final SiteClock time;
@@ -54,6 +55,7 @@ final class Self {
     this.lacksLedger = lacksLedger;
     this.host = host;
     this.catalog = catalog;
+    fitness = new Fitness(host, catalog);
     this.log = log;
     depot = site.depot();
     time = new SiteClock(host.clock());

@@ -44,7 +44,7 @@ abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
   }
 
   final void afterSync(Runnable task) {
-    self.host.disk().sync(unlessEnded(task));
+    self.fitness.sync(unlessEnded(task));
   }
 
   /** A member on an empty disk is not whole, and lets nothing be acknowledged, before that. */

@@ -21,7 +21,7 @@ final class Wire {
     switch (message) {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
-        out.flag(m.fenced()).flag(m.serving()).flag(m.leaving());
+        out.flag(m.fenced()).flag(m.serving()).flag(m.leaving()).flag(m.unfit());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
@@ -52,6 +52,7 @@ final class Wire {
       case Message.Pong _ -> out.octet(16);
       case Message.FactsUnderWay m -> out.octet(30).natural(m.ageMillis().orElse(-1) + 1);
       case Message.TurnedAway _ -> out.octet(31);
+      case Message.WasBusy m -> out.octet(40).natural(m.millis());
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
       case Message.Gone m -> out.octet(3).fixed(m.session());
@@ -92,6 +93,7 @@ final class Wire {
               in.fixed(),
               in.fixed(),
               Pair.read(in),
+              in.flag(),
               in.flag(),
               in.flag(),
               in.flag(),
@@ -138,6 +140,7 @@ final class Wire {
         yield new Message.FactsUnderWay(age < 0 ? OptionalLong.empty() : OptionalLong.of(age));
       }
       case 31 -> new Message.TurnedAway();
+      case 40 -> new Message.WasBusy(in.natural());
       case 11 -> new Message.Heavy(in.natural());
       case 12 -> new Message.Rebase(in.fixed(), Base.read(in));
       case 13 -> {

@@ -87,9 +87,8 @@ public final class SiteReports {
       long now = host.clock().wallMillis();
       heard.put(site.depot(), new Heard(report, host.clock().steadyMillis(), now));
       sitesAheadOfSteady = OptionalLong.empty();
-      if (report.wantsTime()) {
-        host.network().send(from, Topic.SITE, SiteReport.encodeTime(now));
-      }
+      // The reply also tells the owner that its line works both ways.
+      host.network().send(from, Topic.SITE, SiteReport.encodeTime(now));
     }
   }
 

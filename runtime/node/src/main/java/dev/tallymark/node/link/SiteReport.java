@@ -12,7 +12,6 @@ import java.util.OptionalLong;
  * @param wallMillis the site's time of day
  * @param allowanceMillis empty unless it closes by the clock
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
- * @param wantsTime whether the tally node is to reply with its own time of day
  * @param lateness of the facts of the last hour or two
  * @param profile its traffic, for estimates of what a program would cost
  */
@@ -21,14 +20,13 @@ public record SiteReport(
     long wallMillis,
     OptionalLong allowanceMillis,
     long clockGapMillis,
-    boolean wantsTime,
     SiteHealth health,
     Lateness lateness,
     DepotProfile profile) {
   public byte[] encode() {
     Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
     allowanceMillis.ifPresent(out::natural);
-    health.write(out.signed(clockGapMillis).flag(wantsTime));
+    health.write(out.signed(clockGapMillis));
     lateness.write(out);
     profile.write(out);
     return out.toBytes();
@@ -41,7 +39,6 @@ public record SiteReport(
         in.signed(),
         in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
         in.signed(),
-        in.flag(),
         SiteHealth.read(in),
         Lateness.read(in),
         DepotProfile.read(in));

@@ -1,0 +1,20 @@
+# N31: slow was taken for dead, while every health was 200
+
+**Found by** independent, model-written tests of sites and of overload.
+
+**How it showed.** With syncs of 0.9 s at one member, a depot took scans but never closed. With 5 s it took none, beside an idle spare. Voters with syncs of 0.35 s never elected a leader. One handheld's backlog held the closes for 100 s.
+
+**Cause.** Each limit measured age, and was tried again unchanged, so slow became never. Health listed known troubles, and did not look at what was overdue.
+
+**Fix.** `Pace` says how long a step usually takes. It needs two slow steps in a row, so a pause teaches it nothing, and the first failover stays quick.
+
+- `Closer` counts as an outage only a commit that is late by that pace. Closes stay behind the batches whose scanners wait (`WaitingScanners`), since more scans may be queued behind each.
+- A member whose own syncs are too slow says so (`Fitness`), and a spare relieves it.
+- Voters time a vote (`VoteTime`), and `Turns` stretches MicroRaft's clock. Doubling after each failed election was rejected, since it would also slow the election after a partition.
+- The owner's health is 503, with the cause, when commits take 3.5 s or closes are 15 s overdue.
+
+**What failed.** Stretching the timeouts was not enough with syncs of 1 s. A follower that knows no leader starts a pre-vote at its next tick, even if it has just voted. `Voter` now drops those.
+
+**Left as it is.** A backlog that keeps coming, and scanners that keep being turned away, still hold the closes. Any bound would refuse punctual scans as late, and raise false alerts (D21). Health now says so.
+
+**Test.** `SlowSiteTest` and `SlowVotersTest`, which sweep delays from 1 ms to 10 s, and three mutants.

@@ -1,0 +1,203 @@
+package dev.tallymark.depot;
+
+import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Under a fault that lasts, a site goes on, fails over, or says what is wrong. */
+class SlowSiteTest {
+  @Test
+  void closesGoOnBesideASlowDiskAndMakeNoQueuedScanLate() {
+    for (int slow = 0; slow < 2; slow++) {
+      Rig rig = settled(1);
+      List<Depot.Reply> replies = scanEverywhere(rig);
+      rig.site.get(slow).disk().setSyncMillis(900, 900);
+      rig.world.run(60_000);
+      assertThat(lag(rig)).isLessThan(10_000);
+      assertThat(rig.site).allMatch(Rig::serves);
+      assertThat(replies).hasSizeGreaterThan(90).allMatch(Depot.Acked.class::isInstance);
+    }
+  }
+
+  @Test
+  void noDelayOfADiskStopsWorkWhileEveryNodeSaysThatItServes() {
+    for (long millis : List.of(1, 30, 150, 300, 600, 1200, 1700, 2500, 3400, 5000, 10_000)) {
+      for (int variant = 0; variant < 4; variant++) {
+        Rig rig = settled(variant / 2);
+        List<Depot.Reply> replies = scanEverywhere(rig);
+        rig.site.get(variant % 2).disk().setSyncMillis(millis * 3 / 4, millis);
+        rig.world.run(90_000);
+        String what = millis + " ms, variant " + variant;
+        if (rig.site.size() == 3 || rig.site.stream().allMatch(Rig::serves)) {
+          assertThat(lag(rig)).as(what).isLessThan(25_000);
+          assertThat(replies.reversed().subList(0, 9))
+              .as(what)
+              .anyMatch(Depot.Acked.class::isInstance);
+        }
+        rig.site.get(variant % 2).disk().setSyncMillis(1, 1);
+        rig.world.run(40_000);
+        assertThat(lag(rig)).as(what).isLessThan(1100);
+        assertThat(rig.site).as(what).allMatch(Rig::serves);
+        assertThat(replies).as(what).filteredOn(Depot.Late.class::isInstance).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aScannerThatASlowDiskPutsEverFurtherBehindIsWaitedForAndHealthSaysSo() {
+    Rig rig = settled(0);
+    var replies = new ArrayList<Depot.Reply>();
+    send(rig, rig.b, rig.world.wallMillis(), 2, replies);
+    rig.b.disk().setSyncMillis(900, 900);
+    rig.world.run(60_000);
+    assertThat(rig.a.node().health().toString()).contains("held back", "slow");
+    rig.b.disk().setSyncMillis(1, 1);
+    rig.world.run(20_000);
+    assertThat(replies).filteredOn(Depot.Late.class::isInstance).isEmpty();
+    assertThat(lag(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void closesThatWaitForScannersWhoAreTurnedAwayShowInHealth() {
+    Rig rig = settled(0);
+    for (int i = 0; i < 20; i++) {
+      rig.b.call(DepotNode::turnedAway);
+      rig.world.run(1000);
+    }
+    assertThat(rig.a.node().health().toString()).contains("held back", "try again");
+    rig.world.run(3000);
+    assertThat(rig.site).allMatch(Rig::serves);
+  }
+
+  @Test
+  void soDoThoseThatWaitForABacklog() {
+    Rig rig = settled(0);
+    long out = rig.world.wallMillis();
+    rig.b.crash();
+    rig.world.run(25_000);
+    rig.b.start();
+    rig.serving();
+    for (int i = 0; i < 20; i++) {
+      assertThat(rig.append(rig.a, scan("P", out + i))).isEqualTo(Rig.acked(1));
+      rig.world.run(1000);
+    }
+    assertThat(rig.a.node().health().toString()).contains("held back", "backlog");
+  }
+
+  @Test
+  void anOwnerWithoutItsUplinkIsReplacedOnce() {
+    Rig rig = settled(1);
+    rig.catalog.setCutOff(rig.a.name(), true);
+    rig.world.run(25_000);
+    assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(rig.a.name());
+    rig.world.run(60_000);
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isOne();
+  }
+
+  @Test
+  void anUplinkThatTheWholeSiteLostIsHeldAgainstNobody() {
+    Rig rig = settled(1);
+    for (boolean cut : List.of(true, false)) {
+      rig.site.forEach(node -> rig.catalog.setCutOff(node.name(), cut));
+      rig.world.run(40_000);
+    }
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
+  }
+
+  @Test
+  void aLightCallThatSilencesEachOwnerIsTakenAfterOneFalseAlarm() {
+    Rig rig = settled(1);
+    for (int call = 0; call < 4; call++) {
+      Machine<DepotNode> owner = rig.machine(rig.listed(Rig.DEPOT).owner());
+      var rows = List.of(scan("P" + call, rig.world.wallMillis() + 60_000));
+      owner.disk().stallWrites(2000);
+      owner.call(node -> node.append(Scans.SCAN, rows, false, _ -> {}));
+      owner.disk().stallWrites(0);
+      owner.pause();
+      rig.world.run(2000);
+      owner.resume();
+      rig.world.run(3000);
+      assertThat(rig.copiesOf(rows)).isGreaterThanOrEqualTo(2);
+    }
+    long epoch = rig.listed(Rig.DEPOT).epoch();
+    assertThat(epoch).isLessThan(2);
+
+    rig.world.run(60_000);
+    rig.machine(rig.listed(Rig.DEPOT).owner()).pause();
+    rig.world.run(800);
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void aCatalogThatAnswersReadsButCommitsNothingFencesNoPair() {
+    Rig rig = settled(1);
+    rig.catalog.setReadOnly(true);
+    assertScansAreTakenAfterAPause(rig);
+  }
+
+  @Test
+  @KnownBug("waiting for the catalog to change the pair")
+  void norDoesOneThatFailsJustAsThePairIsFenced() {
+    Rig rig = settled(1);
+    rig.b.pause();
+    rig.world.runUntil(() -> rig.a.node().health().toString().contains("change the pair"), 2000);
+    rig.catalog.setDown(true);
+    assertScansAreTakenAfterAPause(rig);
+  }
+
+  private static void assertScansAreTakenAfterAPause(Rig rig) {
+    rig.b.pause();
+    rig.world.run(2000);
+    rig.b.resume();
+    rig.world.run(15_000);
+    assertThat(rig.append(rig.a, scan("P", rig.world.wallMillis()))).isEqualTo(Rig.acked(1));
+  }
+
+  private static Rig settled(int spares) {
+    Rig rig = Rig.wall(spares);
+    rig.world.run(10_000);
+    return rig;
+  }
+
+  private static List<Depot.Reply> scanEverywhere(Rig rig) {
+    var replies = new ArrayList<Depot.Reply>();
+    for (var node : rig.site) {
+      send(rig, node, rig.world.wallMillis(), 1000, replies);
+      rig.world.run(70);
+    }
+    return replies;
+  }
+
+  /** A scanner that scans five times a second, and has one batch under way at a time. */
+  private static void send(
+      Rig rig, Machine<DepotNode> to, long from, int most, List<Depot.Reply> replies) {
+    var rows = new ArrayList<byte[]>();
+    for (long at = from; at <= rig.world.wallMillis() && rows.size() < most; at += 200) {
+      rows.add(scan(to.name(), at));
+    }
+    if (rows.isEmpty()) {
+      rig.world.after(from - rig.world.wallMillis(), () -> send(rig, to, from, most, replies));
+      return;
+    }
+    to.call(
+        node ->
+            node.append(
+                Scans.SCAN,
+                rows,
+                false,
+                reply -> {
+                  replies.add(reply);
+                  boolean again = reply instanceof Depot.Unavailable;
+                  long next = again ? from : from + 200L * rows.size();
+                  rig.world.after(again ? 1000 : 2, () -> send(rig, to, next, most, replies));
+                }));
+  }
+
+  private static long lag(Rig rig) {
+    return rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough();
+  }
+}
