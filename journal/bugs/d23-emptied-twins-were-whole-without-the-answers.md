@@ -11,3 +11,17 @@
 **Test.** `PeersAnswersTest`, and two mutants.
 
 **Cost.** A peer that is down delays `whole` by up to 2 s. While a program's state is lost, a restarted node is not whole until it has heard every peer. While any program is suspended, nodes exchange summaries every 5 s.
+
+## That fix left a new disk never whole
+
+**Found by.** An independent, model-written test of the core.
+
+**How it showed.** A row was derived first from a scan dated 12 hours ahead, and then from a punctual one. A node that copied the answers later was not `whole` for those 12 hours.
+
+**Cause.** We took a log's latest stamp for something that every complete copy reaches. But a row has the stamp of any one derivation. A copy would have settled the doubt, and was made only of a log that stood still, which none does under a wall clock.
+
+**Fix.** A log that has passed the peer's progress counts as standing still, whatever comes later. So each goal is reached, or settled by a copy.
+
+**Test.** `PeersAnswersTest.aNewDiskIsWholeWhileClosesGoOnThoughARowWasOnceDatedAhead`, and a mutant. Our first two drafts, with plain projections, passed without the fix. It failed once a join derived the row on two shards.
+
+**Cost.** Until the progress passes such a stamp, each start of that node takes 20 s and one copy of that log to become whole.

@@ -89,6 +89,34 @@ class PeersAnswersTest {
     assertWholeWith(twice, List.of(List.of("early")));
   }
 
+  /** The peers first had the row with a later stamp than the one that they lend. */
+  @Test
+  void aNewDiskIsWholeWhileClosesGoOnThoughARowWasOnceDatedAhead() {
+    var wide = new ScriptedFleet(2, 3, 2);
+    Deployment used =
+        wide.deploy(
+            "used",
+            """
+            .decl used(route: symbol) .output used
+            used(r) :- scan{parcel: p, route: r, at: t}, scan{parcel: p, at: u, status: "arrive"},
+                       u <= t, t <= u + 1h.
+            """);
+    wide.scan("P", "d000", 1_000 * HOUR, "arrive");
+    wide.settle();
+    wide.scans(List.of("A", "B", "C", "D", "E", "F", "G", "H"), "d001", HOUR, "arrive");
+    wide.close(HOUR, "d000", "d001");
+    wide.world.run(60_000);
+
+    wide.wipeAndStart("t2");
+    for (int second = 1; second <= 60; second++) {
+      wide.close(HOUR + second, "d000", "d001");
+      wide.world.run(1_000);
+    }
+
+    assertThat(wide.tally("t2").node().isWhole()).isTrue();
+    assertThat(wide.answers("t2", used)).containsExactly(List.of("r"));
+  }
+
   private void assertWholeWith(Deployment program, List<List<Object>> rows) {
     for (String node : TWINS) {
       assertThat(fleet.world.runUntil(() -> isWhole(node), 120_000)).isTrue();

@@ -166,6 +166,14 @@ final class PeerAnswers {
                 !peer.unreached.containsKey(log.getKey())
                     && !(suspended.contains(log.getKey())
                         && differs(peer, log.getKey(), log.getValue())));
+    // Later closes bring no answer that ran ahead, and a row's stamp may differ between nodes. So
+    // a log that has passed the goal's progress counts as standing still.
+    own.replaceAll(
+        (origin, log) ->
+            peer.unreached.get(origin) instanceof LogContents goal
+                    && log.progress() > goal.progress()
+                ? goal
+                : log);
     return own;
   }
 
