@@ -22,6 +22,7 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.twin.Gauge;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -352,13 +353,7 @@ final class RestartRecovery {
     long least = Time.FOR_EVER;
     long first = program.versionRuns().getFirst().id();
     for (Deployment run : program.versionRuns()) {
-      Planned planned = plans.apply(run);
-      long through = planned.plan().ticks() ? closes.ticksKnownThrough() : Time.FOR_EVER;
-      for (int stream = 0; stream < closes.streams(); stream++) {
-        if (planned.streams().isEmpty() || planned.streams().contains(stream)) {
-          through = Math.min(through, closes.through(stream));
-        }
-      }
+      long through = Gauge.of(plans.apply(run)).under(closes);
       if (through < run.tenure().until()) {
         least =
             Math.min(least, run.id() == first ? through : Math.max(through, run.tenure().from()));

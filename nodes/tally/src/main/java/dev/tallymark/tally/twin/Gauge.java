@@ -6,17 +6,14 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** How a program's progress is read off its cuts. Most programs share one of a few ways. */
-record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
-  static Gauge of(Planned planned) {
-    Stream<Integer> streams =
-        planned.streams().isEmpty()
-            ? IntStream.range(0, planned.genesis().schema().streams().size()).boxed()
-            : planned.streams().stream();
+public record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
+  public static Gauge of(Planned planned) {
     return new Gauge(
-        planned.plan().stages().size() - 1, streams.sorted().toList(), planned.plan().ticks());
+        planned.plan().stages().size() - 1,
+        planned.streams().stream().sorted().toList(),
+        planned.plan().ticks());
   }
 
   /** With these cuts finished, every answer with a derivation stamped up to this time has left. */
@@ -27,11 +24,26 @@ record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
       if (cut == null) {
         return Time.NEVER;
       }
-      through = ticks ? Math.min(through, cut.ticksKnownThrough()) : through;
-      for (int stream : streams) {
-        through = Math.min(through, cut.through(stream));
-      }
+      through = Math.min(through, under(cut));
     }
     return through;
+  }
+
+  /** The progress once every stage has finished this cut. */
+  public long under(Cut cut) {
+    long through = streams.isEmpty() ? furthestOpenStream(cut) : Time.FOR_EVER;
+    for (int stream : streams) {
+      through = Math.min(through, cut.through(stream));
+    }
+    return ticks ? Math.min(through, cut.ticksKnownThrough()) : through;
+  }
+
+  /** A program of tables needs no close, but a progress of "for ever" would bar its next table. */
+  private static long furthestOpenStream(Cut cut) {
+    return IntStream.range(0, cut.streams())
+        .mapToLong(cut::through)
+        .filter(through -> through != Time.FOR_EVER)
+        .max()
+        .orElse(Time.FOR_EVER);
   }
 }
