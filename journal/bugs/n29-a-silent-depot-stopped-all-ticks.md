@@ -6,8 +6,12 @@
 
 **Cause.** `TickYield` multiplied the rate of the last step by the lag. A step of 10 ms across an hourly tick made that rate huge, and only another step would have reset it.
 
-**Fix.** It counts the tuples that were really sent. Only those from before a restart are estimated, over at least a period. `waiting` names the depots that are behind while ticks wait for room.
+**A fix that failed.** We counted the tuples that had been sent, and estimated those from before a restart. An independent, model-written test of the core broke both halves. A restart just before a daily report made the estimate huge again. And tuples that were long decided still counted, so 1,000 routes stopped after 20 hours, with 100 KB of state.
 
-**Test.** `LimitedTicksTest.norDoesItWhenClosesComeJustBeforeAndAfterEachTick`, with and without a restart.
+**Fix.** `TickYield` is gone. Each twin weighs the later stages that it runs, and tells the other shards of those that are not small (`TickPiles`). A stage goes by the largest pile as it does by its own state, and is woken when that shrinks. `waiting` names the depots that are behind while ticks wait for room.
 
-**Cost.** A few numbers for each stage. Tuples that a later stage has already decided still count, so a very long silence can use up the room early.
+We first asked only whether the lane had room. A test of a wrong close then ran for minutes, and we stopped it. The leash takes a later stage's tuples for input, so it must be told that ticks explain none of them.
+
+**Tests.** In `LimitedTicksTest`: closes around each tick, a restart before a daily report, a long silence, and a pile at one shard of four. Two mutants.
+
+**Cost.** One byte in each statement to the shards, and a few for each large pile. A pile overshoots by the tuples on their way. All that the later stages hold counts, so past a shard's part of 16 MiB, the ticks of a holiday wait for the time of day. A shard whose twins are both away is not weighed, so only the limit on outboxes bounds what is sent to it.

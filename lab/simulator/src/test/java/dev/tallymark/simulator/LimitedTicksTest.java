@@ -45,6 +45,19 @@ class LimitedTicksTest {
                         !{ scan{route: r, depot: d, at: t}, w <= t, t < w + %2$s }.
       """;
 
+  /** So do these. Only one in a thousand waits for d001. */
+  private static final String REPORT =
+      """
+      .decl line(route: symbol, depot: symbol)
+      line(to_string(n), "d000") :- n = range(0, 1000).
+      line("r", "d000").
+      line("r", "d001").
+      .decl report(route: symbol, depot: symbol, at: time, scans: number)
+      .output report
+      report(r, d, w, n) :- line(r, d), tick(1m, w), %s
+          n = count : { scan{route: r, depot: d, at: t}, w - 1m < t, t <= w }, n > 0.
+      """;
+
   private final ScriptedFleet fleet = new ScriptedFleet(3, 2, 2);
 
   @Test
@@ -107,6 +120,72 @@ class LimitedTicksTest {
     }
 
     assertThat(fleet.answers("t0", quiet)).hasSize(20 * 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 365 * 24 * HOUR})
+  void tuplesThatALaterStageHasDecidedTakeNoRoom(long timeOfDay) {
+    var small = new ScriptedFleet(3, 1, 2, Quotas.DEFAULT, _ -> 128 << 20);
+    small.world.setWallMillis(timeOfDay);
+    Deployment report = small.deploy("report", REPORT.formatted(""));
+    small.close(1, "d000", "d001", "d002");
+    for (int hour = 1; hour <= 8; hour++) {
+      small.scan("P", "d000", hour * HOUR, "arrive");
+      small.close(hour * HOUR, "d000");
+      assertThat(small.answers("t0", report)).hasSize(hour);
+    }
+  }
+
+  @Test
+  void aRestartJustBeforeADailyReportDoesNotStopTheLaterOnes() {
+    Deployment report = fleet.deploy("report", REPORT.formatted("w % 1d = 6h,"));
+    fleet.close(1, "d000", "d001", "d002");
+    for (int day = 0; day < 5; day++) {
+      long due = (24 * day + 6) * HOUR;
+      fleet.scan("P", "d000", due, "arrive");
+      fleet.close(due - 1_000, "d000");
+      if (day == 2) {
+        fleet.world.run(45_000);
+        List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+        List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+      }
+      fleet.settle();
+      fleet.close(due + 1_000, "d000");
+      assertThat(fleet.answers("t0", report)).hasSize(day + 1);
+    }
+  }
+
+  /** All that waits has one route, so the other shards hold nothing of what they send. */
+  @Test
+  void ticksStopForAPileAtAnotherShardAndGoOnOnceItIsGone() {
+    var wide = new ScriptedFleet(3, 1, 4);
+    Deployment quiet =
+        wide.deploy(
+            "quiet",
+            """
+            .decl quiet(parcel: symbol, at: time)
+            .output quiet
+            quiet(p, w) :- scan{parcel: p, depot: d, route: r, at: s}, packed{item: p, at: s},
+                           tick(1m, w), s < w, w <= s + 5d,
+                           1 = count : { scan{route: r, depot: d, at: t}, w - 1m < t, t <= w }.
+            """);
+    for (int parcel = 0; parcel <= 100; parcel++) {
+      String depot = parcel == 0 ? "d000" : "d001";
+      wide.scan("P" + parcel, depot, 0, "arrive");
+      wide.pack("P" + parcel, "C", depot, 0);
+    }
+    wide.scan("last", "d000", 120 * HOUR, "arrive");
+    wide.close(1, "d000", "d001", "d002");
+    wide.close(120 * HOUR, "d000");
+    wide.world.run(30_000);
+    var usage = new ArrayList<Tally.Usage>();
+    wide.tally("t0").call(node -> node.usage(quiet, usage::add));
+    assertThat(wide.answers("t0", quiet)).isEmpty();
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(32 << 20);
+
+    wide.close(119 * HOUR, "d002", "d001");
+    wide.world.run(30_000);
+    assertThat(wide.answers("t0", quiet)).containsExactly(List.of("P0", 120 * HOUR));
   }
 
   @Test

@@ -125,11 +125,9 @@ final class Evaluation implements InputOwner {
     endSave(saved.stream().map(StageLayers.Section::layers).toList());
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
-      TickYield passed = ticks.yieldOf(stage);
       Engine.Sink sink =
           leash.metered(
               (send, tuple) -> {
-                passed.sent(send);
                 if (!(planned.send(stage, send) instanceof Send.Answer)) {
                   readWindow.sentToLaterStage();
                 }
@@ -143,7 +141,7 @@ final class Evaluation implements InputOwner {
           inner -> {
             Engine made = socket.connect().apply(inner);
             leash.keepsRules(restoring ? made.basicCodeBytes() : 0);
-            stages.put(stage, new TallyStage(made, ticks, passed));
+            stages.put(stage, new TallyStage(made, ticks, stage));
             extracts.add(planned, stage, made, this);
           };
       if (restoring) {
@@ -305,6 +303,18 @@ final class Evaluation implements InputOwner {
 
   PackedAnswers packedAnswers() {
     return packedAnswers;
+  }
+
+  Pile pileOfLaterStages() {
+    return ticks.pileOfLaterStages(
+        stages.keySet().stream()
+            .filter(ticks::isFedBySteps)
+            .mapToLong(stage -> engine(stage).stateBytes())
+            .sum());
+  }
+
+  TickLimit tickLimit() {
+    return ticks;
   }
 
   Cut limitTicks(int stage, Cut cut) {

@@ -111,6 +111,9 @@ final class Evaluations {
   /** Those whose later stages may not count on all of a finished cut. */
   private final Set<Long> stepping = new HashSet<>();
 
+  /** Those of them that have worked since their later stages were last found small. */
+  private final Set<Long> mayHavePiles = new TreeSet<>();
+
   /** Those whose {@link ReadWindow} is limited. */
   private final Set<Evaluation> limitedReaders = new LinkedHashSet<>();
 
@@ -370,6 +373,22 @@ final class Evaluations {
     }
     if (!evaluation.readWindow().isLimited()) {
       limitedReaders.remove(evaluation);
+    }
+  }
+
+  /** By program, but for the small ones. */
+  Map<Long, Pile> pilesOfLaterStages() {
+    var piles = new TreeMap<Long, Pile>();
+    mayHavePiles.forEach(id -> piles.put(id, get(id).orElseThrow().pileOfLaterStages()));
+    piles.values().removeIf(Pile.SMALL::equals);
+    mayHavePiles.retainAll(piles.keySet());
+    return piles;
+  }
+
+  /** That is now the most that the program's later stages hold at any twin. */
+  void followPile(long program, Pile pile) {
+    if (running.get(program) instanceof Evaluation one && one.tickLimit().setPileAhead(pile)) {
+      wake(program);
     }
   }
 
@@ -684,6 +703,9 @@ final class Evaluations {
       unfiled.add(program);
     }
     get(program).ifPresent(this::noteReadWindow);
+    if (stepping.contains(program)) {
+      mayHavePiles.add(program);
+    }
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
     workSinceStated += slice.work + RunQueue.VISIT_WORK;
@@ -719,6 +741,7 @@ final class Evaluations {
     sleepers.forget(program);
     unfiled.remove(program);
     stepping.remove(program);
+    mayHavePiles.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     oldestFirst.remove(program);
     heldBack.remove(program);

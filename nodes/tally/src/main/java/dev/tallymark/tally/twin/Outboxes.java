@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -115,10 +116,10 @@ final class Outboxes {
   }
 
   /** Words what the shards have yet to hear, or else says when to try again. */
-  OptionalLong wordToShards(Statements statements, boolean isUrgent, long now) {
+  OptionalLong wordToShards(Supplier<byte[]> statement, boolean isUrgent, long now) {
     if (owesShards && now >= wordings.due(isUrgent)) {
       owesShards = false;
-      finished = statements.toShards();
+      finished = statement.get();
       long bytes = (long) finished.length * TWINS_A_SHARD * toShards.size();
       wordings.done(now, Math.min(bytes / STATED_BYTES_A_MILLI, LONGEST_REST_MILLIS));
     }

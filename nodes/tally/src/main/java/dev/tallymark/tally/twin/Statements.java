@@ -94,7 +94,7 @@ final class Statements {
         : Time.NEVER;
   }
 
-  byte[] toShards() {
+  byte[] toShards(TickPiles piles) {
     StageCuts usual = finished.usual();
     Mostly<StageCuts> cuts =
         Mostly.listing(
@@ -105,6 +105,7 @@ final class Statements {
               return own.agreesThrough(gauges.get(program).lastStage() - 1, usual) ? null : own;
             });
     Out all = new Out().raw(new Finished(staged, cuts).encode(deepest - 1, founders));
+    piles.write(all);
     receipt.ifPresent(forLinks -> forLinks.write(all));
     return all.toBytes();
   }

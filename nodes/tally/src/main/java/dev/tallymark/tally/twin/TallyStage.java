@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class TallyStage {
   private final Engine engine;
   private final TickLimit ticks;
-  private final TickYield passed;
+  private final int number;
   private @Nullable Cut given;
 
   /** What the engine was handed for the cut that was given. */
@@ -27,10 +27,10 @@ final class TallyStage {
   /** Since the cut was given. */
   private boolean hasCeilingMoved;
 
-  TallyStage(Engine engine, TickLimit ticks, TickYield passed) {
+  TallyStage(Engine engine, TickLimit ticks, int number) {
     this.engine = engine;
     this.ticks = ticks;
-    this.passed = passed;
+    this.number = number;
     given = last();
     handed = given;
     finished = given;
@@ -59,7 +59,7 @@ final class TallyStage {
 
   /** The cut, with no more ticks than the engine should make next. */
   Cut limit(Cut cut) {
-    return ticks.apply(cut, ticksReached(), engine, passed);
+    return ticks.apply(cut, ticksReached(), engine, number);
   }
 
   /** See {@link ArrangedEngine#readUpTo}. */
@@ -89,9 +89,7 @@ final class TallyStage {
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
       hasCeilingMoved = false;
-      long from = Math.max(ticksReached(), ticks.firstTick());
       handed = limit(cut);
-      passed.begin(from, handed.horizon());
       engine.advance(handed);
     }
     boolean done = leash.run(engine, mustYield);
@@ -110,11 +108,11 @@ final class TallyStage {
   }
 
   List<Engine.Holdup> tickHoldups(Cut cut) {
-    return ticks.holdupsForRoom(cut, ticksReached(), engine, passed);
+    return ticks.holdupsForRoom(cut, ticksReached(), engine, number);
   }
 
   private boolean hasTicksLeft(Cut cut) {
-    return ticks.hasStepLeft(cut, ticksReached(), engine, passed);
+    return ticks.hasStepLeft(cut, ticksReached(), engine, number);
   }
 
   private long ticksReached() {

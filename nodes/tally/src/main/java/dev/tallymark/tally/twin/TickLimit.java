@@ -38,10 +38,11 @@ import java.util.stream.Stream;
  *
  * <p>Where rows or rules wait for different closes, a holiday lets a few rows be decided far ahead,
  * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
- * small and few tuples have gone ahead to later stages. Those are told only of the closes whose
- * ticks have been made. Under a manual clock the time of day says little, so earlier ticks that
- * only some depots have closed are made in steps too, for as long as the lane has room. The probes
- * of {@code why} take no steps, since they must be complete beyond their progress.
+ * small, both here and in the later stages at every shard ({@link TickPiles}). Those are told only
+ * of the closes whose ticks have been made. Under a manual clock the time of day says little, so
+ * earlier ticks that only some depots have closed are made in steps too, for as long as the lane
+ * has room. The probes of {@code why} take no steps, since they must be complete beyond their
+ * progress.
  *
  * <p>A row whose wait names no depot needs no close at all. A plan that may have such rows goes on
  * beyond the limit, in steps, while its state is small. Later stages are told how far it has come.
@@ -50,17 +51,14 @@ import java.util.stream.Stream;
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
-  private static final long MAX_TUPLES_AHEAD = 100_000;
   private static final int TICKS_A_STEP = 16;
-
-  /** About what a later stage keeps for a tuple. */
-  private static final int BYTES_A_TUPLE = 128;
 
   private final Plan plan;
   private final Leash leash;
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final long since;
+  private final int shards;
   private final List<Wait.Close> closes;
 
   /** How far the horizon rises at a time, beyond the time of day. For ever if it rises at once. */
@@ -73,15 +71,25 @@ final class TickLimit {
   private final boolean mayWaitForNobody;
   private final boolean stepsBeyondCloses;
 
+  /** The stages that make ticks in steps, and send a later one what follows from them. */
+  private final BitSet passingStages = new BitSet();
+
+  /** The most that the later stages hold at any twin. */
+  private Pile pileAhead = Pile.SMALL;
+
   TickLimit(Planned planned, Leash leash, Clock clock, BooleanSupplier closesByClock) {
     this.leash = leash;
     plan = planned.plan();
+    shards = planned.genesis().fleet().shards().size();
     this.clock = clock;
     this.closesByClock = closesByClock;
     boolean limited = plan.ticks() && (isProbe(planned) || !StreamedTicks.areIn(plan));
     closes = limited ? closesAroundTicks(plan) : List.of();
     boolean inSteps = areUneven(closes) && !isProbe(planned);
     stepsAheadOfLaterStages = inSteps && passesTicksOn(plan);
+    for (int stage = 1; stepsAheadOfLaterStages && stage < plan.stages().size(); stage++) {
+      passingStages.set(stage, passesOwnTicksOn(plan.stages().get(stage)));
+    }
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
@@ -98,36 +106,62 @@ final class TickLimit {
    *
    * @param reached the horizon that the engine has had
    */
-  Cut apply(Cut cut, long reached, Engine engine, TickYield passed) {
+  Cut apply(Cut cut, long reached, Engine engine, int stage) {
     if (closes.isEmpty()) {
       return cut;
     }
     long limit = lastOfUse(cut);
     if (stepMillis != Time.FOR_EVER && reached < limit) {
       long atOnce = madeAtOnce(cut);
-      passed.forgetBefore(atOnce);
       long due = Math.max(reached, Math.min(atOnce, Math.max(firstTick, furthest(cut))));
-      boolean hasRoom = due < limit && hasRoom(cut, reached, engine, passed);
+      boolean hasRoom = due < limit && hasRoom(cut, reached, engine, stage);
       limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
     }
     return limit >= cut.horizon() ? cut : cut.withHorizon(limit);
   }
 
   /** Whether an engine that has finished a cut up to that horizon may take another step at once. */
-  boolean hasStepLeft(Cut cut, long reached, Engine engine, TickYield passed) {
+  boolean hasStepLeft(Cut cut, long reached, Engine engine, int stage) {
     return stepMillis != Time.FOR_EVER
         && reached < Math.min(cut.horizon(), lastOfUse(cut))
-        && hasRoom(cut, reached, engine, passed);
+        && hasRoom(cut, reached, engine, stage);
   }
 
-  private boolean hasRoom(Cut cut, long reached, Engine engine, TickYield passed) {
-    long present = present(cut);
-    boolean isPast = reached < present && !closesByClock.getAsBoolean();
-    double tuplesAhead = passed.since(isPast ? madeAtOnce(cut) : present);
-    return (engine.stateBytes() < MAX_BYTES_AHEAD && tuplesAhead < MAX_TUPLES_AHEAD)
-        || (isPast
-            && reached < furthest(cut)
-            && leash.hasRoomToSpare((long) Math.max(0, tuplesAhead * BYTES_A_TUPLE)));
+  private boolean hasRoom(Cut cut, long reached, Engine engine, int stage) {
+    Pile own = pileOf(engine.stateBytes(), 0);
+    return switch (passingStages.get(stage) && pileAhead.compareTo(own) > 0 ? pileAhead : own) {
+      case SMALL -> true;
+      case LARGE ->
+          !closesByClock.getAsBoolean() && reached < Math.min(present(cut), furthest(cut));
+      case FULL -> false;
+    };
+  }
+
+  /**
+   * They are small while they would be so if every shard held as much. The leash takes their tuples
+   * for input, though no fact explains them.
+   */
+  Pile pileOfLaterStages(long stateBytes) {
+    return pileOf(stateBytes * shards, stateBytes);
+  }
+
+  private Pile pileOf(long stateBytes, long unexplainedBytes) {
+    if (stateBytes < MAX_BYTES_AHEAD) {
+      return Pile.SMALL;
+    }
+    return leash.hasRoomToSpare(unexplainedBytes) ? Pile.LARGE : Pile.FULL;
+  }
+
+  /** Says whether it has shrunk, so that there may be room for another step. */
+  boolean setPileAhead(Pile pile) {
+    boolean hasShrunk = pile.compareTo(pileAhead) < 0;
+    pileAhead = pile;
+    return hasShrunk;
+  }
+
+  /** Whether what follows from an earlier stage's steps may pile up in this one. */
+  boolean isFedBySteps(int stage) {
+    return passingStages.previousSetBit(stage - 1) >= 0;
   }
 
   private long lastOfUse(Cut cut) {
@@ -146,23 +180,6 @@ final class TickLimit {
     return present < cut.horizon() && !closesByClock.getAsBoolean()
         ? Math.max(present, closedByMost(cut))
         : present;
-  }
-
-  long firstTick() {
-    return firstTick;
-  }
-
-  TickYield yieldOf(int stage) {
-    var sends = new BitSet();
-    if (stepsAheadOfLaterStages) {
-      Stage own = plan.stages().get(stage);
-      Set<String> derived = followingFromTicks(List.of(own));
-      for (int send = 0; send < own.sends().size(); send++) {
-        sends.set(send, passesOn(own.sends().get(send), derived));
-      }
-    }
-    return new TickYield(
-        sends, ticksOf(plan).stream().mapToLong(Relation.Tick::period).max().orElse(1));
   }
 
   /** Whether a stage may have finished a cut, and yet owe a later stage what follows from ticks. */
@@ -214,10 +231,10 @@ final class TickLimit {
   }
 
   /** The slowest depots, which hold back the ticks of a stage that has no room to go further. */
-  List<Engine.Holdup> holdupsForRoom(Cut cut, long reached, Engine engine, TickYield passed) {
+  List<Engine.Holdup> holdupsForRoom(Cut cut, long reached, Engine engine, int stage) {
     if (stepMillis == Time.FOR_EVER
         || reached >= Math.min(cut.horizon(), furthest(cut))
-        || apply(cut, reached, engine, passed).horizon() > reached) {
+        || apply(cut, reached, engine, stage).horizon() > reached) {
       return List.of();
     }
     var holdups = new ArrayList<Engine.Holdup>();
@@ -324,6 +341,11 @@ final class TickLimit {
         .skip(1)
         .flatMap(stage -> stage.sends().stream())
         .anyMatch(send -> passesOn(send, derived));
+  }
+
+  private static boolean passesOwnTicksOn(Stage stage) {
+    Set<String> derived = followingFromTicks(List.of(stage));
+    return stage.sends().stream().anyMatch(send -> passesOn(send, derived));
   }
 
   private static boolean passesOn(Send send, Set<String> relations) {

@@ -98,6 +98,7 @@ public final class Twin {
   private final Inbox inbox;
   private final Evaluations evaluations;
   private final LinkFetches links;
+  private final TickPiles piles;
   private final Outboxes outboxes;
   private final Notary notary;
   private final DisclosureQueue undisclosed;
@@ -199,6 +200,7 @@ public final class Twin {
             closesByClock,
             () -> turn.within(0),
             sender -> leaving.add(() -> sender.sendOn(this::send)));
+    piles = new TickPiles(evaluations, host.clock());
     links = new LinkFetches(host, shard, fleet.shards().size(), evaluations);
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
@@ -538,6 +540,7 @@ public final class Twin {
     }
     boolean more =
         evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), this::awaitsDisclosure);
+    piles.review();
     upkeep.step(
         evaluations.all().size(), evaluations.areAtRest() && !evaluations.arePassingOnAClose());
     boolean atRest = evaluations.areAtRest();
@@ -645,7 +648,7 @@ public final class Twin {
     } else if (now() < statementDue) {
       turn.by(statementDue);
     }
-    outboxes.wordToShards(statements, isUrgent, now()).ifPresent(turn::by);
+    outboxes.wordToShards(() -> statements.toShards(piles), isUrgent, now()).ifPresent(turn::by);
     outboxes.state();
   }
 
@@ -950,6 +953,7 @@ public final class Twin {
     public void sealed(int sender, String node, In statement) {
       var twin = new TwinName(sender, node);
       Neighbours.News news = neighbours.sealed(twin, statement);
+      piles.hear(twin, statement);
       links.heard(twin, neighbours.lastOf(twin), statement);
       if (links.owesReceipt() || links.owesCuts()) {
         turn.within(0);
