@@ -143,7 +143,9 @@ public final class Compiler {
   }
 
   static Result<Run> divided(Analysis own, RunScope scope) {
-    if (scope.embedded().isPresent()) {
+    if (scope.embedded().isPresent()
+        || scope.stretches().values().stream()
+            .anyMatch(one -> !one.passedOver().nextTables().isEmpty())) {
       return Result.refused(
           List.of(Diagnostic.error("embedded-versions", EMBEDDED_VERSIONS, Span.NOWHERE, "")));
     }

@@ -1,8 +1,10 @@
 package dev.tallymark.oracle;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Which derivations one version of a program gives: those that have a positive fact in its stretch,
@@ -13,6 +15,7 @@ import java.util.Map;
  * @param givenUpAt it gives nothing that is final later, because of a {@code handover=false}
  * @param factlessUntil the same for the derivations that have neither fact nor tick
  * @param kept by output
+ * @param keptByEarlier the same of the version before
  */
 public record Tenure(
     long after,
@@ -21,16 +24,25 @@ public record Tenure(
     long factlessUntil,
     Map<String, Long> lowerClocks,
     Map<String, Long> upperClocks,
-    Map<String, Kept> kept) {
+    Map<String, Kept> kept,
+    Map<String, Kept> keptByEarlier) {
+
+  /** The rows whose value in a column is at most {@code last}. */
+  public record Windows(int column, long last) {
+    boolean has(List<Object> row) {
+      return (Long) row.get(column) <= last;
+    }
+  }
 
   /**
    * What a version keeps because the next would pass it over.
    *
    * @param lastTick it gives the ticks up to this one
-   * @param lastDeadline it may give derivations with no fact that are final by then
+   * @param lastDeadline it may give derivations from tables and ticks that are final by then
+   * @param windows if present, it gives just these, wherever their facts lie
    */
-  public record Kept(long lastTick, long lastDeadline) {
-    static final Kept NOTHING = new Kept(Event.NEVER, Event.NEVER);
+  public record Kept(long lastTick, long lastDeadline, Optional<Windows> windows) {
+    static final Kept NOTHING = new Kept(Event.NEVER, Event.NEVER, Optional.empty());
   }
 
   /**
@@ -69,7 +81,8 @@ public record Tenure(
               next.factlessUntil,
               own.dividedAt,
               next.dividedAt,
-              next.kept));
+              next.kept,
+              own.kept));
       givenUpAt = own.givesUpEarlier ? own.at : givenUpAt;
       next = own;
     }
@@ -79,6 +92,21 @@ public record Tenure(
   /** If not, the time at which a derivation is final alone says whether it is this version's. */
   public boolean isDivided() {
     return !lowerClocks.isEmpty() || !upperClocks.isEmpty();
+  }
+
+  /** Where windows divide the output, a row's own window says whether all facts count, or none. */
+  public Tenure forRow(String output, List<Object> row) {
+    Optional<Windows> earlier = keptByEarlier.getOrDefault(output, Kept.NOTHING).windows;
+    Optional<Windows> own = kept.getOrDefault(output, Kept.NOTHING).windows;
+    var lower = new HashMap<>(lowerClocks);
+    var upper = new HashMap<>(upperClocks);
+    earlier.ifPresent(_ -> lower.put(output, Event.NEVER));
+    own.ifPresent(_ -> upper.put(output, Event.FOR_EVER));
+    if (earlier.filter(them -> them.has(row)).isPresent()
+        || own.filter(them -> !them.has(row)).isPresent()) {
+      lower.put(output, Event.FOR_EVER);
+    }
+    return new Tenure(after, endsAt, givenUpAt, factlessUntil, lower, upper, kept, keptByEarlier);
   }
 
   public Stretch stretchOf(String output) {
@@ -128,9 +156,12 @@ public record Tenure(
     if (derivation.place() != Derivation.Place.OUTSIDE && time.mayBeWithin(after, givenUpAt)) {
       return true;
     }
-    long until = Math.max(factlessUntil, kept.getOrDefault(output, Kept.NOTHING).lastDeadline);
+    long lastDeadline = kept.getOrDefault(output, Kept.NOTHING).lastDeadline;
+    if (!derivation.hasAnEvent() && time.mayBeWithin(after, Math.min(givenUpAt, lastDeadline))) {
+      return true;
+    }
     return !derivation.surelyHasAFact()
-        && (time.mayBeWithin(after, Math.min(givenUpAt, until))
+        && (time.mayBeWithin(after, Math.min(givenUpAt, factlessUntil))
             || (time.earliest() == Event.NEVER && isEverInForce()));
   }
 }

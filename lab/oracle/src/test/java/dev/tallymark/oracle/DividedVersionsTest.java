@@ -172,7 +172,10 @@ class DividedVersionsTest {
             .as("the clock that divides %s at %d", output, change.at())
             .isGreaterThanOrEqualTo(all.leastValidClock(output, change.at()));
       }
-      all.rows(output).forEach(values -> checkRow(new Row(output, values), all, tenure, given));
+      all.rows(output)
+          .forEach(
+              values ->
+                  checkRow(new Row(output, values), all, tenure.forRow(output, values), given));
     }
     long progress = Math.max(after, 0) + random.nextInt(1, 8);
     if (progress < until) {

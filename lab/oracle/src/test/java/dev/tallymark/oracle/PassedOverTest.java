@@ -6,14 +6,17 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.naive.Derivations;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,7 +53,7 @@ class PassedOverTest {
       List<Event> scans = scans(random);
       var chain = new VersionChain(report(body, scans, random), new Layout.Fleet(1));
       for (long at : changeTimes(random)) {
-        chain.change(report(body, scans, random), at, true);
+        assertThat(chain.change(report(body, scans, random), at, true)).isEmpty();
       }
       var reported = new HashSet<Long>();
       for (int place = 0; place < chain.cases().size(); place++) {
@@ -86,7 +89,14 @@ class PassedOverTest {
       var chain =
           new VersionChain(caseOf(text, scans, random), new Layout.Fleet(1 + (int) (seed % 2)));
       for (long at : changeTimes(random)) {
-        chain.change(caseOf(text, scans, random), at, true);
+        Case next = caseOf(text, scans, random);
+        Case old = chain.cases().getLast();
+        if (!chain.change(next, at, true).isEmpty()) {
+          assertThat(couldBeReadInTwoWays(deadlines(old).keySet(), deadlines(next).keySet(), at))
+              .as("refused, seed %d", seed)
+              .isTrue();
+          chain.undo();
+        }
       }
       for (int place = 0; place + 1 < chain.cases().size(); place++) {
         kept += checkOldTable(chain, place, random);
@@ -116,23 +126,65 @@ class PassedOverTest {
     return kept;
   }
 
-  private static Set<Deadline> moved(Set<Deadline> old, Set<Deadline> next, long at) {
-    Set<Object> backdated =
-        next.stream()
-            .filter(one -> one.time <= at && !old.contains(one))
-            .map(Deadline::parcel)
-            .collect(Collectors.toSet());
+  /**
+   * A row tells its own deadline. Of a parcel's others, as many have moved as it has gained in the
+   * past and lost while open: the first.
+   */
+  private static Set<Deadline> moved(
+      Map<Deadline, Object> before, Map<Deadline, Object> after, long at) {
+    var moved = new HashSet<Deadline>();
+    var old = new HashSet<>(before.keySet());
+    var next = new HashSet<>(after.keySet());
+    before.forEach(
+        (was, row) ->
+            after.forEach(
+                (is, other) -> {
+                  if (row.equals(other)) {
+                    old.remove(was);
+                    next.remove(is);
+                    if (is.time <= at && at < was.time) {
+                      moved.add(was);
+                    }
+                  }
+                }));
+    for (Object parcel : old.stream().map(Deadline::parcel).toList()) {
+      Predicate<Deadline> past = one -> one.parcel.equals(parcel) && one.time <= at;
+      Predicate<Deadline> open = one -> one.parcel.equals(parcel) && one.time > at;
+      long gained = next.stream().filter(past).count() - old.stream().filter(past).count();
+      long lost = old.stream().filter(open).count() - next.stream().filter(open).count();
+      old.stream()
+          .filter(open.and(one -> !next.contains(one)))
+          .sorted(Comparator.comparingLong(Deadline::time))
+          .limit(Math.max(0, Math.min(gained, lost)))
+          .forEach(moved::add);
+    }
+    return moved;
+  }
+
+  /**
+   * That takes a parcel with several deadlines, of which an open one has gone and a past one is
+   * new.
+   */
+  private static boolean couldBeReadInTwoWays(Set<Deadline> old, Set<Deadline> next, long at) {
     return old.stream()
-        .filter(one -> one.time > at && !next.contains(one) && backdated.contains(one.parcel))
-        .collect(Collectors.toSet());
+        .filter(gone -> gone.time > at && !next.contains(gone))
+        .map(
+            gone ->
+                Stream.concat(old.stream(), next.stream())
+                    .filter(one -> one.parcel.equals(gone.parcel))
+                    .toList())
+        .anyMatch(
+            all ->
+                all.size() > 2
+                    && all.stream().anyMatch(one -> one.time <= at && !old.contains(one)));
   }
 
   /** With no scan at all, every deadline has a row. */
-  private static Set<Deadline> deadlines(Case version) {
+  private static Map<Deadline, Object> deadlines(Case version) {
     Derivations all = version.oracle().derivations(List.of(), HORIZON);
-    return all.rows("o").stream()
-        .flatMap(row -> deadlines(all, row).stream())
-        .collect(Collectors.toSet());
+    var rows = new HashMap<Deadline, Object>();
+    all.rows("o").forEach(row -> deadlines(all, row).forEach(one -> rows.put(one, row)));
+    return rows;
   }
 
   private static List<Deadline> deadlines(Derivations all, List<Object> row) {

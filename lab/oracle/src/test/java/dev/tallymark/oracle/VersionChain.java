@@ -31,7 +31,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
 /** Versions of a program, as the analyzer divides and plans them, and as engines run them. */
@@ -39,7 +38,6 @@ final class VersionChain {
   private record Version(Case subject, long from, ClockBounds bounds, Division division) {}
 
   private final List<Version> versions = new ArrayList<>();
-  private final Map<String, List<List<Object>>> laterTables = new HashMap<>();
   private final Layout.Fleet layout;
   private final Schema schema;
 
@@ -49,15 +47,28 @@ final class VersionChain {
     versions.add(new Version(first, Time.NEVER, boundsOf(first), Division.NONE));
   }
 
-  void change(Case next, long at, boolean handsOver) {
+  /** Gives the reasons for which a fleet would refuse it. It is made all the same. */
+  List<String> change(Case next, long at, boolean handsOver) {
+    var doubts = new ArrayList<String>();
     Version old = versions.getLast();
     ClockBounds bounds = boundsOf(next);
     Division division =
         handsOver
             ? Division.between(
-                old.bounds, old.division, bounds, tableChange(old.subject, next), at, next.since())
+                old.bounds,
+                old.division,
+                bounds,
+                tableChange(old.subject, next),
+                at,
+                next.since(),
+                doubts::add)
             : Division.givingUp(at);
     versions.add(new Version(next, at, bounds, division));
+    return doubts;
+  }
+
+  void undo() {
+    versions.removeLast();
   }
 
   List<Case> cases() {
@@ -104,7 +115,7 @@ final class VersionChain {
     var subject =
         new Case(
             whole.schema(),
-            withLaterTables(whole),
+            whole.statics(),
             whole.depots(),
             whole.program(),
             compiled.lookBack().earliest(),
@@ -131,49 +142,46 @@ final class VersionChain {
     division
         .passedOver()
         .forEach(
-            (output, one) -> kept.put(output, new Tenure.Kept(one.lastTick(), one.lastDeadline())));
+            (output, one) ->
+                kept.put(
+                    output,
+                    new Tenure.Kept(
+                        one.lastTick(),
+                        one.lastDeadline(),
+                        one.lastWindow()
+                            .map(edge -> new Tenure.Windows(edge.column(), edge.last())))));
     return kept;
   }
 
   private TableChange tableChange(Case old, Case next) {
-    var names = new TreeSet<String>();
-    next.statics()
-        .forEach(
-            (relation, rows) -> {
-              if (!rows.equals(old.statics().get(relation))) {
-                String name = RunScope.tableName(relation, versions.size());
-                names.add(name);
-                laterTables.put(name, rows);
-              }
-            });
-    return new TableChange(List.copyOf(names), probe -> latestAnswer(probe, old));
+    var changed = new TreeSet<>(next.statics().keySet());
+    changed.removeIf(
+        name -> requireNonNull(next.statics().get(name)).equals(old.statics().get(name)));
+    return new TableChange(changed, probe -> answers(probe, old), probe -> answers(probe, next));
   }
 
-  private long latestAnswer(Program probe, Case old) {
+  private Optional<List<List<Object>>> answers(Program probe, Case old) {
     Plan plan =
         QuestionPlan.ofProbe(probe, layout, StartPoint.BEGINNING, Time.NEVER)
             .orElseThrow()
             .compiled()
             .plan();
-    var tables =
-        new Case(old.schema(), withLaterTables(old), old.depots(), old.program(), 0, List.of());
-    var latest = new LongAccumulator(Math::max, Time.NEVER);
+    var tables = new Case(old.schema(), old.statics(), old.depots(), old.program(), 0, List.of());
+    var rows = new ArrayList<List<Object>>();
     Runner runner =
         new Fleet(
             tables,
             plan,
             layout.shards(),
             new SplittableRandom(0),
-            answer -> latest.accumulate((Long) answer.row().values().getFirst()));
+            answer -> rows.add(answer.row().values().stream().map(VersionChain::bitsOf).toList()));
     runner.announce();
     runner.settle();
-    return latest.get();
+    return Optional.of(rows);
   }
 
-  private Map<String, List<List<Object>>> withLaterTables(Case subject) {
-    var tables = new HashMap<>(subject.statics());
-    tables.putAll(laterTables);
-    return tables;
+  private static Object bitsOf(Object value) {
+    return value instanceof Double real ? (Object) Double.doubleToLongBits(real) : value;
   }
 
   private ClockBounds boundsOf(Case subject) {

@@ -136,6 +136,9 @@ final class VersionModels {
       return;
     }
     for (String output : next.model().outputs()) {
+      if (!version.dividedAt().containsKey(output) && restsOnTablesAlone(old, output)) {
+        continue;
+      }
       long clock = version.dividedAt().getOrDefault(output, Time.FOR_EVER);
       Violation.check(
           old.tenure().stretchOf(output).after() <= clock && clock <= at,
@@ -148,6 +151,18 @@ final class VersionModels {
           output,
           version);
     }
+  }
+
+  /**
+   * It has rows even with no facts at all, and no row has a positive one. Such an output needs no
+   * clock.
+   */
+  private static boolean restsOnTablesAlone(VersionShare share, String output) {
+    var all = share.model().derivations();
+    return !share.model().derivationsFrom(List.of(), share.model().horizon()).rows(output).isEmpty()
+        && all.rows(output).stream()
+            .flatMap(row -> all.of(output, row, share.tenure().stretchOf(output)).stream())
+            .noneMatch(way -> way.surelyHasAFact());
   }
 
   /** On the facts of this run. Others could rule out more clocks. */
@@ -187,7 +202,8 @@ final class VersionModels {
         upper.putIfAbsent(output, leastValidClock(output, end, old, next));
       }
       var tenure =
-          new Tenure(Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper, Map.of());
+          new Tenure(
+              Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper, Map.of(), Map.of());
       new VersionShare(version, old, tenure)
           .owed()
           .forEach(
@@ -243,7 +259,14 @@ final class VersionModels {
         .division()
         .passedOver()
         .forEach(
-            (output, one) -> kept.put(output, new Tenure.Kept(one.lastTick(), one.lastDeadline())));
+            (output, one) ->
+                kept.put(
+                    output,
+                    new Tenure.Kept(
+                        one.lastTick(),
+                        one.lastDeadline(),
+                        one.lastWindow()
+                            .map(edge -> new Tenure.Windows(edge.column(), edge.last())))));
     return new Tenure.Change(
         version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier(), kept);
   }

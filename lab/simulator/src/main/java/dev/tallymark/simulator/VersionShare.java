@@ -42,7 +42,7 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
     Derivations all = model.derivations();
     boolean bounded = all.hasBoundedSpan(row.relation());
     long sooner = Math.min(through, tenure.factlessUntil());
-    return ways(all, row).anyMatch(way -> tenure.owes(row.relation(), way, bounded, through))
+    return ways(all, row).anyMatch(way -> tenureOf(row).owes(row.relation(), way, bounded, through))
         || owesWhicheverWay(row, through)
         || (tenure.after() < sooner && owesWhicheverWay(row, sooner));
   }
@@ -52,7 +52,8 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
         && model.coveredBy(tenure.givenUpAt()).contains(row)
         && isFinalAfterItBegan(row, tenure.givenUpAt())
         && (!tenure.isDivided()
-            || ways(model.derivations(), row).anyMatch(way -> tenure.mayGive(row.relation(), way)));
+            || ways(model.derivations(), row)
+                .anyMatch(way -> tenureOf(row).mayGive(row.relation(), way)));
   }
 
   private boolean owesWhicheverWay(Row row, long through) {
@@ -76,11 +77,15 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
         .filter(way -> way.finalTime().mayBeWithin(tenure.after(), through))
         .allMatch(
             way ->
-                tenure.surelyOwns(row.relation(), way, bounded)
+                tenureOf(row).surelyOwns(row.relation(), way, bounded)
                     && Math.min(through, way.finalTime().latest()) <= tenure.lastTimeFor(way));
   }
 
   private Stream<Derivation> ways(Derivations all, Row row) {
-    return all.of(row.relation(), row.values(), tenure.stretchOf(row.relation())).stream();
+    return all.of(row.relation(), row.values(), tenureOf(row).stretchOf(row.relation())).stream();
+  }
+
+  private Tenure tenureOf(Row row) {
+    return tenure.forRow(row.relation(), row.values());
   }
 }

@@ -144,6 +144,20 @@ class RowsWithNoFactTest {
     assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
+  @Test
+  void aTableThatCanBeReadInTwoWaysIsRefusedUntilTheLossIsAccepted() {
+    put(HOUR, "twice 30", "twice 40", "moved 30");
+    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(2 * HOUR));
+
+    assertThat(offer(20 * HOUR, true, "twice 10", "moved 10").toString())
+        .contains("CannotStart", "nothing tells which were moved", "`handover=false`");
+    assertThat(((ReplaceOutcome.Done) offer(20 * HOUR, false, "twice 10", "moved 10")).warnings())
+        .anyMatch(warning -> warning.startsWith("`p` may lose rows"));
+    close(50);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("moved v1");
+  }
+
   private List<String> reportsIfReplacedBy(String next) {
     return reportsIfReplaced(REPORT.formatted("12h"), next);
   }
@@ -159,17 +173,27 @@ class RowsWithNoFactTest {
   }
 
   private void put(long from, String... lines) {
+    assertThat(offer(from, true, lines)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome offer(long from, boolean handover, String... lines) {
     List<byte[]> rows =
         Stream.of(lines)
             .map(line -> Values.encode(List.of((Object[]) line.split(" ", 2))))
             .toList();
     var request =
-        new NewTable(StaticTable.Rows.of("region", rows), OptionalLong.of(from), "admin", 0, false);
+        new NewTable(
+            StaticTable.Rows.of("region", rows),
+            OptionalLong.of(from),
+            "admin",
+            0,
+            false,
+            handover);
     var outcome = new ArrayList<ReplaceOutcome>();
     fleet
         .tally("t0")
         .call(tally -> tally.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
-    assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
+    return ann.finish(outcome);
   }
 
   private void close(int hour) {

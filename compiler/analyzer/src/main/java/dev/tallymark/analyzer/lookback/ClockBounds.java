@@ -33,7 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * What can be proved of one version about the clocks of a derivation's {@linkplain StretchGuards
@@ -55,12 +55,28 @@ public final class ClockBounds {
 
   private final Analysis analysis;
   private final TableRanges ranges;
+  private final Optional<FixedRanges> fixedRanges;
   private int variables;
 
   /** The rules name each static relation as the schema does, and the ranges are of their tables. */
   public ClockBounds(Analysis analysis, TableRanges ranges) {
+    this(analysis, ranges, Optional.empty());
+  }
+
+  private ClockBounds(Analysis analysis, TableRanges ranges, Optional<FixedRanges> fixedRanges) {
     this.analysis = analysis;
     this.ranges = ranges;
+    this.fixedRanges = fixedRanges;
+  }
+
+  /** One that proves more, at the cost of evaluating what its rules take from these tables. */
+  ClockBounds evaluating(TableChange.Probe tables) {
+    return new ClockBounds(
+        analysis, ranges, Optional.of(new FixedRanges(new FixedRules(analysis, tables))));
+  }
+
+  Analysis analysis() {
+    return analysis;
   }
 
   List<String> outputs() {
@@ -75,7 +91,8 @@ public final class ClockBounds {
   public SortedMap<String, Stretch> stretches(Division begin, long from, Division end) {
     var stretches = new TreeMap<String, Stretch>();
     for (String output : outputs()) {
-      long after = begin.clockOf(output);
+      Optional<WindowEdge> edge = begin.windowOf(output);
+      long after = edge.isPresent() ? Time.NEVER : begin.clockOf(output);
       Stretch upper = end.endsPreviousByClocks() ? upTo(output, after, end) : Stretch.ALL;
       // A join can pass over a short stretch, with one fact before it and one after.
       boolean mayPassOver = upper.through() != Time.FOR_EVER && upper.usesLaterFacts();
@@ -89,7 +106,10 @@ public final class ClockBounds {
               upper.through(),
               upper.usesLaterFacts(),
               upper.factlessUntil(),
-              upper.passedOver()));
+              upper.passedOver(),
+              edge.filter(
+                  one ->
+                      lastStamp(output, Time.FOR_EVER, true, PassedOver.windowsUpTo(one)) > from)));
     }
     stretches.values().removeIf(Stretch.ALL::equals);
     return Collections.unmodifiableSortedMap(stretches);
@@ -99,7 +119,10 @@ public final class ClockBounds {
   public List<String> unboundedJoins(Division end) {
     return outputs().stream()
         .filter(
-            output -> end.endsPreviousByClocks() && !hasBoundedSpan(output, end.clockOf(output)))
+            output ->
+                end.endsPreviousByClocks()
+                    && end.windowOf(output).isEmpty()
+                    && !hasBoundedSpan(output, end.clockOf(output)))
         .toList();
   }
 
@@ -164,7 +187,7 @@ public final class ClockBounds {
    * counts by the end of its period. It is {@link Time#NEVER} if the output has no positive facts.
    */
   long latestFact(String output, long finalBy, TableChange tables) {
-    var fixed = new FixedRules(analysis, tables);
+    var fixed = new FixedRules(analysis, tables.before());
     return Math.min(finalBy, latestFact(analysis, output, finalBy, true, fixed::alwaysHolds));
   }
 
@@ -173,52 +196,91 @@ public final class ClockBounds {
     return lastStamp(output, clock, hasBoundedSpan(output, clock), kept);
   }
 
-  /** What this version must keep of an output that a change at a time divides at a clock. */
-  PassedOver passedOverBy(
-      ClockBounds next, TableChange tables, String output, long clock, long at) {
-    long lastTick = Time.NEVER;
-    for (TickWindow window : tickWindows(output, clock)) {
-      List<TickWindow> following =
-          window.isFilteredBy(tables.nextTables(), analysis.needs())
-              ? List.of()
-              : next.tickWindows(output, clock);
-      lastTick =
-          Math.max(
-              lastTick, window.lastTickBefore(following, clock, new FixedRules(analysis, tables)));
-    }
-    var change = new PassedOver(lastTick, tables.nextTables(), at, Time.FOR_EVER);
-    long lastDeadline =
-        tables.nextTables().isEmpty()
-            ? Time.NEVER
-            : StretchGuards.movedDeadlines(analysis, output, change)
-                .map(tables.latestAnswer()::applyAsLong)
-                .orElse(Time.NEVER);
-    if (lastDeadline == Time.FOR_EVER) {
-      lastDeadline = factless(output).map(rules -> settled(rules, output)).orElse(Time.NEVER);
-    }
-    return lastDeadline == Time.NEVER
-        ? PassedOver.ticksUpTo(lastTick)
-        : new PassedOver(lastTick, tables.nextTables(), at, lastDeadline);
+  /** The greatest value that a column of windows has in a row that is final by a time. */
+  long lastWindowFinalBy(String output, int column, long time) {
+    return lastWindow(analysis, output, column, time);
   }
 
-  /**
-   * A derivation with no positive fact has no clock to be divided by. But its wait mostly runs from
-   * a time in a table. If the next version shortens such a wait, this one goes on for the
-   * difference, and so decides the rows that the next would take for past.
-   */
-  long factlessUntil(String output, ClockBounds next, long at) {
-    LongSummaryStatistics before = factlessDelays(output, at);
-    LongSummaryStatistics after = next.factlessDelays(output, at);
-    boolean shrinks =
-        before.getCount() > 0
-            && after.getCount() > 0
-            && (after.getMin() < before.getMin() || after.getMax() < before.getMax());
-    return shrinks ? at + before.getMax() - after.getMin() : at;
+  long lastWindowWithAFactUpTo(String output, int column, long clock) {
+    return withAFactUpTo(output, clock, true, PassedOver.NONE)
+        .map(rules -> lastWindow(rules, output, column, Time.FOR_EVER))
+        .orElse(Time.FOR_EVER);
+  }
+
+  /** The latest positive fact of the windows up to an edge. */
+  long latestFactUpTo(String output, WindowEdge edge) {
+    return withAFactUpTo(output, Time.FOR_EVER, true, PassedOver.windowsUpTo(edge))
+        .map(rules -> latestFact(rules, output, Time.FOR_EVER, false))
+        .orElse(Time.FOR_EVER);
+  }
+
+  private long lastWindow(Analysis rules, String output, int column, long finalBy) {
+    Program copy =
+        copy(
+            rules,
+            output,
+            (body, literal) -> {
+              if (literal instanceof Literal.Point point) {
+                return knownOnceDecided(rules.needs(), point, body, finalBy, _ -> false);
+              }
+              var atom = (Literal.Atom) literal;
+              var known = new ArrayList<>(positiveFacts(rules, atom, false));
+              if (finalBy != Time.FOR_EVER && !known.isEmpty()) {
+                StretchGuards.clockOf(atom, rules.program())
+                    .ifPresent(clock -> known.add(ImpliedBounds.atMost(clock, finalBy)));
+              }
+              return known;
+            });
+    Needs needs = Needs.of(copy);
+    List<Rule> written = rules.needs().dependencies().rules(output);
+    List<Rule> copied = needs.dependencies().rules(COPY + output);
+    return IntStream.range(0, written.size())
+        .mapToLong(
+            i ->
+                finite(
+                    new ImpliedBounds(needs, copied.get(i).body())
+                        .upperBound(WindowColumns.timeOf(written.get(i), column))))
+        .max()
+        .orElse(Candidates.NO_TIME);
+  }
+
+  /** What this version must keep of an output that a change at a time divides at a clock. */
+  MovedDeadlines.Found passedOverBy(
+      ClockBounds next, TableChange tables, String output, long clock, long at, boolean hasFacts) {
+    long lastTick = Time.NEVER;
+    List<TickWindow> windows = tickWindows(output, clock);
+    var fixed = new FixedRules(analysis, tables.before());
+    for (TickWindow window :
+        ticksOnlyTimeDeadlines(output, windows, tables) ? List.<TickWindow>of() : windows) {
+      lastTick =
+          Math.max(lastTick, window.lastTickBefore(next.tickWindows(output, clock), clock, fixed));
+    }
+    var cut = new MovedDeadlines.Cut(at, clock, lastTick, hasFacts);
+    return new MovedDeadlines(analysis, next.analysis, tables, output, cut).find(windows);
+  }
+
+  /** Such an output reports on no stretch of time, so none can be skipped. */
+  private boolean ticksOnlyTimeDeadlines(
+      String output, List<TickWindow> windows, TableChange tables) {
+    Dependencies order = analysis.needs().dependencies();
+    return !windows.isEmpty()
+        && windows.stream().allMatch(one -> one.before() == Time.FOR_EVER)
+        && KeptDeadlines.mayLackFacts(output, analysis)
+        && order.beneath(List.of(output), order::timeless).stream()
+            .flatMap(relation -> order.rules(relation).stream())
+            .flatMap(rule -> rule.body().stream())
+            .noneMatch(one -> one instanceof Literal.Aggregate && !order.timeless(one))
+        && new Candidates(analysis, tables.before(), 0, 0).areAllFromTables(output);
   }
 
   private Stretch upTo(String output, long after, Division end) {
     long clock = end.clockOf(output);
     long until = end.previousUntil();
+    if (end.windowOf(output).orElse(null) instanceof WindowEdge edge) {
+      return lastWindowFinalBy(output, edge.column(), until) <= edge.last()
+          ? Stretch.ALL
+          : Stretch.ALL.with(PassedOver.windowsUpTo(edge));
+    }
     // A tick belongs to a stretch that its period only touches, unless that is empty.
     long latest = Math.min(until, latestFact(analysis, output, until, after >= clock));
     PassedOver kept = end.passedOver().getOrDefault(output, PassedOver.NONE);
@@ -226,7 +288,8 @@ public final class ClockBounds {
             && kept.equals(PassedOver.NONE)
             && (until == end.factlessUntil() || factless(output).isEmpty())
         ? Stretch.ALL
-        : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil(), kept);
+        : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil())
+            .with(kept);
   }
 
   /** One for each period of which a tick can be a positive fact, as it is around a time. */
@@ -340,7 +403,11 @@ public final class ClockBounds {
 
   private Optional<Analysis> withAFactUpTo(
       String output, long clock, boolean usesLaterFacts, PassedOver kept) {
-    var stretch = new Stretch(Time.NEVER, clock, usesLaterFacts, Time.NEVER, kept);
+    Stretch stretch =
+        (kept.lastWindow().isPresent()
+                ? Stretch.ALL
+                : new Stretch(Time.NEVER, clock, usesLaterFacts, Time.NEVER))
+            .with(kept);
     return Analyzer.analyzeGuarded(StretchGuards.withFacts(analysis, output, stretch)).value();
   }
 
@@ -349,59 +416,6 @@ public final class ClockBounds {
     return Optional.of(StretchGuards.withoutFacts(analysis, output))
         .filter(rules -> !isStream(output) && !Dependencies.of(rules).timeless(output))
         .map(rules -> Analyzer.analyzeGuarded(rules).value().orElse(analysis));
-  }
-
-  /** How long those derivations can wait, beyond the times that their rules take from tables. */
-  private LongSummaryStatistics factlessDelays(String output, long at) {
-    var delays = new LongSummaryStatistics();
-    if (!(factless(output).orElse(null) instanceof Analysis rules)) {
-      return delays;
-    }
-    Program copy = copy(rules, output, (_, literal) -> List.of(literal));
-    Needs needs = Needs.of(copy);
-    for (Rule rule : copy.rules().subList(rules.program().rules().size(), copy.rules().size())) {
-      List<Term> waits =
-          rule.body().stream()
-              .flatMap(
-                  one ->
-                      one instanceof Literal.Point point
-                          ? needs.need(point).stream()
-                          : Stream.empty())
-              .flatMap(wait -> wait.through().stream())
-              .toList();
-      var premises = new ImpliedBounds(needs, rule.body());
-      ImpliedBounds whenFinal =
-          premises.and(waits.stream().map(wait -> ImpliedBounds.atMost(wait, at)).toList());
-      for (Term time : timesFromTables(rule)) {
-        ImpliedBounds fromNow =
-            premises.and(List.of(ImpliedBounds.atMost(time, at), ImpliedBounds.atLeast(time, at)));
-        long longest =
-            waits.stream()
-                .mapToLong(wait -> finite(fromNow.upperBound(wait)))
-                .max()
-                .orElse(Time.FOR_EVER);
-        long latest = finite(whenFinal.and(isAClock(time)).upperBound(time));
-        if (longest != Time.FOR_EVER && latest != Time.FOR_EVER) {
-          delays.accept(longest - at);
-          delays.accept(at - latest);
-        }
-      }
-    }
-    return delays;
-  }
-
-  private static List<Term.Variable> timesFromTables(Rule rule) {
-    List<Literal> sources =
-        rule.body().stream()
-            .filter(one -> one instanceof Literal.Atom || one instanceof Literal.Range)
-            .toList();
-    return Variables.of(sources).stream().filter(one -> one.type() == Type.TIME).toList();
-  }
-
-  private static List<Literal> isAClock(Term time) {
-    return List.of(
-        ImpliedBounds.atLeast(time, -LookBack.LAST_CLOCK),
-        ImpliedBounds.atMost(time, LookBack.LAST_CLOCK));
   }
 
   private long settled(Analysis rules, String output) {
@@ -567,6 +581,8 @@ public final class ClockBounds {
           body.add(Literals.equal(row.get(i), call));
         }
       }
+      fixedRanges.ifPresent(fixed -> body.addAll(fixed.impliedBy(body, of.needs())));
+      body.addAll(PeriodEnds.quotientsIn(body));
       var head = new Literal.Atom(copyOf(rule.head().relation()), List.copyOf(row), rule.span());
       return new Rule(head, copyOf(rule, body), rule.span());
     }

@@ -1,11 +1,15 @@
 package dev.tallymark.analyzer.lookback;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * How a change of text or table shares the derivations out between the version that it begins and
@@ -46,6 +50,7 @@ public record Division(
    *
    * @param before the division with which the old version began
    * @param firstFact the program sees no fact with an earlier clock
+   * @param doubts is told each reason why a row could still fall between the two
    */
   public static Division between(
       ClockBounds old,
@@ -53,38 +58,63 @@ public record Division(
       ClockBounds next,
       TableChange tables,
       long at,
-      long firstFact) {
+      long firstFact,
+      Consumer<String> doubts) {
     var passedOver = new TreeMap<String, PassedOver>();
     var clocks = new TreeMap<String, Long>();
-    long factlessUntil = at;
     long until = at;
+    ClockBounds evaluated = old.evaluating(tables.before());
     for (String output : next.outputs()) {
       long after = before.clockOf(output);
-      long latest =
-          Math.max(old.latestFact(output, at, tables), next.latestFact(output, at, tables));
-      long clock = latest == Time.NEVER ? at : Math.max(after, latest);
-      clocks.put(output, clock);
-      factlessUntil = Math.max(factlessUntil, old.factlessUntil(output, next, at));
-      PassedOver kept = old.passedOverBy(next, tables, output, clock, at);
+      long own = old.latestFact(output, at, tables);
+      long latest = Math.max(own, next.latestFact(output, at, tables));
+      // A deadline from a table may be past for any open candidate, so those stay with their facts.
+      boolean dropsFacts =
+          KeptDeadlines.mayLackFacts(output, next.analysis())
+              && new Candidates(next.analysis(), tables.after(), at, 0)
+                  .mayDropFactsOf(new Candidates(old.analysis(), tables.before(), at, 0), output);
+      long clock = latest == Time.NEVER || dropsFacts ? at : Math.max(after, latest);
+      MovedDeadlines.Found found =
+          old.passedOverBy(next, tables, output, clock, at, own != Time.NEVER);
+      found.doubt().ifPresent(doubts);
+      if (!found.needsEarlierFacts()) {
+        clocks.put(output, clock);
+      }
+      PassedOver kept = found.kept();
+      try {
+        kept =
+            new WindowCut(evaluated, next.evaluating(tables.after()), output, at, clock)
+                .edge(before.windowOf(output))
+                .map(PassedOver::windowsUpTo)
+                .orElse(kept);
+      } catch (Unproved unproved) {
+        if (!tables.leavesAlone(output, old.analysis(), next.analysis())) {
+          doubts.accept(requireNonNull(unproved.getMessage()));
+        }
+      }
       passedOver.put(output, kept);
       until = Math.max(until, kept.lastDeadline());
       long last = Math.max(clock, kept.lastTick());
-      if (after < last && firstFact <= last) {
-        until = Math.max(until, old.lastStamp(output, clock, kept));
+      boolean byWindows = kept.lastWindow().isPresent() || before.windowOf(output).isPresent();
+      if (byWindows || (after < last && firstFact <= last)) {
+        until = Math.max(until, (byWindows ? evaluated : old).lastStamp(output, clock, kept));
       }
     }
     passedOver.values().removeIf(PassedOver.NONE::equals);
     return new Division(
         Collections.unmodifiableSortedMap(clocks),
-        factlessUntil,
-        Math.max(until, factlessUntil),
+        at,
+        until,
         Time.FOR_EVER,
         Collections.unmodifiableSortedMap(passedOver));
   }
 
-  /** The same clocks, with the earlier versions ended as by {@link #givingUp}. */
+  /** The same clocks and edges, with the earlier versions ended as by {@link #givingUp}. */
   public Division givingUpAt(long time) {
-    return new Division(clocks, Time.NEVER, Time.NEVER, time);
+    var edges = new TreeMap<>(passedOver);
+    edges.values().removeIf(kept -> kept.lastWindow().isEmpty());
+    return new Division(
+        clocks, Time.NEVER, Time.NEVER, time, Collections.unmodifiableSortedMap(edges));
   }
 
   /** The same, once the facts have shown that no candidate of the previous version waits longer. */
@@ -93,13 +123,29 @@ public record Division(
         clocks, factlessUntil, Math.max(time, factlessUntil), olderUntil, passedOver);
   }
 
+  public Division withPassedOver(SortedMap<String, PassedOver> kept) {
+    return new Division(clocks, factlessUntil, previousUntil, olderUntil, kept);
+  }
+
   public boolean givesUpEarlier() {
     return olderUntil != Time.FOR_EVER;
   }
 
   /** Whether the previous version ends by the clocks of its facts, and not by its stamps alone. */
-  boolean endsPreviousByClocks() {
-    return !clocks.isEmpty() && !givesUpEarlier();
+  public boolean endsPreviousByClocks() {
+    return !(clocks.isEmpty() && passedOver.isEmpty()) && !givesUpEarlier();
+  }
+
+  /** What its lists of moved deadlines take when stored. */
+  public int bytesOfDeadlines() {
+    var out = new Out();
+    passedOver.values().forEach(kept -> kept.deadlines().write(out));
+    return out.toBytes().length;
+  }
+
+  /** If present, this divides the output in place of its clock. */
+  public Optional<WindowEdge> windowOf(String output) {
+    return passedOver.getOrDefault(output, PassedOver.NONE).lastWindow();
   }
 
   long clockOf(String output) {

@@ -10,7 +10,6 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /** Evaluates bodies that read only what a version's text and tables fix. */
-record FixedRules(Analysis analysis, TableChange tables) {
+record FixedRules(Analysis analysis, TableChange.Probe tables) {
   private static final Relation ANSWER =
       new Relation(
           "fixed/answer",
@@ -36,13 +35,12 @@ record FixedRules(Analysis analysis, TableChange tables) {
         new Rule(new Literal.Atom(ANSWER.name(), List.of(time), Span.NOWHERE), body, Span.NOWHERE));
     var relations = new LinkedHashMap<>(program.relations());
     relations.put(ANSWER.name(), ANSWER);
-    long found =
-        tables
-            .latestAnswer()
-            .applyAsLong(new Program(program.schema(), relations, rules, List.of(ANSWER.name())));
-    return found == Time.NEVER || found == Time.FOR_EVER
-        ? OptionalLong.empty()
-        : OptionalLong.of(found);
+    return tables
+        .answers(new Program(program.schema(), relations, rules, List.of(ANSWER.name())))
+        .stream()
+        .flatMap(List::stream)
+        .mapToLong(row -> (Long) row.getFirst())
+        .max();
   }
 
   /** Whether the text alone gives the body a binding, whatever the tables hold. */

@@ -1,224 +1,388 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.need.Needs;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Span;
+import dev.tallymark.analyzer.lookback.Candidates.Basis;
+import dev.tallymark.analyzer.lookback.Candidates.Candidate;
+import dev.tallymark.analyzer.lookback.Candidates.Way;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Writes the rules that find which deadlines a new table moves into the past.
- *
- * <p>In a derivation with no positive fact, tables alone say what a negation or an aggregate asks
- * about, its <i>subject</i>, and until when it waits, its <i>deadline</i>. A deadline is moved into
- * the past if it is after the change, the next tables lack it, and they give its subject a new one
- * that is not. These rules read no stream.
+ * Finds the candidates of one output that rest on no fact, are open at a change, and would be past
+ * for the next version. It compares the {@link Candidates} that each version's own text and tables
+ * give. The old version keeps just these, so one that is put off or cancelled gives no row.
  */
 final class MovedDeadlines {
-  private static final String PROBE = "/moved deadlines";
-  private static final Variable DEADLINE = new Variable("a deadline", Type.TIME);
+  /** The list is stored in the catalog, and planned as rules. */
+  private static final int MAX_ENTRIES = 1_000;
 
-  private record Copy(String relation, List<String> tables) {}
+  private static final long WEEK_AND_A_DAY = Duration.ofDays(8).toMillis();
 
-  /** What tables alone can tell of a relation: these columns of every row that it might have. */
-  private record Outline(String name, List<Integer> columns) {}
+  /** So that every node makes the same list. */
+  private static final Comparator<Candidate> ORDER =
+      Comparator.comparingLong(Candidate::deadline).thenComparingLong(Candidate::tick);
 
-  private final Program program;
-  private final Needs needs;
-  private final Predicate<List<Literal>> mayBeFactless;
-  private final Map<Copy, Outline> outlines = new HashMap<>();
-  private final Map<String, Relation> relations = new LinkedHashMap<>();
-  private final List<Rule> rules = new ArrayList<>();
-  private final List<Literal.Atom> found = new ArrayList<>();
-
-  MovedDeadlines(Analysis analysis, Predicate<List<Literal>> mayBeFactless) {
-    program = analysis.program();
-    needs = analysis.needs();
-    this.mayBeFactless = mayBeFactless;
+  /**
+   * Where the change divides the output.
+   *
+   * @param oldHasFacts whether any derivation of the old version has a positive fact or a tick
+   */
+  record Cut(long at, long clock, long lastTick, boolean oldHasFacts) {
+    boolean isPast(Candidate candidate) {
+      return candidate.tick() == Candidates.NO_TIME
+          ? candidate.deadline() <= at
+          : candidate.tick() <= clock;
+    }
   }
 
   /**
-   * Literals that hold unless the next tables move this wait of the body into the past.
-   *
-   * @param given the variables that the waiting subgoal takes from the body
+   * @param needsEarlierFacts the next version decides some open candidates by facts that may have
+   *     come already. The old one has no use for those, so no clock must divide them.
+   * @param doubt why some row could still fall between the versions
    */
-  List<Literal> isNotMoved(
-      List<Literal> body, Wait wait, Collection<Variable> given, PassedOver change) {
-    Set<Variable> inTime = Variables.ofTerms(wait.through());
-    if (change.nextTables().isEmpty() || inTime.isEmpty()) {
-      return List.of();
+  record Found(PassedOver kept, boolean needsEarlierFacts, Optional<String> doubt) {}
+
+  private final Analysis old;
+  private final Analysis next;
+  private final TableChange tables;
+  private final String output;
+  private final Cut cut;
+  private final Set<Candidate> open = new LinkedHashSet<>();
+  private final Set<Candidate> kept = new LinkedHashSet<>();
+  private final Set<Candidate> unclear = new LinkedHashSet<>();
+
+  MovedDeadlines(Analysis old, Analysis next, TableChange tables, String output, Cut cut) {
+    this.old = old;
+    this.next = next;
+    this.tables = tables;
+    this.output = output;
+    this.cut = cut;
+  }
+
+  /** {@code windows} are the old version's. */
+  Found find(List<TickWindow> windows) {
+    if (old.needs().timeless(output)
+        || !KeptDeadlines.mayLackFacts(output, old)
+        || tables.leavesAlone(output, old, next)) {
+      return new Found(PassedOver.ticksUpTo(cut.lastTick), false, Optional.empty());
     }
-    List<Literal> oldBody = fromTables(body, List.of());
-    Set<Variable> known = Variables.bound(oldBody, Set.of());
-    if (!known.containsAll(inTime)) {
-      return List.of();
+    try {
+      return compare(windows);
+    } catch (Unproved unproved) {
+      return new Found(
+          PassedOver.ticksUpTo(cut.lastTick), false, Optional.ofNullable(unproved.getMessage()));
     }
-    List<Term> subject =
-        given.stream()
-            .filter(one -> known.contains(one) && one.type() != Type.TIME && !inTime.contains(one))
-            .map(Term.class::cast)
-            .toList();
-    List<Term> row = Stream.concat(subject.stream(), Stream.of(DEADLINE)).toList();
-    Literal timed = Literals.equal(DEADLINE, StampTests.least(wait.through()));
-    Literal isPast = ImpliedBounds.atMost(DEADLINE, change.changedAt());
-    Literal isOpen = ImpliedBounds.atLeast(DEADLINE, change.changedAt() + 1);
-
-    Literal.Atom old = define(row, with(oldBody, timed));
-    Literal.Atom next = define(row, with(fromTables(body, change.nextTables()), timed));
-    Literal.Atom backdated = define(subject, List.of(next, isPast, not(old)));
-    Literal.Atom moved = define(row, List.of(old, isOpen, not(next), backdated));
-    found.add(moved);
-    return List.of(timed, not(moved));
   }
 
-  /** Adds what those literals read. */
-  void addTo(Map<String, Relation> allRelations, List<Rule> allRules) {
-    allRelations.putAll(relations);
-    allRules.addAll(rules);
-  }
-
-  /** A program whose answers are the moved deadlines of all those waits, if there can be any. */
-  Optional<Program> probe() {
-    var allRelations = new LinkedHashMap<>(program.relations());
-    var allRules = new ArrayList<>(program.rules());
-    addTo(allRelations, allRules);
-    var head = new Literal.Atom(PROBE, List.of(DEADLINE), Span.NOWHERE);
-    allRelations.put(PROBE, derived(PROBE, head.arguments()));
-    found.forEach(moved -> allRules.add(new Rule(head, List.of(moved), Span.NOWHERE)));
-    var all = new Program(program.schema(), allRelations, allRules, List.of(PROBE));
-    return Optional.of(ScopedProgram.withUsedRules(all, allRelations, allRules))
-        .filter(_ -> !found.isEmpty());
-  }
-
-  /** The body without what waits, and without all that depends on its results. */
-  private List<Literal> fromTables(List<Literal> body, List<String> tables) {
-    var kept = new ArrayList<Literal>();
-    for (Literal literal : body) {
-      if (needs.timeless(literal)) {
-        kept.addAll(reading(tables, List.of(literal)));
-      } else if (literal instanceof Literal.Atom atom && StretchGuards.isPositive(atom, needs)) {
-        kept.add(projected(atom, outlineOf(new Copy(atom.relation(), tables))));
+  private Found compare(List<TickWindow> windows) {
+    var before = new Candidates(old, tables.before(), cut.clock, 0);
+    var after = new Candidates(next, tables.after(), cut.clock, 0);
+    boolean needsEarlierFacts = compareTables(before, after);
+    for (TickWindow window : windows) {
+      if (!window.filters().isEmpty()) {
+        compareTicks(window.period(), window.before() == Time.FOR_EVER ? 0 : window.before());
       }
     }
-    Set<Variable> known = Variables.bound(kept, Set.of());
-    return kept.stream().filter(one -> known.containsAll(Variables.of(one))).toList();
+    long last = kept.stream().mapToLong(Candidate::deadline).max().orElse(Time.NEVER);
+    return new Found(
+        PassedOver.of(cut.lastTick, listed(last), last),
+        needsEarlierFacts,
+        unclearDeadlines().or(() -> alteredUntoldWaits(before, after)));
   }
 
-  /** Without its waits a recursion might never end, so only the rules that begin it count. */
-  private Outline outlineOf(Copy copy) {
-    if (outlines.get(copy) instanceof Outline known) {
-      return known;
-    }
-    List<Rule> own =
-        needs.dependencies().rules(copy.relation).stream()
-            .filter(rule -> mayBeFactless.test(rule.body()) && !isRecursive(rule))
-            .map(rule -> new Rule(rule.head(), fromTables(rule.body(), copy.tables), rule.span()))
-            .toList();
-    Literal.Atom whole = ScopedProgram.copy(program.relation(copy.relation), "").head();
-    List<Integer> columns =
-        IntStream.range(0, whole.arguments().size())
-            .filter(column -> own.stream().allMatch(rule -> binds(rule, column)))
-            .boxed()
-            .toList();
-    var outline = new Outline(newName(), columns);
-    outlines.put(copy, outline);
-    relations.put(outline.name, derived(outline.name, projected(whole, outline).arguments()));
-    own.forEach(one -> rules.add(new Rule(projected(one.head(), outline), one.body(), one.span())));
-    return outline;
+  /** It shows no value of a table, which the caller may not be allowed to read. */
+  private Optional<String> unclearDeadlines() {
+    unclear.removeIf(
+        one ->
+            kept.contains(one) || (one.tick() != Candidates.NO_TIME && one.tick() <= cut.lastTick));
+    return Optional.of(unclear.size())
+        .filter(count -> count > 0)
+        .map(
+            count ->
+                ("the change takes open deadlines from `%s` (%d in all) and gives it like ones in the past, and"
+                        + " nothing tells which were moved and which were cancelled. Make those two changes one"
+                        + " after the other, or at another time")
+                    .formatted(output, count));
   }
 
-  private boolean isRecursive(Rule rule) {
-    int component = needs.dependencies().componentOf(rule.head().relation());
-    return rule.body().stream()
-        .anyMatch(
-            literal ->
-                literal instanceof Literal.Atom atom
-                    && needs.dependencies().componentOf(atom.relation()) == component);
-  }
-
-  private static boolean binds(Rule rule, int column) {
-    return Variables.bound(rule.body(), Set.of())
-        .containsAll(Variables.of(rule.head().arguments().get(column)));
-  }
-
-  /** A body that reads no stream, with these tables in place of their relations' present ones. */
-  private List<Literal> reading(List<String> tables, List<Literal> body) {
-    var names = new HashMap<String, String>();
-    for (Literal.Atom atom : tables.isEmpty() ? List.<Literal.Atom>of() : Literals.atoms(body)) {
-      names.put(atom.relation(), nameOf(new Copy(atom.relation(), tables)));
-    }
-    return ScopedProgram.renamed(body, names);
-  }
-
-  private String nameOf(Copy copy) {
-    Relation model = program.relation(copy.relation);
-    if (model.kind() instanceof Relation.Static) {
-      String name =
-          RunScope.byRelation(copy.tables)
-              .getOrDefault(RunScope.relationOf(copy.relation), copy.relation);
-      relations.put(name, new Relation(name, model.columns(), model.kind(), model.span()));
-      return name;
-    }
-    String name = copy.relation + "/with " + String.join(" ", copy.tables).replace('@', ' ');
-    var relation = new Relation(name, model.columns(), model.kind(), model.span());
-    if (relations.putIfAbsent(name, relation) == null) {
-      for (Rule rule : needs.dependencies().rules(copy.relation)) {
-        var head = new Literal.Atom(name, rule.head().arguments(), rule.head().span());
-        rules.add(new Rule(head, reading(copy.tables, rule.body()), rule.span()));
+  /** A wait that cannot be listed must stay as it is, end altogether, or surely still be open. */
+  private Optional<String> alteredUntoldWaits(Candidates before, Candidates after) {
+    for (Way way : before.waysOf(output)) {
+      if (way.basis() == Basis.UNTOLD_WAITS && way.period() == 0) {
+        Set<Candidate> gone = onlyIn(before, way, after);
+        for (Way other : gone.isEmpty() ? List.<Way>of() : after.waysOf(output)) {
+          var shared = new HashSet<>(way.columns());
+          shared.retainAll(other.columns());
+          shared.removeAll(way.timed());
+          Set<Map<Integer, Term>> names =
+              DeadlinePairs.grouped(gone, one -> one.only(shared)).keySet();
+          if (onlyIn(after, other, before).stream()
+              .anyMatch(
+                  one ->
+                      (other.basis() == Basis.FACTS || cut.isPast(one))
+                          && names.contains(one.only(shared)))) {
+            return Optional.of(
+                ("rows of `%s` rest on no fact, and the change alters a wait whose end the tables do not"
+                        + " tell, so an open one could fall between the versions")
+                    .formatted(output));
+          }
+        }
       }
     }
-    return name;
+    return Optional.empty();
   }
 
-  private Literal.Atom define(List<Term> row, List<Literal> body) {
-    var head = new Literal.Atom(newName(), row, Span.NOWHERE);
-    relations.put(head.relation(), derived(head.relation(), row));
-    rules.add(new Rule(head, body, Span.NOWHERE));
-    return head;
+  private Set<Candidate> onlyIn(Candidates version, Way way, Candidates other) {
+    Set<Candidate> own = all(version, way::equals).orElseThrow(this::tooMany);
+    own.removeAll(
+        all(
+                other,
+                one ->
+                    way.basis() == Basis.UNTOLD_WAITS
+                        ? one.basis() == way.basis() && one.untold().equals(way.untold())
+                        : one.text().equals(way.text()))
+            .orElseThrow(this::tooMany));
+    return own;
   }
 
-  private String newName() {
-    return "deadlines " + relations.size();
+  /** Keeps what has moved into the past, and notes what is unclear. It gives what is gone. */
+  private Set<Candidate> pair(
+      Set<Candidate> had, Set<Candidate> has, Candidates before, Candidates after, Basis basis) {
+    var listed = new HashMap<Candidates, Set<Candidate>>();
+    Function<Candidates, Set<Candidate>> withoutExceptions =
+        version ->
+            version.waysOf(output).stream()
+                .filter(way -> way.basis() == basis)
+                .flatMap(way -> version.withoutExceptions(way).orElse(List.of()).stream())
+                .collect(Collectors.toSet());
+    var pairs =
+        new DeadlinePairs(
+            had,
+            has,
+            cut::isPast,
+            basis == Basis.TICKS,
+            (gone, added) ->
+                listed.computeIfAbsent(after, withoutExceptions).containsAll(gone)
+                    && listed.computeIfAbsent(before, withoutExceptions).containsAll(added));
+    kept.addAll(pairs.movedIntoThePast());
+    unclear.addAll(pairs.unclear());
+    return pairs.gone();
   }
 
-  private static Relation derived(String name, List<Term> row) {
-    List<Column> columns =
-        IntStream.range(0, row.size())
-            .mapToObj(i -> new Column("c" + i, row.get(i).type(), Column.Role.PLAIN))
-            .toList();
-    return new Relation(name, columns, new Relation.Derived(), Span.NOWHERE);
+  /** Says whether the next version needs the earlier facts. */
+  private boolean compareTables(Candidates before, Candidates after) {
+    Predicate<Way> isListed = way -> way.basis() == Basis.TABLES;
+    Set<Candidate> had = all(before, isListed).orElseThrow(this::tooMany);
+    had.stream().filter(one -> !cut.isPast(one)).forEach(open::add);
+    if (open.isEmpty()) {
+      return false;
+    }
+    Set<Candidate> gone =
+        pair(had, all(after, isListed).orElseThrow(this::tooMany), before, after, Basis.TABLES);
+    boolean needsEarlierFacts = false;
+    for (Way way : after.waysOf(output)) {
+      if (gone.isEmpty() || isListed.test(way)) {
+        continue;
+      }
+      if (way.basis() != Basis.TICKS) {
+        needsEarlierFacts |= handOver(gone, way, onlyIn(after, way, before));
+      } else if (cut.lastTick == Time.NEVER) {
+        compareTicks(way.period(), 0);
+      }
+    }
+    return needsEarlierFacts;
   }
 
-  private static Literal.Atom projected(Literal.Atom atom, Outline outline) {
-    return new Literal.Atom(
-        outline.name, outline.columns.stream().map(atom.arguments()::get).toList(), atom.span());
+  /**
+   * A candidate that is gone may live on in a way whose deadlines are known only from below. The
+   * next version decides it if it surely can, which this then says, and otherwise it is kept.
+   */
+  private boolean handOver(Set<Candidate> gone, Way way, Set<Candidate> added) {
+    var byColumns = new HashMap<Set<Integer>, Map<Map<Integer, Term>, Long>>();
+    boolean isHandedOver = false;
+    for (Candidate candidate : gone) {
+      var shared = new HashSet<>(way.columns());
+      shared.retainAll((way.period() == 0 ? candidate.row() : candidate.name()).keySet());
+      Map<Map<Integer, Term>, Long> earliest =
+          byColumns.computeIfAbsent(
+              shared,
+              _ ->
+                  added.stream()
+                      .collect(
+                          Collectors.toMap(
+                              one -> one.only(shared), Candidate::deadline, Math::min)));
+      if (earliest.get(candidate.only(shared)) instanceof Long deadline) {
+        if (cut.oldHasFacts || deadline <= cut.at) {
+          kept.add(candidate);
+        } else {
+          isHandedOver = true;
+        }
+      }
+    }
+    return isHandedOver;
   }
 
-  private static Literal not(Literal.Atom atom) {
-    return new Literal.Negation(List.copyOf(Variables.of(atom)), List.of(atom), Span.NOWHERE);
+  /**
+   * Looks as far around the change as the probes can. An edit may have put ticks in the place of a
+   * timetable, or the reverse.
+   */
+  private void compareTicks(long period, long length) {
+    for (long reach = Math.min(Math.max(WEEK_AND_A_DAY, length) / period, 1 << 12) * period;
+        ;
+        reach /= 16) {
+      var before = new Candidates(old, tables.before(), cut.clock, reach);
+      var after = new Candidates(next, tables.after(), cut.clock, reach);
+      if (all(
+                      before,
+                      way ->
+                          recursOrIsNotIn(after, way, period)
+                              && (way.period() > 0 || cut.lastTick == Time.NEVER))
+                  .orElse(null)
+              instanceof Set<Candidate> had
+          && all(after, way -> recursOrIsNotIn(before, way, period)).orElse(null)
+              instanceof Set<Candidate> has) {
+        had.stream().filter(one -> !cut.isPast(one)).forEach(open::add);
+        Map<Object, List<Candidate>> following = series(has);
+        series(had)
+            .forEach(
+                (key, own) -> {
+                  List<Candidate> later = following.getOrDefault(key, List.of());
+                  if (keepSkippedTime(own, later, length)) {
+                    own.forEach(had::remove);
+                    later.forEach(has::remove);
+                  }
+                });
+        var _ = pair(had, has, before, after, Basis.TICKS);
+        return;
+      }
+      if (reach < period) {
+        throw tooMany();
+      }
+    }
   }
 
-  private static List<Literal> with(List<Literal> body, Literal more) {
-    return Stream.concat(body.stream(), Stream.of(more)).toList();
+  private boolean recursOrIsNotIn(Candidates other, Way way, long period) {
+    return way.basis() == Basis.TICKS
+        ? way.period() == period
+        : way.basis() == Basis.TABLES
+            && other.waysOf(output).stream().noneMatch(one -> one.basis() == Basis.TABLES);
+  }
+
+  private static Map<Object, List<Candidate>> series(Set<Candidate> candidates) {
+    return DeadlinePairs.grouped(candidates, one -> List.of(one.name(), one.subject()));
+  }
+
+  /**
+   * If a report's windows leave no time out, and the next version has them at other times, its
+   * first may begin after the old version's last has ended. One more turn is then kept.
+   */
+  private boolean keepSkippedTime(List<Candidate> had, List<Candidate> has, long length) {
+    long last =
+        had.stream()
+            .filter(cut::isPast)
+            .mapToLong(Candidate::tick)
+            .max()
+            .orElse(Candidates.NO_TIME);
+    long turn = firstTickAfter(cut.clock, had);
+    long first = firstTickAfter(cut.clock, has);
+    boolean skips =
+        turn - length <= last + 1
+            && (turn <= cut.lastTick
+                || (first != Time.FOR_EVER
+                    && first - length > last + 1
+                    && firstTickAfter(last, has) <= cut.clock
+                    && had.stream().noneMatch(one -> one.tick() == first)));
+    had.stream().filter(one -> skips && one.tick() == turn).forEach(kept::add);
+    return skips;
+  }
+
+  private static long firstTickAfter(long time, List<Candidate> series) {
+    return series.stream()
+        .mapToLong(Candidate::tick)
+        .filter(tick -> tick > time)
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+
+  /** In the order of their deadlines, without those that never come. Empty if they are too many. */
+  private Optional<Set<Candidate>> all(Candidates version, Predicate<Way> chosen) {
+    var all = new ArrayList<Candidate>();
+    for (Way way : version.waysOf(output).stream().filter(chosen).toList()) {
+      if (!(version.of(way).orElse(null) instanceof List<Candidate> some)) {
+        return Optional.empty();
+      }
+      all.addAll(some);
+    }
+    all.removeIf(one -> one.deadline() > LookBack.LAST_CLOCK);
+    all.sort(ORDER);
+    return Optional.of(new LinkedHashSet<>(all));
+  }
+
+  /**
+   * A run of deadlines at which all is kept takes one entry. Where they are mixed, the list names
+   * the rows that are kept, or else those that are not.
+   */
+  private DeadlineList listed(long last) {
+    var byDeadline = new TreeMap<Long, List<Candidate>>();
+    open.stream()
+        .filter(one -> one.deadline() <= last)
+        .forEach(
+            one -> byDeadline.computeIfAbsent(one.deadline(), _ -> new ArrayList<>()).add(one));
+    if (kept.size() <= MAX_ENTRIES / 10) {
+      return new DeadlineList(kept.stream().map(MovedDeadlines::entry).distinct().toList(), false);
+    }
+    return Stream.of(
+            new DeadlineList(entries(byDeadline, kept::contains), false),
+            new DeadlineList(entries(byDeadline, one -> !kept.contains(one)), true))
+        .min(Comparator.comparingInt(list -> list.entries().size()))
+        .filter(list -> list.entries().size() <= MAX_ENTRIES)
+        .orElseThrow(
+            () ->
+                new Unproved(
+                    ("the change moves %d open deadlines of `%s` into the past, from among others"
+                            + " that stay, and one change may so move %d")
+                        .formatted(kept.size(), output, MAX_ENTRIES)));
+  }
+
+  private static List<DeadlineList.Entry> entries(
+      SortedMap<Long, List<Candidate>> byDeadline, Predicate<Candidate> isPicked) {
+    var entries = new ArrayList<DeadlineList.Entry>();
+    boolean isInRun = false;
+    for (var due : byDeadline.entrySet()) {
+      boolean isWhole = due.getValue().stream().allMatch(isPicked);
+      if (isWhole) {
+        long first = isInRun ? entries.removeLast().first() : due.getKey();
+        entries.add(new DeadlineList.Entry(Collections.emptySortedMap(), first, due.getKey()));
+      } else {
+        due.getValue().stream().filter(isPicked).map(MovedDeadlines::entry).forEach(entries::add);
+      }
+      isInRun = isWhole;
+    }
+    return List.copyOf(entries);
+  }
+
+  private static DeadlineList.Entry entry(Candidate one) {
+    return new DeadlineList.Entry(new TreeMap<>(one.row()), one.deadline(), one.deadline());
+  }
+
+  private Unproved tooMany() {
+    return new Unproved("the tables give `%s` too many deadlines to compare".formatted(output));
   }
 }

@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -13,34 +14,71 @@ import java.util.TreeMap;
  * take for past. The old version keeps them.
  *
  * @param lastTick it keeps the ticks up to this one, as {@link TickWindow} says
- * @param nextTables it keeps the {@linkplain MovedDeadlines deadlines} that these tables move
- * @param changedAt the time to which, or before which, they move them
- * @param lastDeadline the latest of those, as the old tables have it
+ * @param deadlines it keeps these {@linkplain MovedDeadlines moved deadlines}
+ * @param lastDeadline and none that is later
+ * @param nextTables empty, unless a plan of store format 7 or earlier finds the deadlines in these
+ *     tables. That plan can go on, but to make another, they must be listed first.
+ * @param lastWindow if present, it keeps just the windows up to this edge, whatever their facts
  */
 public record PassedOver(
-    long lastTick, List<String> nextTables, long changedAt, long lastDeadline) {
+    long lastTick,
+    DeadlineList deadlines,
+    long lastDeadline,
+    List<String> nextTables,
+    Optional<WindowEdge> lastWindow) {
   static final PassedOver NONE = ticksUpTo(Time.NEVER);
 
   static PassedOver ticksUpTo(long lastTick) {
-    return new PassedOver(lastTick, List.of(), Time.NEVER, Time.NEVER);
+    return of(lastTick, DeadlineList.NONE, Time.NEVER);
+  }
+
+  static PassedOver of(long lastTick, DeadlineList deadlines, long lastDeadline) {
+    return new PassedOver(lastTick, deadlines, lastDeadline, List.of(), Optional.empty());
+  }
+
+  static PassedOver windowsUpTo(WindowEdge edge) {
+    return new PassedOver(Time.NEVER, DeadlineList.NONE, Time.NEVER, List.of(), Optional.of(edge));
   }
 
   static void writeAll(SortedMap<String, PassedOver> byOutput, Out out) {
     out.list(byOutput.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
+    if (byOutput.values().stream()
+        .anyMatch(one -> !one.deadlines.equals(DeadlineList.NONE) || one.lastWindow.isPresent())) {
+      for (PassedOver one : byOutput.values()) {
+        one.deadlines.write(out);
+        WindowEdge.write(one.lastWindow, out);
+      }
+    }
   }
 
+  /** It must be all that is left to read. */
   static SortedMap<String, PassedOver> readAll(In in) {
     var byOutput = new TreeMap<String, PassedOver>();
     for (int left = in.index(); left > 0; left--) {
-      byOutput.put(
-          in.text(),
-          new PassedOver(in.signed(), List.copyOf(in.list(In::text)), in.signed(), in.signed()));
+      byOutput.put(in.text(), read(in));
+    }
+    if (in.hasMore()) {
+      byOutput.replaceAll(
+          (_, one) ->
+              new PassedOver(
+                  one.lastTick,
+                  DeadlineList.read(in),
+                  one.lastDeadline,
+                  one.nextTables,
+                  WindowEdge.read(in)));
     }
     return Collections.unmodifiableSortedMap(byOutput);
   }
 
+  private static PassedOver read(In in) {
+    long lastTick = in.signed();
+    List<String> nextTables = List.copyOf(in.list(In::text));
+    var _ = in.signed(); // unused since format 8
+    return new PassedOver(lastTick, DeadlineList.NONE, in.signed(), nextTables, Optional.empty());
+  }
+
   private void write(Out out) {
     out.signed(lastTick).list(nextTables, (table, o) -> o.text(table));
-    out.signed(changedAt).signed(lastDeadline);
+    out.signed(Time.NEVER).signed(lastDeadline);
   }
 }

@@ -45,16 +45,6 @@ final class StampTests {
     return none(later(wait, given, time), given);
   }
 
-  /** The same, but it also holds where the condition does not. */
-  Literal noLaterIf(List<Literal> condition, Wait wait, Collection<Variable> given, long time) {
-    if (condition.isEmpty()) {
-      return noLater(wait, given, time);
-    }
-    var both = new ArrayList<>(later(wait, given, time));
-    both.addAll(apart(condition, given));
-    return none(both, given);
-  }
-
   private static Literal none(List<Literal> body, Collection<Variable> given) {
     List<Variable> outer = Variables.of(body).stream().filter(given::contains).toList();
     return new Literal.Negation(outer, List.copyOf(body), Span.NOWHERE);

@@ -5,6 +5,8 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -27,6 +29,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int STRETCHES_TAG = 1;
   private static final int EMBEDDED_TAG = 2;
   private static final int PASSED_OVER_TAG = 3;
+  private static final int AFTER_WINDOWS_TAG = 4;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -76,6 +79,13 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
           .put(STRETCHES_TAG, scope.stretches(), StartPoint::writeStretches)
           .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
           .putIfPresent(PASSED_OVER_TAG, passedOver(), PassedOver::writeAll)
+          .putIfPresent(
+              AFTER_WINDOWS_TAG,
+              afterWindows(),
+              (edges, o) ->
+                  o.list(
+                      edges.entrySet(),
+                      (one, to) -> WindowEdge.write(one.getValue(), to.text(one.getKey()))))
           .write(out);
     }
   }
@@ -97,6 +107,12 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
             kept ->
                 stretches.replaceAll(
                     (output, one) -> one.with(kept.getOrDefault(output, PassedOver.NONE))));
+    fields
+        .get(AFTER_WINDOWS_TAG, all -> all.list(one -> Map.entry(one.text(), WindowEdge.read(one))))
+        .orElse(List.of())
+        .forEach(
+            edge ->
+                stretches.computeIfPresent(edge.getKey(), (_, one) -> one.beyond(edge.getValue())));
     return new StartPoint(
         start,
         since,
@@ -115,6 +131,13 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     scope.stretches().forEach((output, stretch) -> kept.put(output, stretch.passedOver()));
     kept.values().removeIf(PassedOver.NONE::equals);
     return kept.isEmpty() ? Optional.empty() : Optional.of(kept);
+  }
+
+  private Optional<SortedMap<String, Optional<WindowEdge>>> afterWindows() {
+    var edges = new TreeMap<String, Optional<WindowEdge>>();
+    scope.stretches().forEach((output, stretch) -> edges.put(output, stretch.afterWindow()));
+    edges.values().removeIf(Optional::isEmpty);
+    return edges.isEmpty() ? Optional.empty() : Optional.of(edges);
   }
 
   private static void writeStretches(SortedMap<String, Stretch> stretches, Out out) {

@@ -1,8 +1,13 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The derivations of one output that a version gives: those with some positive fact whose clock is
@@ -11,17 +16,44 @@ import dev.tallymark.seal.Time;
  * @param usesLaterFacts false if all their positive facts must be up to {@code through}
  * @param factlessUntil it also gives the derivations with no positive fact that are final by then
  * @param passedOver and these
+ * @param afterWindow it gives no row up to this edge
  */
 public record Stretch(
-    long after, long through, boolean usesLaterFacts, long factlessUntil, PassedOver passedOver) {
+    long after,
+    long through,
+    boolean usesLaterFacts,
+    long factlessUntil,
+    PassedOver passedOver,
+    Optional<WindowEdge> afterWindow) {
   static final Stretch ALL = new Stretch(Time.NEVER, Time.FOR_EVER, true, Time.FOR_EVER);
 
   public Stretch(long after, long through, boolean usesLaterFacts, long factlessUntil) {
-    this(after, through, usesLaterFacts, factlessUntil, PassedOver.NONE);
+    this(after, through, usesLaterFacts, factlessUntil, PassedOver.NONE, Optional.empty());
   }
 
   Stretch with(PassedOver kept) {
-    return new Stretch(after, through, usesLaterFacts, factlessUntil, kept);
+    return new Stretch(after, through, usesLaterFacts, factlessUntil, kept, afterWindow);
+  }
+
+  Stretch beyond(Optional<WindowEdge> edge) {
+    return new Stretch(after, through, usesLaterFacts, factlessUntil, passedOver, edge);
+  }
+
+  /** Whether a later version takes over from it. */
+  public boolean ends() {
+    return through != Time.FOR_EVER || passedOver.lastWindow().isPresent();
+  }
+
+  /** What a rule of the output itself must also meet. */
+  List<Literal> windowGuards(Rule rule) {
+    return Stream.concat(
+            afterWindow.map(edge -> edge.isAfter(rule)).stream(),
+            passedOver.lastWindow().map(edge -> edge.isUpTo(rule)).stream())
+        .toList();
+  }
+
+  public boolean hasWindowGuards() {
+    return afterWindow.isPresent() || passedOver.lastWindow().isPresent();
   }
 
   void write(Out out) {

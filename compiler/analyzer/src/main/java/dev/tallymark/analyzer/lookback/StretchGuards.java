@@ -45,7 +45,9 @@ public final class StretchGuards {
     /** No positive fact is after the stretch. */
     NO_LATER,
     /** There is no positive fact. */
-    FACTLESS
+    FACTLESS,
+    /** It has one of the {@link KeptDeadlines}. */
+    KEPT
   }
 
   private record Copy(String relation, Part part, Stretch stretch) {}
@@ -56,7 +58,7 @@ public final class StretchGuards {
   private final ExactStamps stamps;
   private final StampTests tests = new StampTests("stretch");
   private final Set<String> withFactless;
-  private final MovedDeadlines deadlines;
+  private final KeptDeadlines deadlines;
   private final Map<Copy, String> names = new LinkedHashMap<>();
   private final ArrayDeque<Copy> pending = new ArrayDeque<>();
 
@@ -66,7 +68,7 @@ public final class StretchGuards {
     needs = analysis.needs();
     stamps = new ExactStamps(analysis);
     withFactless = new HashSet<>();
-    deadlines = new MovedDeadlines(analysis, this::mayBeFactless);
+    deadlines = new KeptDeadlines(analysis);
     for (int known = -1; known < withFactless.size(); ) {
       known = withFactless.size();
       program.rules().stream()
@@ -78,7 +80,10 @@ public final class StretchGuards {
   /** An output with no stretch stays whole. */
   public static Program apply(Analysis analysis, Map<String, Stretch> stretches) {
     return new StretchGuards(analysis)
-        .rewritten(analysis.program().outputs(), stretches, List.of(Part.WITHIN, Part.FACTLESS));
+        .rewritten(
+            analysis.program().outputs(),
+            stretches,
+            List.of(Part.WITHIN, Part.FACTLESS, Part.KEPT));
   }
 
   /** One output, with only its derivations that have a positive fact. */
@@ -91,14 +96,6 @@ public final class StretchGuards {
   static Program withoutFacts(Analysis analysis, String output) {
     return new StretchGuards(analysis)
         .rewritten(List.of(output), Map.of(output, Stretch.ALL), List.of(Part.FACTLESS));
-  }
-
-  /** The program that gives the deadlines of those which the change moves into the past. */
-  static Optional<Program> movedDeadlines(Analysis analysis, String output, PassedOver change) {
-    var guards = new StretchGuards(analysis);
-    var stretch = new Stretch(Time.NEVER, Time.FOR_EVER, true, change.changedAt(), change);
-    var _ = guards.rewritten(List.of(output), Map.of(output, stretch), List.of(Part.FACTLESS));
-    return guards.deadlines.probe();
   }
 
   /** Whether the atom can hold positive facts. The inserts of a state are named {@code +state}. */
@@ -125,7 +122,7 @@ public final class StretchGuards {
         parts.stream()
             .filter(part -> part != Part.FACTLESS || withFactless.contains(output))
             .map(part -> new Copy(output, part, stretch))
-            .forEachOrdered(copy -> ofOutputs.put(copy, rulesOf(copy)));
+            .forEachOrdered(copy -> ofOutputs.put(copy, rulesOfOutput(copy)));
       }
     }
     var rules = new ArrayList<>(program.rules());
@@ -133,33 +130,53 @@ public final class StretchGuards {
       Copy copy = pending.remove();
       String name = nameOf(copy);
       rulesOf(copy).forEach(rule -> rules.add(withHead(name, rule)));
-      if (!withFactless.contains(copy.relation) && ofOutputs.remove(copy) != null) {
+      if (!withFactless.contains(copy.relation)
+          && !copy.stretch.hasWindowGuards()
+          && ofOutputs.remove(copy) != null) {
         renaming.put(name, copy.relation);
       } else {
         declare(relations, copy.relation, name);
       }
     }
+    deadlines.addTo(relations, rules);
     rules.replaceAll(rule -> ScopedProgram.renamed(rule, renaming));
     // Only an output may mix tokens with open values, so it has the rules, and copies no relation.
     ofOutputs.forEach(
         (copy, own) ->
             own.forEach(
                 rule -> rules.add(withHead(copy.relation, ScopedProgram.renamed(rule, renaming)))));
-    deadlines.addTo(relations, rules);
     return ScopedProgram.withUsedRules(
         new Program(program.schema(), relations, rules, outputs, program.directives()),
         relations,
         rules);
   }
 
+  private List<Rule> rulesOfOutput(Copy copy) {
+    Stretch stretch = copy.stretch;
+    boolean byWindowsAlone =
+        copy.part == Part.WITHIN
+            && stretch.hasWindowGuards()
+            && stretch.after() == Time.NEVER
+            && stretch.through() == Time.FOR_EVER;
+    List<Rule> rules = byWindowsAlone ? needs.dependencies().rules(copy.relation) : rulesOf(copy);
+    return rules.stream()
+        .map(
+            rule ->
+                new Rule(rule.head(), concat(rule.body(), stretch.windowGuards(rule)), rule.span()))
+        .toList();
+  }
+
   private List<Rule> rulesOf(Copy copy) {
+    if (copy.part == Part.KEPT) {
+      return deadlines.of(copy.relation, copy.stretch.passedOver());
+    }
     var rules = new ArrayList<Rule>();
     for (Rule rule : needs.dependencies().rules(copy.relation)) {
       List<List<Literal>> bodies =
           switch (copy.part) {
             case WITHIN -> within(rule, rule.body(), copy.stretch);
             case NO_LATER -> List.of(noLater(rule, rule.body(), copy.stretch));
-            case FACTLESS -> factless(rule, rule.body(), copy.stretch).stream().toList();
+            default -> factless(rule, rule.body(), copy.stretch).stream().toList();
           };
       bodies.forEach(body -> rules.add(new Rule(rule.head(), body, rule.span())));
     }
@@ -171,7 +188,7 @@ public final class StretchGuards {
     var cases = new LinkedHashSet<List<Literal>>();
     for (int i = 0; i < body.size(); i++) {
       if (body.get(i) instanceof Literal.Atom atom && isPositive(atom, needs)) {
-        if (clockOf(atom).orElse(null) instanceof Term clock) {
+        if (clockOf(atom, program).orElse(null) instanceof Term clock) {
           cases.add(concat(usable(rule, body, stretch), isIn(stretch, atom, clock)));
         } else {
           List<Literal> before = usable(rule, body.subList(0, i), stretch);
@@ -217,7 +234,7 @@ public final class StretchGuards {
     var guarded = new ArrayList<Literal>();
     for (Literal literal : body) {
       if (literal instanceof Literal.Atom atom && isPositive(atom, needs)) {
-        if (clockOf(atom).orElse(null) instanceof Term clock) {
+        if (clockOf(atom, program).orElse(null) instanceof Term clock) {
           guarded.add(atom);
           guarded.add(ImpliedBounds.atMost(clock, lastClock(stretch, atom)));
         } else {
@@ -246,7 +263,6 @@ public final class StretchGuards {
     if (!mayBeFactless(body)) {
       return Optional.empty();
     }
-    List<Literal> context = concat(rule.body(), body).stream().distinct().toList();
     var guarded = new ArrayList<Literal>();
     for (Literal literal : body) {
       if (needs.timeless(literal)) {
@@ -256,8 +272,7 @@ public final class StretchGuards {
       } else if (literal instanceof Literal.Atom inserts) {
         guarded.add(inserts);
         if (stamps.isExact(inserts.relation())) {
-          guarded.addAll(
-              areOver(context, stamps.settling(inserts), Variables.of(inserts), stretch));
+          guarded.addAll(areOver(stamps.settling(inserts), Variables.of(inserts), stretch));
         }
       } else if (literal instanceof Literal.Aggregate fold && isThreshold(fold, rule, analysis)) {
         if (factless(rule, fold.body(), stretch).orElse(null) instanceof List<Literal> members) {
@@ -269,30 +284,22 @@ public final class StretchGuards {
         }
       } else if (literal instanceof Literal.Point point) {
         guarded.add(point);
-        guarded.addAll(areOver(context, needs.need(point), point.outer(), stretch));
+        guarded.addAll(areOver(needs.need(point), point.outer(), stretch));
       }
     }
     return Optional.of(List.copyOf(guarded));
   }
 
   private List<Literal> areOver(
-      List<Literal> body, List<Wait> waits, Collection<Term.Variable> given, Stretch stretch) {
+      List<Wait> waits, Collection<Term.Variable> given, Stretch stretch) {
     long until = stretch.factlessUntil();
     return until == Time.FOR_EVER
         ? List.of()
-        : waits.stream()
-            .map(
-                wait ->
-                    tests.noLaterIf(
-                        deadlines.isNotMoved(body, wait, given, stretch.passedOver()),
-                        wait,
-                        given,
-                        until))
-            .toList();
+        : waits.stream().map(wait -> tests.noLater(wait, given, until)).toList();
   }
 
   /** A late fact belongs to the version in whose stretch its event was. */
-  private Optional<Term> clockOf(Literal.Atom atom) {
+  static Optional<Term> clockOf(Literal.Atom atom, Program program) {
     int column = LookBackAnalysis.clockOf(program.relation(atom.relation()));
     return column < 0
         ? Optional.empty()

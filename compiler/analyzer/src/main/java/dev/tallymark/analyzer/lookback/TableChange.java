@@ -1,18 +1,65 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Program;
-import dev.tallymark.seal.Time;
+import dev.tallymark.language.core.Term;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * The tables in which a version differs from the one before.
+ * The tables of a version, and those of the next.
  *
- * @param nextTables their names, as {@link RunScope#tableName} makes them
- * @param latestAnswer evaluates a program that reads only tables, and whose answers are single
- *     times. The old version's tables have their relations' names. It gives {@link Time#NEVER} for
- *     none.
+ * @param changed the static relations whose tables differ
  */
-public record TableChange(List<String> nextTables, ToLongFunction<Program> latestAnswer) {
-  public static final TableChange NONE = new TableChange(List.of(), _ -> Time.NEVER);
+public record TableChange(Set<String> changed, Probe before, Probe after) {
+  /** All tables are empty, and stay so. */
+  public static final TableChange NONE =
+      new TableChange(Set.of(), _ -> Optional.of(List.of()), _ -> Optional.of(List.of()));
+
+  /** Whether the output has the same rules and tables in both versions. */
+  boolean leavesAlone(String output, Analysis old, Analysis next) {
+    return Collections.disjoint(beneath(output, old), changed)
+        && textOf(output, old).equals(textOf(output, next));
+  }
+
+  static List<String> textOf(String output, Analysis version) {
+    return beneath(output, version).stream()
+        .flatMap(relation -> version.needs().dependencies().rules(relation).stream())
+        .map(Printer::print)
+        .sorted()
+        .toList();
+  }
+
+  private static Set<String> beneath(String output, Analysis version) {
+    return version.needs().dependencies().beneath(List.of(output), _ -> false);
+  }
+
+  /** Evaluates a program with one output, which reads only tables, by their relations' names. */
+  @FunctionalInterface
+  public interface Probe {
+    /**
+     * Each value is a string, or the bits of a number. Empty if it takes too much work or memory.
+     */
+    Optional<List<List<Object>>> answers(Program program);
+
+    default Optional<List<List<Term>>> rows(Program program) {
+      List<Column> columns = program.relation(program.outputs().getFirst()).columns();
+      return answers(program).map(all -> all.stream().map(row -> constants(columns, row)).toList());
+    }
+
+    private static List<Term> constants(List<Column> columns, List<Object> row) {
+      return IntStream.range(0, columns.size())
+          .<Term>mapToObj(
+              i ->
+                  row.get(i) instanceof Long bits
+                      ? new Term.Numeric(bits, columns.get(i).type())
+                      : new Term.Symbol((String) row.get(i)))
+          .toList();
+    }
+  }
 }

@@ -87,17 +87,6 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
         : Optional.empty();
   }
 
-  boolean isFilteredBy(List<String> tables, Needs needs) {
-    List<String> read =
-        filters.stream()
-            .flatMap(one -> Literals.atoms(one.tests).stream())
-            .map(Literal.Atom::relation)
-            .toList();
-    return tables.stream()
-        .map(RunScope::relationOf)
-        .anyMatch(needs.dependencies().beneath(read, _ -> false)::contains);
-  }
-
   /**
    * The tick by which this window has reported on all the time that the next version's windows
    * skip, since their ticks are up to the dividing clock. {@link Time#NEVER} if no tick after that
@@ -121,11 +110,12 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
     return last > clock ? last : Time.NEVER;
   }
 
+  /** If only the filter changes, {@link MovedDeadlines} compares the ticks that it picks. */
   private boolean isContinuedBy(TickWindow next) {
     return next.period == period
         && next.before > 0
         && next.lag >= lag
-        && (filters.isEmpty() || tests().equals(next.tests()));
+        && (filters.isEmpty() || next.before == before || tests().equals(next.tests()));
   }
 
   private List<String> tests() {

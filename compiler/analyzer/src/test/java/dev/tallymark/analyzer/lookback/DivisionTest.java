@@ -7,8 +7,10 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +89,8 @@ class DivisionTest {
         "on(p, w) :- scan{parcel: p, at: t}, w = start_of(t, DAY). o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
         "on(p, start_of(t, DAY)) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
         "on(p, end_of(t, DAY)) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, t - t % 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "o(to_string(n), w) :- scan{at: t}, w = t - t % 1d, n = count : { scan{at: u}, u - u % 1d = w }.",
         "on(p, t / 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
         "on(p, t / 1d * 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
         "on(p, bucket(t, 1d) + 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
@@ -99,6 +103,25 @@ class DivisionTest {
 
     assertThat(division.clocks()).containsEntry("o", 96 * HOUR - 1);
     assertThat(division.previousUntil()).isEqualTo(AT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "w = hop(t, 3h, 1h), n = count : { scan{depot: d, at: u}, w <= u, u < w + 3h }",
+        "patience(d, h), w = bucket(t + h * 1h, 1d), n = count : { scan{depot: d, at: u}, bucket(u + h * 1h, 1d) = w }",
+        "patience(d, h), w = bucket(t + h * 1h, 1d) - h * 1h, n = count : { scan{depot: d, at: u}, w <= u, u < w + 1d }",
+        "patience(d, h), w = t - (t + h * 1h) % 1d, n = count : { scan{depot: d, at: u}, w <= u, u < w + 1d }"
+      })
+  void windowsThatNoClockKeepsApartAreDividedByTheirColumn(String body) {
+    for (String head : List.of("to_string(n), w", "format_time(w, \"%F %H\"), n")) {
+      ClockBounds rules =
+          bounds("o(%s) :- scan{depot: d, at: t}, %s.".formatted(head, body), hours(2, 5));
+      Division division = between(rules, rules);
+
+      assertThat(division.windowOf("o")).as(head).isPresent();
+      assertThat(division.previousUntil()).isLessThan(AT + 24 * HOUR);
+    }
   }
 
   @Test
@@ -123,7 +146,9 @@ class DivisionTest {
   void aClockIsNeverBelowTheOneBefore() {
     ClockBounds slow = bounds(MISSING.formatted("24h"));
     Division first = between(bounds(MISSING.formatted("1h")), slow);
-    Division second = Division.between(slow, first, slow, TableChange.NONE, AT + HOUR, Time.NEVER);
+    Division second =
+        Division.between(
+            slow, first, slow, TableChange.NONE, AT + HOUR, Time.NEVER, Assertions::fail);
 
     assertThat(second.clocks()).isEqualTo(first.clocks());
     assertThat(second.previousUntil()).isEqualTo(AT + HOUR);
@@ -155,19 +180,9 @@ class DivisionTest {
     assertThat(between(rules, rules).previousUntil()).isEqualTo(AT);
   }
 
-  @Test
-  void rowsWithNoFactGoOnForAsLongAsTheirWaitHasShrunk() {
-    String overdue = "o(p, 0) :- expected(p, x), !{ scan{parcel: p, at: u}, u <= x + %s }.";
-    ClockBounds slow = bounds(overdue.formatted("24h"));
-    ClockBounds quick = bounds(overdue.formatted("10h"));
-
-    assertThat(between(slow, quick).factlessUntil()).isEqualTo(AT + 14 * HOUR);
-    assertThat(between(slow, slow).factlessUntil()).isEqualTo(AT);
-    assertThat(between(quick, slow).factlessUntil()).isEqualTo(AT);
-  }
-
   private static Division between(ClockBounds old, ClockBounds next) {
-    return Division.between(old, Division.NONE, next, TableChange.NONE, AT, Time.NEVER);
+    return Division.between(
+        old, Division.NONE, next, TableChange.NONE, AT, Time.NEVER, Assertions::fail);
   }
 
   private static TableRanges hours(long least, long most) {

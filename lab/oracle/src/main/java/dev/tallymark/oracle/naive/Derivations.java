@@ -98,7 +98,7 @@ public final class Derivations {
         long clock = (Long) row.get(relations.clockColumn(relation));
         return relations.late().arrivals(relation, row, clock, held).stream()
             .map(time -> Derivation.withNoFact(FinalTime.at(time)))
-            .map(Derivation.ofFact(clock, clock, stretch)::and)
+            .map(Derivation.ofFact(clock, clock, stretch, true)::and)
             .collect(Collectors.toCollection(LinkedHashSet::new));
       }
       if (relations.rulesOf(relation).isEmpty()) {
@@ -142,7 +142,7 @@ public final class Derivations {
             ofRow(relation, arguments.stream().map(bindings::get).toList());
         case Subgoal.Tick(long period, String time) -> {
           long tick = (Long) requireNonNull(bindings.get(time));
-          yield Set.of(Derivation.ofFact(tick, tick + period - 1, stretch.forTicks()));
+          yield Set.of(Derivation.ofFact(tick, tick + period - 1, stretch.forTicks(), false));
         }
         case Subgoal.Read read -> waiting(waits.ofPositive(read, new UpperBounds(bindings)));
         case Subgoal.None none -> waiting(waits.of(none, outerOf(turn, bindings)));

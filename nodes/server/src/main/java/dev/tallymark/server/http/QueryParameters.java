@@ -26,7 +26,7 @@ final class QueryParameters {
                   "readers"),
           "POST /v1/programs/:name/versions/:number/restore",
               List.of("start", "force", "local_work", "handover"),
-          "PUT /v1/statics/:name", List.of("from", "header"),
+          "PUT /v1/statics/:name", List.of("from", "header", "handover"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 
   /** Only a name is repeated in the reply, since anything else may be a fact's value. */

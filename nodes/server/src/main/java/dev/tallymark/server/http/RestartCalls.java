@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -179,7 +180,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     RunScope scope = run.startPoint().scope();
     boolean isReplaced =
         run.tenure().until() != Time.FOR_EVER
-            || scope.stretches().values().stream().anyMatch(one -> one.through() != Time.FOR_EVER);
+            || scope.stretches().values().stream().anyMatch(Stretch::ends);
     return !isReplaced && scope.embedded().isEmpty()
         ? adviceOnExpiry
         : "It also reads for the rows that earlier versions were still waiting on. To give those up,"

@@ -67,7 +67,13 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
     StaticTable.Rows rows = rows(text, named(exchange), headerHint(exchange), new TableTimeCheck());
     var request =
-        new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
+        new NewTable(
+            rows,
+            from,
+            exchange.bearer().name(),
+            System.currentTimeMillis(),
+            wallClock,
+            VersionCalls.flag(exchange, "handover", true));
     if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {
       exchange.conditional().requireCurrent();
     }

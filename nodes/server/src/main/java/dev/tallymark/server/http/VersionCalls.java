@@ -59,7 +59,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     return replaces;
   }
 
-  private static boolean flag(Exchange exchange, String name, boolean otherwise) {
+  static boolean flag(Exchange exchange, String name, boolean otherwise) {
     String word = exchange.query(name).orElse(Boolean.toString(otherwise));
     if (!word.equals("true") && !word.equals("false")) {
       throw new Problem(400, "`" + name + "` is `true` or `false`.");

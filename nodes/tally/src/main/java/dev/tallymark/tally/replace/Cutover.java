@@ -72,6 +72,9 @@ final class Cutover {
 
   private record Outlook(RunPlanner.Verdict verdict, List<String> awaitedDepots) {}
 
+  private static final String HOW_TO_ACCEPT =
+      ". To accept the loss of those rows, make this call with `handover=false`";
+
   private static final long POLL_MILLIS = 5_000;
 
   /** Every node replied a moment ago, and answers are being held back meanwhile. */
@@ -476,7 +479,15 @@ final class Cutover {
             switch (verdicts.get(i).verdict) {
               case RunPlanner.Failure(String reason) ->
                   failures.put(programs.get(i).name(), reason);
-              case RunPlanner.Draft(Deployment draft, List<String> itsWarnings) -> {
+              case RunPlanner.Draft(
+                      Deployment draft,
+                      List<String> itsWarnings,
+                      List<String> doubts) -> {
+                if (revision.handover() && !doubts.isEmpty()) {
+                  failures.put(draft.name(), doubts.getFirst() + HOW_TO_ACCEPT);
+                }
+                doubts.forEach(
+                    doubt -> warnings.add("`%s` may lose rows: %s".formatted(draft.name(), doubt)));
                 schedules.add(new Change.Schedule(programs.get(i).id(), draft));
                 warnings.addAll(itsWarnings);
               }
@@ -497,7 +508,7 @@ final class Cutover {
    * worker's thread.
    */
   private Outlook withDepots(Revision.Subject subject, RunPlanner.Verdict verdict, List<Site> off) {
-    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _))) {
+    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _, _))) {
       return new Outlook(verdict, List.of());
     }
     // A run that has yet to catch up in a new lane loses the one that answers for it.

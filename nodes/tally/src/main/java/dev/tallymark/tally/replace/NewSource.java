@@ -205,7 +205,7 @@ public record NewSource(
                 outlasting(program, covered).equals(program.earlierRuns())
                     ? "give those rows up: make this call again with `handover=false`"
                     : "remove it and add the new rules with a `start`"));
-    return new RunPlanner.Draft(program, List.copyOf(warnings));
+    return new RunPlanner.Draft(program, List.copyOf(warnings), draft.doubts());
   }
 
   private ProgramVersion version(ProgramVersion last, long from, SortedMap<String, String> tables) {

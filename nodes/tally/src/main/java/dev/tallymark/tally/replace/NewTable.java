@@ -16,10 +16,20 @@ import java.util.OptionalLong;
  *
  * @param at empty if the fleet is to choose
  * @param wallClock whether event time is the time of day
+ * @param handover false if readers that cannot be shown to lose no row are to take it all the same
  */
 public record NewTable(
-    StaticTable.Rows rows, OptionalLong at, String author, long madeAt, boolean wallClock)
+    StaticTable.Rows rows,
+    OptionalLong at,
+    String author,
+    long madeAt,
+    boolean wallClock,
+    boolean handover)
     implements Revision {
+  public NewTable(
+      StaticTable.Rows rows, OptionalLong at, String author, long madeAt, boolean wallClock) {
+    this(rows, at, author, madeAt, wallClock, true);
+  }
 
   @Override
   public String relation() {

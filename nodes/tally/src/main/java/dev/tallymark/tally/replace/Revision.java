@@ -17,6 +17,9 @@ interface Revision {
   /** The static relation that gets a new table, or nothing. */
   String relation();
 
+  /** False if the caller accepts that rows which are open at the change may be lost. */
+  boolean handover();
+
   /** Whether event time is known to be the time of day. */
   default boolean wallClock() {
     return false;

@@ -62,8 +62,15 @@ final class RunPlanner {
   /** The draft of a program, or why there is none. */
   sealed interface Verdict {}
 
-  /** {@code warnings} are for whoever asked for the change. */
-  record Draft(Deployment program, List<String> warnings) implements Verdict {}
+  /**
+   * @param warnings for whoever asked for the change
+   * @param doubts why it could lose a row, which they must accept
+   */
+  record Draft(Deployment program, List<String> warnings, List<String> doubts) implements Verdict {
+    Draft(Deployment program, List<String> warnings) {
+      this(program, warnings, List.of());
+    }
+  }
 
   record Failure(String reason) implements Verdict {}
 
@@ -108,7 +115,7 @@ final class RunPlanner {
         work,
         verdicts -> {
           switch (verdicts.getFirst()) {
-            case Draft(Deployment draft, _) -> then.accept(draft);
+            case Draft(Deployment draft, _, _) -> then.accept(draft);
             case Failure(String reason) -> otherwise.accept(reason);
           }
         });
@@ -189,8 +196,15 @@ final class RunPlanner {
                   : ", since earlier ones may still be waiting on rows" + wayOut(program)));
     }
     Verdict verdict = planRuns(program, timeline, divider, owing, running, start, fleet);
-    return verdict instanceof Draft(Deployment draft, _)
-        ? new Draft(draft, warnings(program, timeline, isNew, divider))
+    return verdict instanceof Draft(Deployment draft, _, _)
+        ? new Draft(
+            draft,
+            warnings(program, timeline, isNew, divider),
+            timeline.periods().stream()
+                .map(Timeline.Period::version)
+                .filter(isNew.and(version -> version.from() > program.requestedStart().start()))
+                .flatMap(version -> divider.doubtsAbout(version).stream())
+                .toList())
         : verdict;
   }
 
@@ -443,7 +457,7 @@ final class RunPlanner {
               .<Verdict>map(
                   run -> new Draft(run.forDepots().withTenure(period.tenure()), List.of()))
               .orElseGet(() -> newRun(program, divider, period, from, fleet));
-      if (!(verdict instanceof Draft(Deployment run, _))) {
+      if (!(verdict instanceof Draft(Deployment run, _, _))) {
         return verdict;
       }
       runs.add(run);

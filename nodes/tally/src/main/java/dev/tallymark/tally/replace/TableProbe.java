@@ -14,10 +14,10 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 
 /**
@@ -25,13 +25,14 @@ import java.util.function.Function;
  *
  * @param rows of a table, by the name that the program has for it. Empty if it has expired.
  */
-record TableProbe(Function<String, Optional<List<byte[]>>> rows) {
+record TableProbe(Function<String, Optional<List<byte[]>>> rows) implements TableChange.Probe {
+  private static final int MAX_ROWS = 1 << 20;
   private static final long STEPS_PER_SLICE = 100_000;
   private static final long MAX_STEPS = 200_000_000;
   private static final long MAX_STATE_BYTES = 256 << 20;
 
-  /** If the program takes too much work or memory, all that is known is {@link Time#FOR_EVER}. */
-  long latestAnswer(Program program) {
+  @Override
+  public Optional<List<List<Object>>> answers(Program program) {
     Plan plan =
         QuestionPlan.ofProbe(program, new Layout.OneProcess(), StartPoint.BEGINNING, Time.NEVER)
             .orElseThrow()
@@ -42,25 +43,27 @@ record TableProbe(Function<String, Optional<List<byte[]>>> rows) {
     for (Table table : stage.tables()) {
       if (table.relation().kind() instanceof Relation.Static) {
         if (!(rows.apply(table.relation().name()).orElse(null) instanceof List<byte[]> kept)) {
-          return Time.NEVER; // no run can read it either
+          return Optional.of(List.of()); // no run can read it either
         }
         statics.put(table.relation().name(), kept);
       }
     }
-    var latest = new LongAccumulator(Math::max, Time.NEVER);
+    var found = new ArrayList<List<Object>>();
     Engine engine =
         Engines.create(
             new Engine.Setup(plan.schema(), stage, statics, 0),
-            (_, tuple) -> latest.accumulate(Values.number(tuple.values(), 0)));
+            (_, tuple) -> found.add(Values.decode(tuple.values())));
     try {
       while (!engine.run(STEPS_PER_SLICE)) {
-        if (engine.work() > MAX_STEPS || engine.stateBytes() > MAX_STATE_BYTES) {
-          return Time.FOR_EVER;
+        if (engine.work() > MAX_STEPS
+            || engine.stateBytes() > MAX_STATE_BYTES
+            || found.size() > MAX_ROWS) {
+          return Optional.empty();
         }
       }
     } catch (Runaway _) {
-      return Time.FOR_EVER;
+      return Optional.empty();
     }
-    return latest.get();
+    return Optional.of(found);
   }
 }

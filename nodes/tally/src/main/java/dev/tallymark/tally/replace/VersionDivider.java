@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Works out the {@link Division} at each change of one program, and from those what each version's
@@ -49,6 +50,7 @@ public final class VersionDivider {
   private final Revisions revisions;
   private final long firstFact;
   private final Map<Text, Result<Analysis>> analyses = new HashMap<>();
+  private final Map<Long, List<String>> doubts = new HashMap<>();
 
   /** The program sees no fact before {@code firstFact}. */
   public VersionDivider(Genesis genesis, Revisions revisions, long firstFact) {
@@ -95,14 +97,18 @@ public final class VersionDivider {
   /** The scope of a run that gives the version's answers after a time. */
   public RunScope scopeOf(Timeline.Period period, long from, List<String> outputs) {
     ProgramVersion version = period.version();
-    boolean isWhole = version.dividedAt().isEmpty() && period.end().clocks().isEmpty();
+    boolean isWhole =
+        version.dividedAt().isEmpty()
+            && period.end().clocks().isEmpty()
+            && !period.end().endsPreviousByClocks();
+    Division end = withListedDeadlines(period);
     return new RunScope(
         period.tenure().until(),
         version.tables(),
         outputs,
         isWhole
             ? Collections.emptySortedMap()
-            : ask(version, bounds -> bounds.stretches(version.division(), from, period.end())));
+            : ask(version, bounds -> bounds.stretches(version.division(), from, end)));
   }
 
   /**
@@ -156,6 +162,11 @@ public final class VersionDivider {
         timeline.versions().stream().map(one -> made.getOrDefault(one.number(), one)).toList());
   }
 
+  /** Why a row could be lost where this version begins, if its division was worked out here. */
+  List<String> doubtsAbout(ProgramVersion version) {
+    return doubts.getOrDefault(version.from(), List.of());
+  }
+
   /** The outputs for which the version can use no fact after its stretch. */
   List<String> unboundedJoins(Timeline.Period period) {
     return period.end().clocks().isEmpty()
@@ -170,18 +181,37 @@ public final class VersionDivider {
 
   private Division between(ProgramVersion old, ProgramVersion next) {
     ClockBounds later = ask(next, bounds -> bounds);
-    var probe =
-        new TableProbe(
-            name -> tableBounds.rowsOf(old.tables().getOrDefault(name, name), revisions));
-    var tables =
-        new TableChange(
-            next.tables().values().stream()
-                .filter(one -> !old.tables().containsValue(one))
-                .toList(),
-            probe::latestAnswer);
+    Set<String> changed =
+        next.tables().values().stream()
+            .filter(one -> !old.tables().containsValue(one))
+            .map(RunScope::relationOf)
+            .collect(Collectors.toSet());
+    var tables = new TableChange(changed, probeOf(old), probeOf(next));
+    var found = new ArrayList<String>();
+    doubts.put(next.from(), found);
     return ask(
         old,
-        bounds -> Division.between(bounds, old.division(), later, tables, next.from(), firstFact));
+        bounds ->
+            Division.between(
+                bounds, old.division(), later, tables, next.from(), firstFact, found::add));
+  }
+
+  private TableProbe probeOf(ProgramVersion version) {
+    return new TableProbe(
+        name -> tableBounds.rowsOf(version.tables().getOrDefault(name, name), revisions));
+  }
+
+  /** A division of store format 7 names the next tables, and not the deadlines that they move. */
+  private Division withListedDeadlines(Timeline.Period period) {
+    ProgramVersion old = period.version();
+    var tables = new ArrayList<>(old.tables().values());
+    period.end().passedOver().values().forEach(kept -> tables.addAll(kept.nextTables()));
+    if (tables.size() == old.tables().size()) {
+      return period.end();
+    }
+    ProgramVersion next =
+        underTables(old, old.number() + 1, period.replacedAt(), RunScope.byRelation(tables));
+    return period.end().withPassedOver(between(old, next).passedOver());
   }
 
   private <T> T ask(ProgramVersion version, Function<ClockBounds, T> question) {

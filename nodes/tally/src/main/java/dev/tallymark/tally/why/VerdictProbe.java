@@ -39,13 +39,15 @@ final class VerdictProbe {
   /**
    * @param row the values that are given, by column
    * @param inWindows whether to leave out candidates that lie outside their rule's windows
+   * @param byRules whether answers get the relation's own rules, so that guards see their columns
    */
   VerdictProbe(
       Subject subject,
       TickArithmetic ticks,
       String relation,
       Map<Integer, Term> row,
-      boolean inWindows) {
+      boolean inWindows,
+      boolean byRules) {
     this.subject = subject;
     List<Variable> columns = subject.freshColumns(relation);
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
@@ -53,7 +55,7 @@ final class VerdictProbe {
     row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
     askedRow = Subject.join(List.of(asked), given);
     probe = new ProbeProgram(subject);
-    for (List<Literal> body : sourcesOf(asked)) {
+    for (List<Literal> body : byRules ? instances(asked) : sourcesOf(asked)) {
       answers.add(probe.output(columns, Subject.join(body, given)));
     }
     for (Rule rule : subject.rules(relation)) {
@@ -81,7 +83,11 @@ final class VerdictProbe {
             .anyMatch(atom -> atom.relation().equals(asked.relation()));
     return rules.size() < 2 || isRead || !BlindedColumns.anyIn(subject.program().schema())
         ? List.of(List.of(asked))
-        : rules.stream().map(rule -> instance(rule, asked)).toList();
+        : instances(asked);
+  }
+
+  private List<List<Literal>> instances(Literal.Atom asked) {
+    return subject.rules(asked.relation()).stream().map(rule -> instance(rule, asked)).toList();
   }
 
   /** The row as a body. */

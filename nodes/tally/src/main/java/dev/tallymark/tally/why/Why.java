@@ -182,16 +182,18 @@ public final class Why {
     var tree = new ProofTree(subject, ticks);
     List<List<Term>> answers;
     try {
+      RunScope scope = scopeOf(period);
+      Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
+      boolean byWindows = stretch.filter(Stretch::hasWindowGuards).isPresent();
       VerdictProbe probe =
-          probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row, inWindows));
+          probes.compute(
+              () -> new VerdictProbe(subject, ticks, output.name(), row, inWindows, byWindows));
       asked = probe.asked();
       if (!inWindows) {
         // A second try makes the same guesses.
         caller.charge(probes.compute(() -> guessesOf(probe)));
       }
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
-      RunScope scope = scopeOf(period);
-      Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
       Predicate<ProbeRows> isItsOwn =
           rows ->
               stretch.isEmpty()

@@ -110,7 +110,8 @@ public record Versions(
     return stored.source().length()
         + stored.author().length()
         + 10L * (1 + stored.tables().size())
-        + stored.dividedAt().keySet().stream().mapToLong(output -> 10L + output.length()).sum();
+        + stored.dividedAt().keySet().stream().mapToLong(output -> 10L + output.length()).sum()
+        + stored.division().bytesOfDeadlines();
   }
 
   void write(Out out) {

@@ -46,8 +46,17 @@ public final class StaticCommand extends RemoteCommand {
           "The first line is a row. A table of symbols alone needs this or a header, unless it has tabs and its name ends in .facts.")
   private boolean noHeader;
 
+  @Option(
+      names = "--no-handover",
+      description =
+          "Accept that a reader may lose the open rows of which it is unclear what the new table does to them.")
+  private boolean noHandover;
+
   private String query(String file) {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (noHandover) {
+      query.add("handover=false");
+    }
     if (from != null) {
       query.add("from=" + from);
     }

@@ -1,0 +1,74 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.seal.Time;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Finds where to divide a report on windows that no clock keeps apart, such as those that overlap,
+ * or that begin at another time in each zone.
+ */
+record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long clock) {
+  /**
+   * Empty if the output is no report on like windows in both versions, or the clock will do.
+   *
+   * @param earlier the edge with which the old version began
+   * @throws Unproved if a window can span the clock, and nothing tells when the last one ends
+   */
+  Optional<WindowEdge> edge(Optional<WindowEdge> earlier) {
+    var before = new WindowColumns(old.analysis(), output);
+    var after = new WindowColumns(next.analysis(), output);
+    if (!both(version -> !KeptDeadlines.mayLackFacts(output, version.analysis()))) {
+      return Optional.empty();
+    }
+    Map<Integer, Set<String>> later = after.formulas();
+    for (var window : before.formulas().entrySet()) {
+      int column = window.getKey();
+      Set<String> had = window.getValue();
+      Set<String> has = later.getOrDefault(column, Set.of());
+      // A rule for another zone may have come or gone.
+      if (has.isEmpty() || !(has.containsAll(had) || had.containsAll(has))) {
+        continue;
+      }
+      var own = new WindowEdge(column, old.lastWindowFinalBy(output, column, at));
+      var following = new WindowEdge(column, next.lastWindowFinalBy(output, column, at));
+      if ((had.stream().allMatch(before::isAwaited) || endsBy(old, own, at))
+          && (has.stream().allMatch(after::isAwaited) || endsBy(next, following, at))) {
+        long least =
+            earlier
+                .filter(one -> one.column() == column)
+                .map(WindowEdge::last)
+                .orElse(Candidates.NO_TIME);
+        return unlessTheClockWillDo(
+            new WindowEdge(column, Math.max(least, Math.max(own.last(), following.last()))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<WindowEdge> unlessTheClockWillDo(WindowEdge edge) {
+    if (both(
+        version ->
+            endsBy(version, edge, clock)
+                && version.lastWindowWithAFactUpTo(output, edge.column(), clock) <= edge.last())) {
+      return Optional.empty();
+    }
+    if (edge.last() == Time.FOR_EVER
+        || old.lastStamp(output, clock, PassedOver.windowsUpTo(edge)) == Time.FOR_EVER) {
+      throw new Unproved(
+          "nothing bounds the windows of `%s`, so one could get a row from both versions, or from neither"
+              .formatted(output));
+    }
+    return Optional.of(edge);
+  }
+
+  private boolean endsBy(ClockBounds version, WindowEdge edge, long time) {
+    return edge.last() != Time.FOR_EVER && version.latestFactUpTo(output, edge) <= time;
+  }
+
+  private boolean both(Predicate<ClockBounds> test) {
+    return test.test(old) && test.test(next);
+  }
+}
