@@ -1758,7 +1758,8 @@ components:
       properties:
         through: {$ref: '#/components/schemas/Time'}
         already: {$ref: '#/components/schemas/Time'}
-        may_switch_off: {type: boolean, description: 'Only with `ahead`: the catalog and every twin have saved the close.'}
+        saved: {type: boolean, description: 'Only with `ahead`: the catalog and every twin have saved the close.'}
+        may_switch_off: {type: boolean, description: 'Only with `ahead`: the close is saved, and every stream is closed that far.'}
     Close:
       type: object
       required: [through]

@@ -18,3 +18,4 @@
 **Left as it is.** A backlog that keeps coming, and scanners that keep being turned away, still hold the closes. Any bound would refuse punctual scans as late, and raise false alerts (D21). Health now says so.
 
 **Test.** `SlowSiteTest` and `SlowVotersTest`, which sweep delays from 1 ms to 10 s, and three mutants.
+`LastingFaultsTest` draws slow disks, slow lines and one-way cuts for a whole simulated fleet, and fails if work stops while every node says that it serves.

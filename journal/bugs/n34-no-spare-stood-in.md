@@ -8,5 +8,12 @@
 
 **Fix.** Tally nodes answer each of an owner's reports. An owner that hears none for 8 s, and cannot read the catalog either, calls itself unfit, as one with a slow disk does (N31).
 Its partner relieves it once the catalog has answered the partner for 4 s. Without that wait, every site could fail over when the tally nodes come back from an outage.
+An owner that nobody relieves says so in its health after 30 s.
 
 **Test.** `SlowSiteTest.anOwnerWithoutItsUplinkIsReplacedOnce`, and its mutant.
+
+## A spare far behind at the peak
+
+With 64 scanners at a hub's full rate, a failover took 22 s, all of it copying. A spare got 1 MiB for each round trip, and its requests queued behind the scanners' calls.
+It now gets twice what was committed since its last request, up to 8 MiB, and its health is 503 once a copy has lasted 3.5 s (`aSpareWhoseFetchesQueueAtTheOwnerKeepsUpWithAPeak`).
+Turning scanners away for the spare's sake was rejected: one slow spare would then stop the closes. So a spare on a weaker machine can still fall behind.

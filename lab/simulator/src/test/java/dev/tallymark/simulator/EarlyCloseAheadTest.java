@@ -41,7 +41,7 @@ class EarlyCloseAheadTest {
     var fleet = new ScriptedFleet(2, 2, 1);
     fleet.deploy("missing", example("missing"));
     var replies = new ArrayList<Depot.Reply>();
-    var mayGo = new Depot.ClosedAheadReply(new Depot.Closed(72 * HOUR), true);
+    var mayGo = new Depot.ClosedAheadReply(new Depot.Closed(72 * HOUR), true, true);
     for (int step = 0; step < 150 && !replies.contains(mayGo); step++) {
       if (step % 30 == 0) {
         fleet

@@ -309,7 +309,7 @@ final class ScriptedFleet {
     member(site(depot).getLast()).call(node -> node.closeAhead(through, streams, replies::add));
     world.runUntil(() -> !replies.isEmpty(), PATIENCE_MILLIS);
     assertThat(replies)
-        .containsExactly(new Depot.ClosedAheadReply(new Depot.Closed(through), true));
+        .containsExactly(new Depot.ClosedAheadReply(new Depot.Closed(through), true, true));
   }
 
   /** Lets everything happen that can. */

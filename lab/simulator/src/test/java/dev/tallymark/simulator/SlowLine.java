@@ -2,27 +2,29 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.site;
 
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.Envelope;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Delays what passes between one depot and the tally nodes. It loses nothing. */
+/**
+ * Delays what passes between one depot and the tally nodes, or over any other line. It loses
+ * nothing.
+ */
 final class SlowLine {
   private final Set<Envelope> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
   private long millis;
 
   SlowLine(ScriptedFleet fleet, String depot) {
-    List<String> site = site(depot);
-    Predicate<Envelope> isNew =
-        message ->
-            site.contains(message.from()) != site.contains(message.to())
-                && !delayed.contains(message);
-    fleet.world.network().lose(isNew);
-    fleet
-        .world
+    this(fleet.world, m -> site(depot).contains(m.from()) != site(depot).contains(m.to()));
+  }
+
+  SlowLine(World world, Predicate<Envelope> crosses) {
+    Predicate<Envelope> isNew = message -> crosses.test(message) && !delayed.contains(message);
+    world.network().lose(isNew);
+    world
         .network()
         .tap(
             message -> {
@@ -30,7 +32,7 @@ final class SlowLine {
                 var copy =
                     new Envelope(message.from(), message.to(), message.topic(), message.body());
                 delayed.add(copy);
-                fleet.world.after(millis, () -> fleet.world.network().replay(copy));
+                world.after(millis, () -> world.network().replay(copy));
               }
             });
   }

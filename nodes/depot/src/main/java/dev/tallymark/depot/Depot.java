@@ -58,9 +58,9 @@ public interface Depot {
 
   /**
    * The same for a close ahead of the clock. {@code saved}: the catalog and every twin have it on
-   * their disks too, so the depot can be switched off.
+   * their disks too, so the depot can be switched off if {@code everyStream} is closed that far.
    */
-  record ClosedAheadReply(Closed closed, boolean saved) implements Reply {}
+  record ClosedAheadReply(Closed closed, boolean saved, boolean everyStream) implements Reply {}
 
   /** All that the depot keeps for its sources, which is durable on both members. */
   record Sources(SourceState state) implements Reply {}
@@ -100,6 +100,11 @@ public interface Depot {
 
   /** An append was refused for lack of room before it got here, and will be sent again. */
   default void turnedAway() {}
+
+  /** Its health, but for work that is merely overdue. */
+  default Health readiness() {
+    return health();
+  }
 
   void close(long through, List<Integer> streams, Consumer<Reply> done);
 

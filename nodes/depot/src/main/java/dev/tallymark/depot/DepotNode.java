@@ -226,6 +226,15 @@ public final class DepotNode implements Depot {
 
   @Override
   public Health health() {
+    return trouble()
+        .or(() -> owner == null ? Optional.empty() : owner.trouble())
+        .or(() -> site == null ? Optional.empty() : site.member.overdue())
+        .<Health>map(Health.NotServing::new)
+        .orElseGet(Health.Serving::new);
+  }
+
+  @Override
+  public Health readiness() {
     return trouble().<Health>map(Health.NotServing::new).orElseGet(Health.Serving::new);
   }
 
@@ -390,8 +399,7 @@ public final class DepotNode implements Depot {
     Optional<String> trouble() {
       return member
           .trouble()
-          .or(() -> admitted() ? Optional.empty() : Optional.of(Member.NOT_ADMITTED))
-          .or(() -> owner == null ? Optional.empty() : owner.trouble());
+          .or(() -> admitted() ? Optional.empty() : Optional.of(Member.NOT_ADMITTED));
     }
 
     void catalogChanged() {

@@ -302,6 +302,9 @@ final class Owner {
     }
     Intake.Decision decision = intake.close(close.through(), close.streams());
     record(decision);
+    boolean every =
+        Mark.ofStreams(log.marks(), streams.count()).stream()
+            .allMatch(mark -> mark.through() >= close.through());
     lead.whenCommitted(
         () ->
             aheadCloses.publish(
@@ -309,7 +312,8 @@ final class Owner {
                 saved ->
                     done.accept(
                         new Response.Replied(
-                            new Depot.ClosedAheadReply((Depot.Closed) decision.reply(), saved)))));
+                            new Depot.ClosedAheadReply(
+                                (Depot.Closed) decision.reply(), saved, every)))));
   }
 
   private void setClock(Entry.ClockSetting wanted, Consumer<Response> done) {

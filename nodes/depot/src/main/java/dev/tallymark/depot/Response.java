@@ -29,8 +29,8 @@ sealed interface Response {
           out.octet(31).list(lines, (line, o) -> o.natural(line)).signed(latest);
       case Replied(Depot.Closed(long through, long standing)) ->
           out.octet(2).signed(through).signed(standing);
-      case Replied(Depot.ClosedAheadReply(Depot.Closed closed, boolean saved)) ->
-          out.octet(20).signed(closed.through()).signed(closed.standing()).flag(saved);
+      case Replied(Depot.ClosedAheadReply(Depot.Closed closed, boolean saved, boolean every)) ->
+          out.octet(20).signed(closed.through()).signed(closed.standing()).flag(saved).flag(every);
       case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
       case Replied(Depot.ClockState(Entry.ClockSetting setting, long now)) ->
           setting.write(out.octet(9).signed(now));
@@ -55,7 +55,8 @@ sealed interface Response {
       case 2 -> new Replied(new Depot.Closed(in.signed(), in.signed()));
       case 20 ->
           new Replied(
-              new Depot.ClosedAheadReply(new Depot.Closed(in.signed(), in.signed()), in.flag()));
+              new Depot.ClosedAheadReply(
+                  new Depot.Closed(in.signed(), in.signed()), in.flag(), in.flag()));
       case 3 -> new Replied(new Depot.Refused(in.text()));
       case 4 -> new Replied(new Depot.Overloaded());
       case 5 -> new Replied(new Depot.Unavailable(in.text()));

@@ -4,7 +4,10 @@ import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Envelope;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +150,33 @@ class SlowSiteTest {
     rig.world.runUntil(() -> rig.a.node().health().toString().contains("change the pair"), 2000);
     rig.catalog.setDown(true);
     assertScansAreTakenAfterAPause(rig);
+  }
+
+  @Test
+  void aSpareWhoseFetchesQueueAtTheOwnerKeepsUpWithAPeak() {
+    Rig rig = settled(1);
+    var delayed = Collections.newSetFromMap(new IdentityHashMap<Envelope, Boolean>());
+    var _ =
+        rig.world
+            .network()
+            .lose(
+                sent -> {
+                  if (!sent.from().equals(rig.spare().name()) || delayed.contains(sent)) {
+                    return false;
+                  }
+                  var copy = new Envelope(sent.from(), sent.to(), sent.topic(), sent.body());
+                  delayed.add(copy);
+                  rig.world.after(150, () -> rig.world.network().replay(copy));
+                  return true;
+                });
+    for (int i = 0; i < 200; i++) {
+      rig.append(rig.a, scan("x".repeat(200_000), rig.world.wallMillis()));
+      rig.world.run(8);
+    }
+    byte[] last = scan("last", rig.world.wallMillis());
+    rig.append(rig.a, last);
+    rig.world.run(1700);
+    assertThat(rig.copiesOf(List.of(last))).isEqualTo(3);
   }
 
   private static void assertScansAreTakenAfterAPause(Rig rig) {

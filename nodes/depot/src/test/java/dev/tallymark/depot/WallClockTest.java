@@ -186,10 +186,20 @@ class WallClockTest {
     // Without the catalog it is closed all the same, but must not be switched off.
     rig.site.forEach(member -> rig.catalog.setCutOff(member.name(), true));
     assertThat(closeAhead(reopening))
-        .isEqualTo(new Depot.ClosedAheadReply(new Depot.Closed(reopening), false));
+        .isEqualTo(new Depot.ClosedAheadReply(new Depot.Closed(reopening), false, true));
     assertThat(rig.append(rig.a, scan("P1", reopening))).isInstanceOf(Depot.Late.class);
     rig.world.run(70_000);
     assertThat(rig.history.closedThrough()).isGreaterThan(reopening);
+  }
+
+  @Test
+  void aCloseAheadSaysWhetherItLeavesAStreamOpen() {
+    long through = rig.world.wallMillis() + HOUR;
+    for (int stream : List.of(Scans.SCAN_LATE, Scans.SCAN)) {
+      Depot.Reply reply =
+          rig.await(rig.b, (node, done) -> node.closeAhead(through, List.of(stream), done));
+      assertThat(((Depot.ClosedAheadReply) reply).everyStream()).isEqualTo(stream == Scans.SCAN);
+    }
   }
 
   @Test

@@ -258,7 +258,10 @@ final class Berth {
   }
 
   private void tendFiles() {
-    store.files().scrubIfDue();
+    // A checkpoint that is being copied names files that are still to come.
+    if (fetch == null || store.files().hasDamage()) {
+      store.files().scrubIfDue();
+    }
     if (twin != null
         && (store.isDamaged()
             || (store.files().hasDamage() && store.files().hasDamageIn(twin.filesInUse())))) {

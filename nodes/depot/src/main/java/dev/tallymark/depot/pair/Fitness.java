@@ -12,6 +12,8 @@ final class Fitness {
   /** A tally node answers each of an owner's reports. */
   private static final long UPLINK_SILENCE_MILLIS = 8000;
 
+  private static final long LONG_CUT_MILLIS = 30_000;
+
   private final Host host;
   private final Catalog catalog;
   private final Pace syncs = new Pace();
@@ -60,6 +62,10 @@ final class Fitness {
 
   boolean isCutOff() {
     return cutOff;
+  }
+
+  boolean isLongCutOff() {
+    return cutOff && uplink.lasted(LONG_CUT_MILLIS);
   }
 
   boolean hasSlowDisk() {

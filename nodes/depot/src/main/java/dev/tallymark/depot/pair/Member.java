@@ -61,6 +61,8 @@ public final class Member {
   /** Spares are told to fetch once a second, and whenever this much more has been committed. */
   private static final long SPARE_LAG_WEIGHT = 64 << 10;
 
+  private static final long MAX_FETCH_WEIGHT = 8 << 20;
+
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
@@ -323,6 +325,17 @@ public final class Member {
     return Optional.of("reconciling with " + self.partner());
   }
 
+  /** What it has long failed to do, though it takes calls. */
+  public Optional<String> overdue() {
+    if (self.fitness.isLongCutOff()) {
+      return warning();
+    }
+    boolean behind = session instanceof Warm warm && warm.ageMillis() >= IN_STEP_MILLIS;
+    return behind
+        ? Optional.of("a spare that is too far behind %s to step in at once".formatted(owner()))
+        : Optional.empty();
+  }
+
   /** Whether it has been unable to serve for so long that a call should not wait for it. */
   public boolean longOutOfStep() {
     return self.isMember() && outOfStep.lasted(IN_STEP_MILLIS);
@@ -407,9 +420,22 @@ public final class Member {
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
       case Message.Fetch fetch when fetch.session() == Message.NO_SESSION ->
-          CatchUp.serve(self, from.name, fetch, self.log.committed());
+          serveSpare(from, fetch);
       case Message.InSession inSession -> onSessionMessage(from.name, inSession);
     }
+  }
+
+  /**
+   * A spare that got less than was committed during its round trip would fall ever further back.
+   */
+  private void serveSpare(Peers.Peer spare, Message.Fetch fetch) {
+    long weight = 0;
+    if (fetch.from() != spare.fetchedFrom) {
+      weight = Math.min(2 * spare.weightSinceFetch, MAX_FETCH_WEIGHT);
+      spare.fetchedFrom = fetch.from();
+      spare.weightSinceFetch = 0;
+    }
+    CatchUp.serve(self, spare.name, fetch, self.log.committed(), weight);
   }
 
   private void onSessionMessage(String from, Message.InSession message) {
@@ -633,6 +659,7 @@ public final class Member {
 
   private void committed(long weight) {
     listener.committed();
+    peers.all().forEach(peer -> peer.weightSinceFetch += weight);
     spareLagWeight += weight;
     if (spareLagWeight >= SPARE_LAG_WEIGHT) {
       beatSpares();

@@ -14,6 +14,7 @@ final class Warm extends Session {
   }
 
   private final CatchUp catchUp;
+  private final long began = self.host.clock().steadyMillis();
 
   Warm(Self self, String owner, Message.Beat beat, Consumer<Outcome> done) {
     super(self, owner, Message.NO_SESSION);
@@ -30,6 +31,11 @@ final class Warm extends Session {
               }
               done.accept(Outcome.WARM);
             });
+  }
+
+  /** It still lacks something that was committed this long ago. */
+  long ageMillis() {
+    return self.host.clock().steadyMillis() - began;
   }
 
   void start() {

@@ -87,7 +87,7 @@ public final class Api {
     routes.add(
         "POST",
         SNAPSHOT,
-        gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
+        gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::readiness)::take));
     routes.add(
         "GET", "/v1/disclosures", gate.forAdmin(new DisclosureCalls(depot, supervisor)::get));
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));

@@ -389,10 +389,12 @@ final class DepotCalls {
         .<Depot.Reply>await(
             (machines, done) -> machines.role().closeAhead(through, streams, done),
             reply -> {
-              if (!(reply instanceof Depot.ClosedAheadReply(var closed, boolean saved))) {
+              if (!(reply
+                  instanceof Depot.ClosedAheadReply(var closed, boolean saved, boolean every))) {
                 throw problem(reply);
               }
-              exchange.reply(200, json(closed).put("may_switch_off", saved));
+              exchange.reply(
+                  200, json(closed).put("saved", saved).put("may_switch_off", saved && every));
             });
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -42,6 +43,11 @@ public final class TwinFiles {
   private final Set<StoredFile> accused = new HashSet<>();
 
   private final Set<StoredFile> givenUp = new HashSet<>();
+
+  /** By check that is under way: its files, but for those that have been replaced since. */
+  private final Map<Long, Set<StoredFile>> beingChecked = new TreeMap<>();
+
+  private long checks;
   private int urgentChecks;
   private long scrubAt;
 
@@ -110,6 +116,7 @@ public final class TwinFiles {
 
   /** The file has been written again, and has its checksum. */
   void fetched(StoredFile file) {
+    beingChecked.values().forEach(files -> files.remove(file));
     forget(file);
   }
 
@@ -168,12 +175,16 @@ public final class TwinFiles {
   }
 
   private void check(List<StoredFile> files, Runnable done) {
+    long number = checks++;
+    var unchanged = new HashSet<>(files);
+    beingChecked.put(number, unchanged);
     folder.check(
         files,
         failed -> {
+          beingChecked.remove(number);
           int known = damaged.size();
           var unsound = Set.copyOf(failed);
-          files.forEach(file -> note(file, unsound.contains(file)));
+          unchanged.forEach(file -> note(file, unsound.contains(file)));
           if (damaged.size() > known) {
             report();
           }

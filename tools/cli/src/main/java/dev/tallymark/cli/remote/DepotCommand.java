@@ -112,15 +112,19 @@ public final class DepotCommand extends Family {
           sites(fleet, chosen, fleet::asAdminAt),
           site -> closeAhead(site, body),
           "CLOSED THROUGH",
-          closed -> Times.show(closed.get("through").asLong()) + ", and may be switched off");
+          closed ->
+              Times.show(closed.get("through").asLong())
+                  + (closed.get("may_switch_off").asBoolean()
+                      ? ", and may be switched off"
+                      : ", but must stay on: it has other streams open"));
     }
 
     private static ObjectNode closeAhead(Calls site, String body)
         throws IOException, InterruptedException {
       for (int tries = 0; tries < AHEAD_TRIES; tries++) {
         JsonNode reply = site.call("POST", "/v1/close", body);
-        if (reply.path("may_switch_off").asBoolean()) {
-          return closed(reply);
+        if (reply.path("saved").asBoolean()) {
+          return closed(reply).set("may_switch_off", reply.get("may_switch_off"));
         }
       }
       throw new IOException(

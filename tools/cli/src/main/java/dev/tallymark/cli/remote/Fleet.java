@@ -40,6 +40,11 @@ record Fleet(
     return calls(tallies(), tokenOr(file.path("token"), "the admin's"));
   }
 
+  /** An analyst is not shown other teams' programs. */
+  Calls asAdminIfKnown() {
+    return file.has("token") ? asAdmin() : asAnalyst();
+  }
+
   TallyClient subscriber() {
     return new TallyClient(tallies(), analystToken(), patience, trust);
   }

@@ -62,14 +62,16 @@ public final class StatusCommand extends RemoteCommand {
     ArrayNode troubles = report.putArray("troubles");
     var excused = new TreeMap<String, String>();
     if (!tallies.isEmpty()) {
-      Calls tally = fleet.at(tallies).asAnalyst();
+      Calls tally = fleet.at(tallies).asAdminIfKnown();
       JsonNode view = tally.get("/v1/fleet");
       JsonNode roster = view.path("depots");
       view.path("troubles").forEach(troubles::add);
       // This list needs no quorum, which an operator may just have lost.
       JsonNode programs = tally.get("/v1/fleet/programs").path("programs");
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
+      long withheld = programs.valueStream().filter(program -> !program.has("id")).count();
       report.put("depots", roster.size()).put("programs", programs.size());
+      report.put("withheld", withheld);
       summary.row("depots", Table.number(roster.size()) + furthestBehind(roster));
       roster.forEach(
           depot ->
@@ -93,10 +95,11 @@ public final class StatusCommand extends RemoteCommand {
       }
       summary.row(
           "programs",
-          Table.number(programs.size() - suspended.size())
+          Table.number(programs.size() - suspended.size() - withheld)
               + " running, "
               + suspended.size()
-              + " suspended");
+              + " suspended"
+              + (withheld == 0 ? "" : ", " + withheld + " unknown: this token may not read them"));
     }
     Predicate<JsonNode> fine =
         node -> serves(node) || excused.containsKey(node.path("depot").asString(""));

@@ -42,6 +42,15 @@ class StatusTest {
     }
   }
 
+  @Test
+  void aProgramThatIsWithheldIsNotSaidToRun() throws IOException {
+    try (var nodes = new FakeNodes()) {
+      var url = nodes.start(_ -> Reply.ok("{'programs': [{'name': 'a', 'id': 1}, {'name': 'b'}]}"));
+      assertThat(InProcess.run("status", "--url", url, "--token", "t").exits(0))
+          .contains("1 running, 0 suspended, 1 unknown");
+    }
+  }
+
   private static Reply mixed(Request request) {
     return Reply.ok(
         !request.target().equals("/v1/fleet")

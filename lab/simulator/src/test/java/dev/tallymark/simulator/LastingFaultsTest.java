@@ -1,0 +1,203 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.TallyNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each seed draws one fault that never ends: slow disks, slow lines, or a one-way cut. Scans,
+ * closes and changes must go on, unless some node's health says that something is wrong.
+ */
+class LastingFaultsTest {
+  private static final List<Integer> DELAYS = List.of(1, 30, 150, 400, 900, 2000, 5000, 10_000);
+
+  @Test
+  void workNeverStopsWhileEveryNodeSaysThatItServes() {
+    assertThat(
+            IntStream.range(0, 150)
+                .mapToObj(seed -> new Run(seed).verdict())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  private static final class Run {
+    private final int seed;
+    private final World world;
+    private final Fleet fleet;
+    private final List<Machine<Node.AtTally>> tallies = new ArrayList<>();
+    private final List<Machine<Node.AtDepot>> site = new ArrayList<>();
+    private final List<Machine<? extends Node>> machines = new ArrayList<>();
+    private long acked;
+
+    Run(int seed) {
+      this.seed = seed;
+      world = new World(seed);
+      world.setWallMillis(1_800_000_000_000L);
+      fleet = SmallFleet.genesis(ScriptedFleet.SCHEMA, 1, seed % 2, 3, 1).fleet();
+      Supplier<Genesis> genesis =
+          () ->
+              new Genesis(
+                  ScriptedFleet.SCHEMA,
+                  Map.of("route_stop", List.of(), "region", List.of()),
+                  OptionalLong.of(5000),
+                  fleet,
+                  Quotas.DEFAULT);
+      for (String name : fleet.tallies()) {
+        tallies.add(
+            world.add(
+                name,
+                host -> {
+                  Catalog catalog = Catalogs.member(host, genesis.get());
+                  return new Node.AtTally(catalog, new TallyNode(host, genesis.get(), catalog));
+                }));
+      }
+      for (String name : SmallFleet.nodes("d000", seed % 2)) {
+        site.add(
+            world.add(
+                name,
+                host -> {
+                  Catalog catalog = Catalogs.follower(host, genesis.get());
+                  return new Node.AtDepot(catalog, new DepotNode(host, genesis.get(), catalog));
+                }));
+      }
+      machines.addAll(tallies);
+      machines.addAll(site);
+    }
+
+    Optional<String> verdict() {
+      machines.forEach(Machine::start);
+      world.run(10_000);
+      deploy("first");
+      scan();
+      world.run(10_000);
+      String fault = strike();
+      world.run(120_000);
+
+      long began = world.wallMillis();
+      acked = 0;
+      int unwell = 0;
+      for (int look = 0; look < 12; look++) {
+        deploy("second");
+        world.run(10_000);
+        unwell += machines.stream().allMatch(Run::isWell) ? 0 : 1;
+      }
+      boolean changed =
+          tallies.stream()
+              .anyMatch(tally -> tally.node().catalog().current().programs().containsKey("second"));
+      boolean progressed = tallies.stream().allMatch(tally -> progress(tally) > began);
+      return unwell > 6 || (acked > 0 && changed && progressed)
+          ? Optional.empty()
+          : Optional.of(
+              "seed %d, %s: %d scans, changed %b, progressed %b, unwell at %d looks%n"
+                  .formatted(seed, fault, acked, changed, progressed, unwell));
+    }
+
+    private String strike() {
+      List<String> these = some();
+      List<String> those = some();
+      int millis = DELAYS.get(world.random().nextInt(DELAYS.size()));
+      switch (world.random().nextInt(3)) {
+        case 0 -> {
+          these.forEach(
+              name -> requireNonNull(world.machine(name)).disk().setSyncMillis(millis, millis));
+          return "syncs of %d ms at %s".formatted(millis, these);
+        }
+        case 1 -> {
+          new SlowLine(
+                  world,
+                  m ->
+                      !m.from().equals(m.to())
+                          && ((these.contains(m.from()) && those.contains(m.to()))
+                              || (those.contains(m.from()) && these.contains(m.to()))))
+              .setDelay(millis);
+          return "%d ms between %s and %s".formatted(millis, these, those);
+        }
+        default -> {
+          var _ =
+              world
+                  .network()
+                  .lose(
+                      m ->
+                          !m.from().equals(m.to())
+                              && these.contains(m.from())
+                              && those.contains(m.to()));
+          return "a cut from %s to %s".formatted(these, those);
+        }
+      }
+    }
+
+    /** One node, the site, the tally nodes, or all. */
+    private List<String> some() {
+      List<String> all = machines.stream().map(Machine::name).toList();
+      return switch (world.random().nextInt(6)) {
+        case 0 -> all;
+        case 1 -> fleet.tallies();
+        case 2 -> SmallFleet.nodes("d000", seed % 2);
+        default -> List.of(all.get(world.random().nextInt(all.size())));
+      };
+    }
+
+    private void deploy(String name) {
+      var change = new Change.AddProgram(name, ScriptedFleet.QUIET, 0, true);
+      tallies.forEach(tally -> tally.call(node -> node.catalog().propose(change, _ -> {})));
+    }
+
+    private void scan() {
+      for (var machine : site) {
+        byte[] row =
+            Values.encode(
+                List.of(machine.name(), "d000", world.wallMillis(), "r", "arrive", 0L, ""));
+        machine.call(
+            node ->
+                node.depot()
+                    .append(
+                        0,
+                        List.of(row),
+                        false,
+                        reply -> acked += reply instanceof Depot.Acked ? 1 : 0));
+      }
+      world.after(700, this::scan);
+    }
+
+    private long progress(Machine<Node.AtTally> tally) {
+      Deployment program = requireNonNull(tally.node().catalog().current().programs().get("first"));
+      Tally.Subscription subscription =
+          tally.node().tally().subscribe(program, Optional.empty(), () -> {});
+      long through =
+          subscription.poll(Integer.MAX_VALUE).stream()
+              .mapToLong(event -> event instanceof Tally.Progress progress ? progress.through() : 0)
+              .max()
+              .orElse(0);
+      subscription.cancel();
+      return through;
+    }
+
+    private static boolean isWell(Machine<? extends Node> machine) {
+      return Cluster.serves(machine) && machine.node().catalog().trouble().isEmpty();
+    }
+  }
+}
