@@ -265,7 +265,7 @@ broker.session.timeout.ms=4000
         self.producer = Process(run, "producer", (*java, run.root / "Producer.java", address), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True).process
         self.produce(f"topic {stream} {partitions}" for stream, partitions in self.PARTITIONS.items())
         topics = [word for stream in self.PARTITIONS for word in ("--topic", f"{stream}={stream}")]
-        self.source = Process(run, "source", (product / "bin/tallymark", "connect", "kafka-source", "--cluster", run.fleet.dir, "--depot", depot,
+        self.source = Process(run, "source", (product / "bin/tallymark", "connect", "kafka-source", "--time-unit", "ms", "--cluster", run.fleet.dir, "--depot", depot,
                                               "--brokers", address, *topics, "--closes", "marks"))
 
     def produce(self, orders):
@@ -312,9 +312,9 @@ class IngestScanner(Scanner):
         file.write_text("".join(",".join(map(str, row[:len(columns)])) + "\n" for row in [columns, *facts]))
         sent = now()
         if self.rng.random() < 0.5:
-            killed = self.run.fleet.client("ingest", stream, file)
+            killed = self.run.fleet.client("ingest", "--time-unit", "ms", stream, file)
             time.sleep(self.rng.uniform(0.3, 1))
             killed.kill()
-        while (code := self.run.fleet.client("ingest", stream, file).wait()) == 3 and not self.run.given_up.is_set():
+        while (code := self.run.fleet.client("ingest", "--time-unit", "ms", stream, file).wait()) == 3 and not self.run.given_up.is_set():
             pass
         self.run.record.note("ingested", sent=sent, depot=self.depot, stream=stream, facts=facts, exit=code)

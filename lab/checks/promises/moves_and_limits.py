@@ -119,7 +119,7 @@ class MovesAndLimits(SiteFaults):
             columns = [column for column in model.COLUMNS[stream] if column != "weight"]
             (archive / stream / "a.csv").write_text("".join(",".join(map(str, row[:len(columns)])) + "\n" for row in [columns, *rows[::2], *rows[:50]]))
             (archive / stream / "b.json.gz").write_bytes(gzip.compress("".join(json.dumps(dict(zip(columns, row))) + "\n" for row in rows[1::2]).encode()))
-        words, sent = ("ingest", "--history", archive, "--allowance", f"{run.allowance}ms"), now()
+        words, sent = ("ingest", "--time-unit", "ms", "--history", archive, "--allowance", f"{run.allowance}ms"), now()
 
         def counts():
             return self.fleet.call("d000-a", "GET", f"/v1/counts/scan?through={run.begin - DAY_MS}", timeout=1).json
