@@ -40,6 +40,14 @@ public interface Pages {
   /** Its arrays on the heap that are too small to be pages have grown, or shrunk, by so much. */
   default void countSmallArrays(long bytes) {}
 
+  /**
+   * Whether new pages would go to a file, and so much of the heap beside them is a good part of
+   * why.
+   */
+  default boolean isCrowdedBy(long heapBytes) {
+    return false;
+  }
+
   /** The engine has done with a page. One that is dropped gives nothing back. */
   void give(Page page);
 }

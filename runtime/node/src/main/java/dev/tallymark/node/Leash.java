@@ -83,6 +83,10 @@ public final class Leash {
   private final Debt outputDebt;
   private long work;
   private long explainedBytes;
+
+  /** So many stored rows account for some of that. */
+  private long foundInputs;
+
   private long stateBytes;
   private long mostStateBytes;
 
@@ -200,6 +204,17 @@ public final class Leash {
     workDebt.earn(inputs);
     outputDebt.earn(inputs);
     explainedBytes += inputs * STATE_PER_INPUT;
+  }
+
+  /**
+   * Its searches have found rows among those that are stored for it, of which some have since gone.
+   */
+  public void found(long inputs, long stored, long dropped) {
+    workDebt.draw(inputs, stored, dropped);
+    outputDebt.draw(inputs, stored, dropped);
+    long further = Math.clamp(stored - foundInputs, 0, inputs);
+    foundInputs += further;
+    explainedBytes += further * STATE_PER_INPUT;
   }
 
   /** It starts from a checkpoint, with the savings that so much state allows. */

@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
  * For any thread.
  */
 final class Lodging {
+  private static final int CROWDING_PART = 4;
+
   private final Scratch scratch;
   private final long heapBudget;
   private final AtomicLong onHeap = new AtomicLong();
@@ -60,9 +62,7 @@ final class Lodging {
 
     @Override
     public Page take() {
-      if (Math.max(onHeap.get(), allOnHeap.getAsLong()) >= heapBudget
-          && maySpill.getAsBoolean()
-          && scratch.take().orElse(null) instanceof MemorySegment zeros) {
+      if (spills() && scratch.take().orElse(null) instanceof MemorySegment zeros) {
         return spill(zeros);
       }
       heapBytes += Pages.pageBytes();
@@ -77,6 +77,15 @@ final class Lodging {
         movable.put(page, moved);
       }
       return page;
+    }
+
+    private boolean spills() {
+      return Math.max(onHeap.get(), allOnHeap.getAsLong()) >= heapBudget && maySpill.getAsBoolean();
+    }
+
+    @Override
+    public boolean isCrowdedBy(long bytes) {
+      return bytes > heapBudget / CROWDING_PART && spills();
     }
 
     private Page spill(MemorySegment zeros) {

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -10,6 +11,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,9 @@ final class AnswerCalls {
   /** What a depot that has never closed is said to have closed through. */
   private static final long NEVER_CLOSED = -1;
 
+  private static final long POLLED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+  private final Map<Lane, PollRoom> pollRooms = new EnumMap<>(Lane.class);
   private final Supplier<Schema> schema;
   private final Supervisor<Tally> supervisor;
 
@@ -43,7 +48,9 @@ final class AnswerCalls {
     Consumer<Deployment> stream =
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
-          new AnswerStream(session, schema).start(program, cursor);
+          PollRoom room =
+              pollRooms.computeIfAbsent(program.priority(), _ -> new PollRoom(POLLED_BYTES));
+          new AnswerStream(session, schema, room).start(program, cursor);
         };
     cursor.ifPresentOrElse(
         given ->

@@ -26,6 +26,9 @@ final class AnswerStream {
   private final Session<Tally> session;
   private final Exchange exchange;
   private final Supplier<Schema> schema;
+  private final PollRoom room;
+  private final Runnable poll;
+  private long heldBytes;
   private Tally.@Nullable Subscription subscription;
   private AnswerFilter filter = AnswerFilter.ALL;
   private long since;
@@ -38,10 +41,12 @@ final class AnswerStream {
 
   private boolean wokenMeanwhile;
 
-  AnswerStream(Session<Tally> session, Supplier<Schema> schema) {
+  AnswerStream(Session<Tally> session, Supplier<Schema> schema, PollRoom room) {
+    this.room = room;
     this.session = session;
     this.schema = schema;
     exchange = session.exchange();
+    poll = () -> exchange.step(this::pump);
   }
 
   void start(Deployment program, Optional<String> cursor) {
@@ -58,6 +63,7 @@ final class AnswerStream {
             this::wake,
             "Last-Event-ID is not an id that this program sent. It may be of another fleet. Leave it out to start from the first answer.");
     session.whenFinished(subscription::cancel);
+    exchange.whenFinished(() -> exchange.loop().execute(this::leaveRoom));
     exchange.response().putHeader("X-Accel-Buffering", "no").drainHandler(_ -> wake());
     exchange.response().putHeader("Tallymark-Origin", Long.toString(program.origin()));
     exchange.beginStream("text/event-stream; charset=utf-8");
@@ -118,7 +124,7 @@ final class AnswerStream {
       exchange.end();
       return;
     }
-    if (exchange.response().writeQueueFull()) {
+    if (exchange.response().writeQueueFull() || !room.admits(poll)) {
       return;
     }
     List<Tally.Event> events =
@@ -126,8 +132,10 @@ final class AnswerStream {
             .filter(filter::passes)
             .toList();
     if (!events.isEmpty()) {
+      heldBytes = events.stream().mapToLong(Events::heapBytes).sum();
+      room.hold(heldBytes);
       if (events.stream().mapToLong(Events::textBytes).sum() > MAX_BYTES_AT_ONCE) {
-        exchange.holdForReply(events.stream().mapToLong(Events::heapBytes).sum());
+        exchange.holdForReply(heldBytes);
       }
       syncing = true;
       session.<Boolean>await(
@@ -139,6 +147,7 @@ final class AnswerStream {
     syncing = false;
     spoke = true;
     write(schema.get(), events);
+    leaveRoom();
     if (wokenMeanwhile) {
       wokenMeanwhile = false;
       wake();
@@ -164,6 +173,12 @@ final class AnswerStream {
           exchange.response().drainHandler(_ -> wake());
           wake();
         });
+  }
+
+  private void leaveRoom() {
+    long bytes = heldBytes;
+    heldBytes = 0;
+    room.release(poll, bytes);
   }
 
   private void keepAlive() {

@@ -45,8 +45,9 @@ final class QuestionThreads {
   /** Analysts may share a token, so this is generous. It still leaves room for others. */
   private static final int MAX_OPEN_PER_AUTHOR = 192;
 
-  /** An ordinary batch of answers has less, and the number of questions is bounded. */
-  private static final long UNCOUNTED_BYTES = 1 << 20;
+  /** For each question, so that a short answer is never refused. */
+  private static final long UNCOUNTED_BYTES =
+      Math.min(1 << 20, Runtime.getRuntime().maxMemory() / 16 / MAX_OPEN);
 
   private final Genesis genesis;
   private final QuestionCompiler compiler;

@@ -3,14 +3,12 @@ package dev.tallymark.tally.answers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The answers that a subscriber has had ahead of its progress. No time says which they are, and
@@ -20,14 +18,14 @@ final class Ahead {
   /** So that a cursor fits the 8 KiB that proxies commonly allow a header. */
   static final int MAX = 512;
 
-  private record Had(long stamp, long digest) {}
-
   private final MessageDigest sha = sha();
-  private final TreeSet<Had> had =
-      new TreeSet<>(Comparator.comparingLong(Had::stamp).thenComparingLong(Had::digest));
+
+  // In order of stamps and then of digests. They are arrays since a node has thousands of these.
+  private final LongArrayList stamps = new LongArrayList(0);
+  private final LongArrayList digests = new LongArrayList(0);
 
   /** Those that the subscriber came with, and that have not yet been met in this node's log. */
-  private final Set<Long> expected = new HashSet<>();
+  private final LongOpenHashSet expected = new LongOpenHashSet(0);
 
   private final long expectedThrough;
 
@@ -35,10 +33,10 @@ final class Ahead {
   private long forgotten = Time.NEVER;
 
   /** What a cursor named, none of it stamped later than {@code latest}. */
-  Ahead(List<Long> digests, long latest) {
+  Ahead(List<Long> named, long latest) {
     expectedThrough = latest;
-    expected.addAll(digests);
-    digests.forEach(digest -> had.add(new Had(latest, digest)));
+    expected.addAll(named);
+    named.forEach(digest -> remember(latest, digest));
   }
 
   /** False if the subscriber came with it. It has it from now on, either way. */
@@ -49,28 +47,65 @@ final class Ahead {
     }
     long digest = digest(answer);
     boolean isNew = !expected.remove(digest);
-    if (!isNew) {
-      had.remove(new Had(expectedThrough, digest));
+    int place = isNew ? -1 : placeOf(expectedThrough, digest);
+    if (place >= 0) {
+      forget(place, place + 1);
     }
-    if (named && had.add(new Had(stamp, digest)) && had.size() > MAX) {
-      forgotten = Math.max(forgotten, had.removeFirst().stamp);
+    if (named) {
+      remember(stamp, digest);
+    }
+    if (stamps.size() > MAX) {
+      forgotten = Math.max(forgotten, stamps.getLong(0));
+      forget(0, 1);
     }
     return isNew;
   }
 
   /** The digests of all that are stamped later, or of none if some have been forgotten. */
   List<Long> beyond(long progress) {
-    while (!had.isEmpty() && had.first().stamp <= progress) {
-      had.removeFirst();
+    int passed = 0;
+    while (passed < stamps.size() && stamps.getLong(passed) <= progress) {
+      passed++;
     }
+    forget(0, passed);
     if (progress >= expectedThrough) {
       expected.clear();
+      expected.trim();
     }
-    return progress < forgotten ? List.of() : had.stream().map(Had::digest).toList();
+    return progress < forgotten ? List.of() : new LongArrayList(digests);
   }
 
   long latest() {
-    return had.isEmpty() ? Time.NEVER : had.last().stamp;
+    return stamps.isEmpty() ? Time.NEVER : stamps.topLong();
+  }
+
+  private void remember(long stamp, long digest) {
+    int place = placeOf(stamp, digest);
+    if (place < 0) {
+      stamps.add(~place, stamp);
+      digests.add(~place, digest);
+    }
+  }
+
+  private void forget(int from, int to) {
+    stamps.removeElements(from, to);
+    digests.removeElements(from, to);
+  }
+
+  /** If it is absent, the complement of where it belongs. */
+  private int placeOf(long stamp, long digest) {
+    int low = 0;
+    for (int high = stamps.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = Long.compare(stamps.getLong(middle), stamp);
+      order = order != 0 ? order : Long.compare(digests.getLong(middle), digest);
+      if (order == 0) {
+        return middle;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle;
+    }
+    return ~low;
   }
 
   /** Two answers with one digest would lose one, so it must be as good as random. */

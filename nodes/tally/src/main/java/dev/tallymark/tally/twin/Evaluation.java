@@ -259,6 +259,11 @@ final class Evaluation implements InputOwner {
   }
 
   @Override
+  public void found(long rows, long stored, long dropped) {
+    leash.found(rows, stored, dropped);
+  }
+
+  @Override
   public void wake() {
     keeper.rouse(this);
   }

@@ -117,6 +117,14 @@ public final class ArrangedEngine implements Engine {
 
     /** A row has passed the operators, and is handed to the engine. */
     default void passed(byte[] row) {}
+
+    /**
+     * Its searches have found so many more different rows. A wide row counts as several throughout.
+     *
+     * @param stored how many there are to find
+     * @param dropped how many have ceased to be stored since the last call
+     */
+    default void found(long rows, long stored, long dropped) {}
   }
 
   private static final int FUEL_PER_BATCH = 4;
@@ -124,6 +132,9 @@ public final class ArrangedEngine implements Engine {
 
   /** A wide row counts as several. */
   private static final int BYTES_PER_ROW = 64;
+
+  /** So that one slice hands over no more than a few megabytes. */
+  private static final int BYTES_PER_FUEL = 1_024;
 
   /** Copying so much state takes some ten milliseconds. */
   private static final long MAX_TRIAL_BYTES = 1 << 20;
@@ -184,18 +195,20 @@ public final class ArrangedEngine implements Engine {
   private ArrangedInput inputOf(ArrangedRead read, boolean isCopy) {
     Schema schema = wiring.setup.schema();
     ArrangedTable table = requireNonNull(wiring.tables.get(read.relation()));
+    Pages pages = isCopy ? Pages.HEAP : wiring.pages;
     if (read.keyed().isPresent()) {
-      return new RecomputedInput(schema, read, table, batch.limits, wiring.start, listener::passed);
+      return new RecomputedInput(
+          schema, read, table, batch.limits, pages, wiring.start, listener::passed);
     }
     return read.count().isPresent()
-        ? new CountedInput(wiring.setup, read, table, batch.limits, !isCopy)
+        ? new CountedInput(wiring.setup, read, table, batch.limits, pages, !isCopy)
         : new SiftedInput(
             schema,
             read,
             wiring.tables,
             wiring.setup.statics(),
             engine,
-            isCopy ? Pages.HEAP : wiring.pages,
+            pages,
             batch.limits,
             history,
             wallMillis);
@@ -303,11 +316,33 @@ public final class ArrangedEngine implements Engine {
         partOf(whole).filter(part -> handedAll || !part.equals(whole)).ifPresent(engine::advance);
       }
     }
-    return runEngine(fuel) && handedAll && inputs.stream().noneMatch(ArrangedInput::hasNewRows);
+    boolean isDone =
+        runEngine(fuel) && handedAll && inputs.stream().noneMatch(ArrangedInput::hasNewRows);
+    if (isDone) {
+      inputs.forEach(input -> input.table().foundRows().rest());
+    }
+    return isDone;
+  }
+
+  private void tellOfFoundRows() {
+    long found = 0;
+    for (ArrangedInput input : inputs) {
+      found += input.table().foundRows().take();
+    }
+    if (found > 0) {
+      long stored = 0;
+      long dropped = 0;
+      for (ArrangedTable table : wiring.tables.values()) {
+        stored += table.arrangement().rows() * table.foundRows().widest();
+        dropped += table.takeDroppedRows() * table.foundRows().widest();
+      }
+      listener.found(found, stored, dropped);
+    }
   }
 
   private boolean runEngine(long fuel) {
     idle = engine.run(fuel);
+    tellOfFoundRows();
     settle();
     if (idle) {
       inputs.forEach(ArrangedInput::readStatics);
@@ -345,7 +380,7 @@ public final class ArrangedEngine implements Engine {
   /** Says whether the engine should be handed more before it is given a part of the cut. */
   private boolean hand(String relation, Tuple tuple) {
     handedSinceCut += 1 + tuple.values().length / BYTES_PER_ROW;
-    work += FUEL_PER_SURVIVOR;
+    work += FUEL_PER_SURVIVOR + tuple.values().length / BYTES_PER_FUEL;
     engine.receive(relation, tuple);
     return !isPartDue();
   }

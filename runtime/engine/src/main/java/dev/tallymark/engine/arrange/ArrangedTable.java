@@ -13,6 +13,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.key.ClockIndex;
+import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ final class ArrangedTable implements RowSource {
   private final long since;
   private final Out out = new Out();
   private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
+  private final FoundRows foundRows = new FoundRows();
+  private long droppedRows;
   private Arrangement arrangement;
   private int[] columns = {};
   private long skippedBefore = Long.MAX_VALUE;
@@ -61,11 +65,23 @@ final class ArrangedTable implements RowSource {
   void bind(Arrangement other) {
     Invariant.check(other.spec().covers(spec), "an arrangement has all that its readers read");
     arrangement = other;
+    droppedRows = other.droppedRows();
     columns = spec.positionsIn(other.spec());
   }
 
   Arrangement arrangement() {
     return arrangement;
+  }
+
+  FoundRows foundRows() {
+    return foundRows;
+  }
+
+  /** How many rows have left its arrangement since this was last called. */
+  long takeDroppedRows() {
+    long before = droppedRows;
+    droppedRows = arrangement.droppedRows();
+    return droppedRows - before;
   }
 
   /** Those that are told the key of each search. */
@@ -140,6 +156,22 @@ final class ArrangedTable implements RowSource {
     out.clear();
     arrangement.write(position, columns, out);
     return out.toBytes();
+  }
+
+  /** How many of some rows {@link #tuples} should be asked for at once. It is at least one. */
+  int rowsThatFit(IntToLongFunction positions, int count, RowBatch batch) {
+    int fitting = 0;
+    for (long bytes = 0; fitting < count && bytes < batch.limits.batchBytes(); fitting++) {
+      long position = positions.applyAsLong(fitting);
+      for (int column : columns) {
+        if (column != arrangement.keyColumn()
+            && arrangement.hasSymbols(column)
+            && Symbols.isHash(arrangement.get(position, column))) {
+          bytes += arrangement.text(position, column).length;
+        }
+      }
+    }
+    return fitting;
   }
 
   /** Up to a batch of rows, which are fetched together so that their cache misses overlap. */
@@ -319,6 +351,7 @@ final class ArrangedTable implements RowSource {
           arrangement.write(row, column, out);
         }
       }
+      foundRows.add(row, out.size());
       return out.toBytes();
     }
   }

@@ -48,6 +48,7 @@ public final class Arrangement {
 
   private final NextRows nextRows;
   private final ClockPeaks peaks;
+  private long droppedRows;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final SiftFamilies families = new SiftFamilies();
@@ -116,6 +117,11 @@ public final class Arrangement {
     return segments.rows();
   }
 
+  /** Since it was opened. */
+  long droppedRows() {
+    return droppedRows;
+  }
+
   /** That of the write buffer, most of which {@link #flush} frees. */
   public long heapBytes() {
     return table.bufferBytes();
@@ -164,7 +170,9 @@ public final class Arrangement {
 
   /** Drops the oldest segment if its clocks are all earlier than the floor, and says if it did. */
   public boolean dropOldestBelow(long floor) {
+    long before = rows();
     boolean dropped = expiry.dropOldestBelow(floor);
+    droppedRows += before - rows();
     peaks.noteDrop();
     return dropped;
   }

@@ -26,6 +26,11 @@ public record ArrangementLimits(
   public static final ArrangementLimits DEFAULT =
       new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10, 1 << 21);
 
+  /** A batch of rows that are copied to the heap ends once it has so much. */
+  int batchBytes() {
+    return 4 * pieceBytes;
+  }
+
   TableLimits table() {
     return new TableLimits(segmentBits, hotKeyRows);
   }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Cut;
@@ -23,12 +24,19 @@ import org.jspecify.annotations.Nullable;
  * been folded in.
  */
 final class CountedInput extends ArrangedInput {
+  /** A smaller count would keep as much of the heap in its first pages. */
+  private static final long LEAST_MOVED_BYTES = 256 << 10;
+
   private final Engine.Setup setup;
   private final WindowedCount count;
   private final Windows windows;
   private final ArrangementLimits limits;
 
-  private final boolean shares;
+  private final Pages pages;
+
+  /** A counter that may be shared stays on the heap. Any other lies in the program's pages. */
+  private boolean shares;
+
   private WindowTotals totals;
   private WindowCounter counter;
 
@@ -46,17 +54,13 @@ final class CountedInput extends ArrangedInput {
 
   private @Nullable Cut aim;
 
-  CountedInput(
-      Engine.Setup setup, ArrangedRead read, ArrangedTable table, ArrangementLimits limits) {
-    this(setup, read, table, limits, true);
-  }
-
-  /** {@code shares} says whether it may use one counter with other programs. */
+  /** {@code shares} is false for a copy of a program, which is given cuts that do not hold. */
   CountedInput(
       Engine.Setup setup,
       ArrangedRead read,
       ArrangedTable table,
       ArrangementLimits limits,
+      Pages pages,
       boolean shares) {
     super(setup.schema(), read, table);
     this.setup = setup;
@@ -65,7 +69,8 @@ final class CountedInput extends ArrangedInput {
 
     windows = new Windows(count.question().window());
     this.shares = shares;
-    totals = WindowCounter.open(setup, table, read, limits, table.since(), false);
+    this.pages = pages;
+    totals = WindowCounter.open(setup, table, read, limits, table.since(), Optional.of(pages));
     counter = totals.counter();
   }
 
@@ -101,6 +106,11 @@ final class CountedInput extends ArrangedInput {
   }
 
   @Override
+  long pagedBytes() {
+    return shares ? 0 : counter.pagedBytes();
+  }
+
+  @Override
   long pendingTotals() {
     return counter.groups();
   }
@@ -113,7 +123,14 @@ final class CountedInput extends ArrangedInput {
   @Override
   void open() {
     close();
-    totals = WindowCounter.open(setup, table(), read(), limits, floor(), shares);
+    totals =
+        WindowCounter.open(
+            setup,
+            table(),
+            read(),
+            limits,
+            floor(),
+            shares ? Optional.empty() : Optional.of(pages));
     counter = totals.counter();
     queueNewRows();
   }
@@ -131,7 +148,7 @@ final class CountedInput extends ArrangedInput {
   @Override
   void queueNewRows() {
     queued = table().arrangement().head();
-    hasRowsToFold = counter.hasRowsBefore(queued);
+    hasRowsToFold = counter.hasRowsBefore(queued) || mustLeaveTheHeap();
   }
 
   @Override
@@ -153,6 +170,10 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
+    if (hasRowsToFold && mustLeaveTheHeap()) {
+      shares = false;
+      open();
+    }
     if (hasRowsToFold) {
       int folded = counter.foldSome(queued, batch);
       hasRowsToFold = counter.hasRowsBefore(queued);
@@ -171,6 +192,16 @@ final class CountedInput extends ArrangedInput {
         survivors.take(
             count.counted().relation().name(), new Tuple(values.toBytes(), total.end(), need));
     return 0;
+  }
+
+  /**
+   * Each of its readers must then count again, for itself, so a shared one stays unless it is
+   * large.
+   */
+  private boolean mustLeaveTheHeap() {
+    return shares
+        && counter.pagedBytes() > LEAST_MOVED_BYTES
+        && pages.isCrowdedBy(counter.isShared() ? counter.pagedBytes() : Long.MAX_VALUE);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.arrange.KeyedSteps;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Time;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyCache {
   private static final int FUEL_PER_TURN = 1_024;
 
+  /** A wide row fills the cache as several do. */
+  private static final int BYTES_PER_ROW = 512;
+
   /** The rows of a key from one back to another, which is not among them. */
   private static final class Gap {
     final long loaded;
@@ -43,6 +47,7 @@ final class KeyCache {
   private final String source;
   private final ArrangedTable table;
   private final int mostRows;
+  private final PageLoan pages;
 
   /** Hears of each row once, and not when it is loaded again. */
   private final Consumer<byte[]> onNewRow;
@@ -62,9 +67,13 @@ final class KeyCache {
   /** The stretches of their keys' links that have yet to be loaded. */
   private final List<Gap> gaps = new ArrayList<>(0);
 
+  /** Earlier rows that have been found there, and wait to be loaded. */
+  private final LongArrayList wanted = new LongArrayList(0);
+
   private int linksWalked;
   private long floor;
   private boolean running;
+  private boolean loading;
 
   private ArrangedInput.@Nullable Receiver receiver;
 
@@ -75,7 +84,9 @@ final class KeyCache {
       KeyedSteps steps,
       ArrangedTable table,
       int mostRows,
+      Pages pages,
       Consumer<byte[]> onNewRow) {
+    this.pages = new PageLoan(pages);
     setup = new Engine.Setup(schema, steps.own(), Map.of(), Time.NEVER);
     source =
         steps.own().tables().stream()
@@ -102,7 +113,7 @@ final class KeyCache {
       clear();
     }
     if (engine == null) {
-      engine = Engines.create(setup, this::send);
+      engine = Engines.create(setup, this::send, pages);
     }
     Arrangement rows = table.arrangement();
     for (int i = 0; i < batch.rows.size; i++) {
@@ -120,14 +131,12 @@ final class KeyCache {
   /** Works a little on the rows that were added last. */
   void work(RowBatch batch, ArrangedInput.Receiver to) {
     Engine steps = requireNonNull(engine);
-    if (!running && !loadEarlierRows(batch)) {
-      // The arrangement keeps a row until the engine has settled past it.
-      newRows.removeIf(row -> row < table.arrangement().tail());
-      give(newRows, batch).forEach(row -> onNewRow.accept(row.values()));
-      newRows.clear();
+    if (!running) {
+      loading = loadEarlierRows(batch);
+      if (!loading) {
+        give(newRows, batch).forEach(row -> onNewRow.accept(row.values()));
+      }
     }
-
-    boolean loading = !newRows.isEmpty();
     receiver = loading ? null : to;
 
     long workBefore = steps.work();
@@ -139,16 +148,22 @@ final class KeyCache {
 
   void clear() {
     engine = null;
+    pages.giveAllBack();
     keys.clear();
     rowsTaken = 0;
     debt = 0;
     newRows.clear();
     gaps.clear();
+    wanted.clear();
     running = false;
   }
 
   long bytes() {
     return engine == null ? 0 : engine.stateBytes() + 2L * Long.BYTES * keys.size();
+  }
+
+  long pagedBytes() {
+    return engine == null ? 0 : engine.stateBytes() - engine.unpagedBytes();
   }
 
   long undefinedResults() {
@@ -159,11 +174,12 @@ final class KeyCache {
   private boolean loadEarlierRows(RowBatch batch) {
     Arrangement rows = table.arrangement();
     int hot = batch.limits.hotKeyRows();
-    var wanted = new LongArrayList();
+
     int walked = 0;
     Predicate<Gap> isFilled = gap -> gap.next <= gap.loaded || gap.next < rows.tail();
     gaps.removeIf(isFilled);
-    while (!gaps.isEmpty() && walked + gaps.size() <= batch.limits.batchRows()) {
+    boolean hasSomeLeft = !wanted.isEmpty();
+    while (!hasSomeLeft && !gaps.isEmpty() && walked + gaps.size() <= batch.limits.batchRows()) {
       for (Gap gap : gaps) {
         batch.prefetched += rows.touch(gap.next);
       }
@@ -180,12 +196,17 @@ final class KeyCache {
     }
     var _ = give(wanted, batch);
     batch.work += (long) walked * RowBatch.VALUES_PER_FUEL;
-    return walked > 0;
+    return hasSomeLeft || walked > 0;
   }
 
+  /** Takes the first of some rows out of their list, and gives them to the engine. */
   private List<Tuple> give(LongArrayList positions, RowBatch batch) {
-    List<Tuple> given = table.tuples(positions, batch);
-    rowsTaken += given.size();
+    // The arrangement keeps a row until the engine has settled past it.
+    positions.removeIf(row -> row < table.arrangement().tail());
+    int count = table.rowsThatFit(positions::getLong, positions.size(), batch);
+    List<Tuple> given = table.tuples(LongArrayList.wrap(positions.elements(), count), batch);
+    positions.removeElements(0, count);
+    given.forEach(row -> rowsTaken += 1 + row.values().length / BYTES_PER_ROW);
     given.forEach(row -> requireNonNull(engine).receive(source, row));
     return given;
   }

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.KeyedSteps;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.Due;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
 import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
@@ -66,11 +67,12 @@ final class RecomputedInput extends ArrangedInput {
       ArrangedRead read,
       ArrangedTable table,
       ArrangementLimits limits,
+      Pages pages,
       long start,
       Consumer<byte[]> onNewRow) {
     super(schema, read, table);
     steps = read.keyed().orElseThrow();
-    cache = new KeyCache(schema, steps, table, limits.rowsPerPartialCut(), onNewRow);
+    cache = new KeyCache(schema, steps, table, limits.rowsPerPartialCut(), pages, onNewRow);
     this.start = steps.onlyAnswers() ? start : Time.NEVER;
   }
 
@@ -211,6 +213,11 @@ final class RecomputedInput extends ArrangedInput {
   @Override
   long bytes() {
     return cache.bytes() + (recentKeys == null ? 0 : recentKeys.bytes());
+  }
+
+  @Override
+  long pagedBytes() {
+    return cache.pagedBytes();
   }
 
   @Override

@@ -17,7 +17,6 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.row.Segment;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -231,15 +230,22 @@ final class RowMembers {
     } catch (ArithmeticException _) {
       return findByEngineAlone(segment, row, window, words, mayAsk);
     }
-    Verdict verdict = recall(window.verdictsByInputs, name, segment.start() + row, mayAsk);
-    return verdict == null ? List.of() : verdict.outcomes;
+    List<Outcome> known = window.verdictOn(name);
+    if (known == null && mayAsk) {
+      long named = name;
+      ask(segment.start() + row, given -> window.noteVerdict(named, given.outcomes));
+    }
+    return known == null ? List.of() : known;
   }
 
   private List<Outcome> findByEngineAlone(
       Segment segment, int row, CountedWindow window, long[] words, boolean mayAsk) {
     long position = segment.start() + row;
-    Verdict verdict = recall(window.verdictsByPosition, position, position, mayAsk);
+    Verdict verdict = window.verdictsByPosition.get(position);
     if (verdict == null) {
+      if (mayAsk) {
+        ask(position, given -> window.verdictsByPosition.put(position, given));
+      }
       return List.of();
     }
     for (int value = 0; value < verdict.values.size(); value++) {
@@ -251,21 +257,16 @@ final class RowMembers {
     return verdict.outcomes;
   }
 
-  private @Nullable Verdict recall(
-      Long2ObjectOpenHashMap<Verdict> verdicts, long name, long position, boolean mayAsk) {
-    Verdict verdict = verdicts.get(name);
-    if (verdict == null && mayAsk) {
-      if (engine == null) {
-        engine =
-            Engines.create(
-                setup,
-                (send, tuple) ->
-                    (send == 0 ? members : awaited).add(ByteBuffer.wrap(tuple.values())));
-      }
-      engine.receive(source, new Tuple(rows.apply(position), 0, Need.NOTHING));
-      asked = given -> verdicts.put(name, given);
+  private void ask(long position, Consumer<Verdict> then) {
+    if (engine == null) {
+      engine =
+          Engines.create(
+              setup,
+              (send, tuple) ->
+                  (send == 0 ? members : awaited).add(ByteBuffer.wrap(tuple.values())));
     }
-    return verdict;
+    engine.receive(source, new Tuple(rows.apply(position), 0, Need.NOTHING));
+    asked = then;
   }
 
   private Verdict takeVerdict(CountedWindow window) {

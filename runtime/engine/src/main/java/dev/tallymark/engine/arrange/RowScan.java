@@ -16,20 +16,30 @@ public final class RowScan {
   /** Consecutive rows of one segment. */
   private record Batch(long start, int count) {}
 
+  /** The first rows of a batch. */
+  private record Encoded(Out rows, int count) {}
+
   private final Arrangement rows;
-  private final int batchRows;
+  private final ArrangementLimits limits;
+  private int batchRows;
+  private boolean areWide;
   private long position;
 
   public RowScan(Arrangement rows) {
     this.rows = rows;
-    batchRows = rows.context().limits.batchRows();
+    limits = rows.context().limits;
+    batchRows = limits.batchRows();
   }
 
-  /** At most so many rows, as {@link Arrangement#append} takes them. Empty if it has had all. */
+  /**
+   * At most so many rows, and fewer if they are wide, as {@link Arrangement#append} takes them.
+   * Empty if it has had all.
+   */
   public byte[] next(int count) {
     var batches = new ArrayList<Batch>();
     position = Math.max(position, rows.tail());
-    for (int left = count; left > 0 && position < rows.head(); ) {
+    for (int left = areWide ? Math.min(count, batchRows) : count;
+        left > 0 && position < rows.head(); ) {
       int rest = rows.segmentAt(position).size() - rows.rowOf(position);
       int taken = Math.min(rest, Math.min(left, batchRows));
       if (taken > 0) {
@@ -40,14 +50,22 @@ public final class RowScan {
         position = rows.segmentEnd(position);
       }
     }
-    byte[][] encoded = new byte[batches.size()][];
+    Encoded[] encoded = new Encoded[batches.size()];
     rows.context().workers.run(encoded.length, (i, _) -> encoded[i] = encode(batches.get(i)));
-    var out = new Out(Stream.of(encoded).mapToInt(some -> some.length).sum());
-    Stream.of(encoded).forEach(out::raw);
+    var out = new Out(Stream.of(encoded).mapToInt(some -> some.rows.size()).sum());
+    for (int i = 0; i < encoded.length; i++) {
+      out.raw(encoded[i].rows.toBytes());
+      areWide = encoded[i].count < batches.get(i).count;
+      batchRows = Math.min(limits.batchRows(), 2 * (areWide ? encoded[i].count : batchRows));
+      if (areWide) {
+        position = batches.get(i).start + encoded[i].count;
+        break;
+      }
+    }
     return out.toBytes();
   }
 
-  private byte[] encode(Batch batch) {
+  private Encoded encode(Batch batch) {
     Segment segment = rows.segmentAt(batch.start);
     int first = rows.rowOf(batch.start);
     long[][] words = new long[rows.spec().width()][];
@@ -57,7 +75,8 @@ public final class RowScan {
     }
     KeyProbe keys = rows.findTexts(words[rows.keyColumn()]);
     var out = new Out(batch.count * words.length * Long.BYTES);
-    for (int row = 0; row < batch.count; row++) {
+    int row = 0;
+    for (; row < batch.count && out.size() < limits.batchBytes(); row++) {
       for (int column = 0; column < words.length; column++) {
         long word = words[column][row];
         if (column == rows.keyColumn()) {
@@ -69,6 +88,6 @@ public final class RowScan {
         }
       }
     }
-    return out.toBytes();
+    return new Encoded(out, row);
   }
 }

@@ -288,6 +288,7 @@ final class SiftedInput extends ArrangedInput {
         next.siftNext(
             batch,
             through,
+            table,
             summary == null ? positions::add : summary.before(positions::add, batch));
     boolean wantsMore = true;
     for (Tuple row : table.tuples(positions, batch)) {

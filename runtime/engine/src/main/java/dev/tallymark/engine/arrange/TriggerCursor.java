@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -223,7 +224,7 @@ final class TriggerCursor {
    *
    * @return how many rows it sifted
    */
-  int siftNext(RowBatch batch, long through, LongConsumer survivors) {
+  int siftNext(RowBatch batch, long through, ArrangedTable table, LongConsumer survivors) {
     Range range = current != null ? current : begin(through);
     long end = range.end;
     int sifted = 0;
@@ -240,8 +241,14 @@ final class TriggerCursor {
       int looked = range.listed == null ? (int) (end - position) : batch.rows.size;
       sifted = looked - keepBetween(batch, range.from, limit);
       sieve.sift(batch);
-      for (int i = 0; i < batch.rows.size; i++) {
-        survivors.accept(batch.positions[batch.rows.slots[i]]);
+      IntToLongFunction passed = i -> batch.positions[batch.rows.slots[i]];
+      int fitting = table.rowsThatFit(passed, batch.rows.size, batch);
+      if (fitting < batch.rows.size) {
+        end = passed.applyAsLong(fitting);
+        sifted = range.listed == null ? Math.min(sifted, (int) (end - position)) : fitting;
+      }
+      for (int i = 0; i < fitting; i++) {
+        survivors.accept(passed.applyAsLong(i));
       }
     }
     rowsSinceHelp += end - position;

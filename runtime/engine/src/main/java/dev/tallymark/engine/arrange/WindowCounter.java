@@ -6,23 +6,23 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
 import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.engine.arrange.RowMembers.Outcome;
+import dev.tallymark.engine.store.Rows;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.storage.key.ClockIndex;
 import dev.tallymark.storage.row.Segment;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +38,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowCounter {
 
-  private static final int BYTES_PER_GROUP = 40;
+  /** Whether a row gives a member that no earlier one has given. */
+  private enum Novelty {
+    NEW,
+    OLD,
+    NOT_YET_KNOWN
+  }
+
+  /** How far it has come with a row that takes several turns, since its key has many. */
+  private record Unfinished(long row, int outcomesDone, ClockIndex.Entry lastRead) {}
 
   private final Arrangement rows;
   private final RowMembers.Compiled question;
   private final RowMembers members;
   private final Windows windowing;
   private final int mostLinks;
+  private final int rowsATurn;
+  private final Pages pages;
   private final int clockColumn;
 
   /** Which of the question's values names the depot that a total waits for, or -1. */
@@ -79,13 +89,18 @@ final class WindowCounter {
 
   private long groups;
   private long windowBytes;
+  private long pagedBytes;
+  private @Nullable Unfinished unfinished;
 
   private WindowCounter(
       Engine.Setup setup,
       ArrangedTable table,
       ArrangedRead read,
       ArrangementLimits limits,
+      Pages pages,
       long from) {
+    this.pages = pages;
+    rowsATurn = limits.rowsPerPartialCut();
     WindowedCount count = read.count().orElseThrow();
     sieve =
         new TriggerFilter(read, read.triggers(), Map.of(read.relation(), table), setup.statics())
@@ -108,7 +123,7 @@ final class WindowCounter {
   /**
    * The totals of the rows from a clock on. They must be {@linkplain #close closed}.
    *
-   * @param shares false for a copy of a program, which is given cuts that do not hold.
+   * @param own where a counter that is not to be shared keeps its state
    */
   static WindowTotals open(
       Engine.Setup setup,
@@ -116,10 +131,10 @@ final class WindowCounter {
       ArrangedRead read,
       ArrangementLimits limits,
       long from,
-      boolean shares) {
+      Optional<Pages> own) {
     WindowedCount count = read.count().orElseThrow();
     var question = RowMembers.Compiled.of(count.question(), table);
-    boolean shared = shares && question.mayBeShared();
+    boolean shared = own.isEmpty() && question.mayBeShared();
     List<WindowCounter> offered = shared ? table.arrangement().counters() : new ArrayList<>();
 
     synchronized (offered) {
@@ -130,7 +145,7 @@ final class WindowCounter {
           }
         }
       }
-      offered.add(new WindowCounter(setup, table, read, limits, from));
+      offered.add(new WindowCounter(setup, table, read, limits, own.orElse(Pages.HEAP), from));
       return offered.getLast().addReader(from);
     }
   }
@@ -157,8 +172,16 @@ final class WindowCounter {
 
   /** Each reader's share. */
   synchronized long bytes() {
-    long all = groups * BYTES_PER_GROUP + windowBytes + members.bytes();
-    return all / Math.max(1, readers.size());
+    return (windowBytes + members.bytes()) / Math.max(1, readers.size());
+  }
+
+  /** The part of all readers' bytes that lies in pages. */
+  synchronized long pagedBytes() {
+    return pagedBytes;
+  }
+
+  synchronized boolean isShared() {
+    return readers.size() > 1;
   }
 
   synchronized long undefinedResults() {
@@ -227,13 +250,9 @@ final class WindowCounter {
   }
 
   private void release(Partition partition) {
-    groups -= partition.counts.size();
-    partition.counts.clear();
-    partition.counts.trim();
-    partition.positions.clear();
-    partition.positions.trim();
-    partition.outcomes.clear();
-    partition.outcomes.trimToSize();
+    groups -= partition.groups;
+    partition.window.release(partition);
+    reweigh(partition.window);
   }
 
   /** Forgets the windows that every reader has passed. No row will be folded into those. */
@@ -245,6 +264,8 @@ final class WindowCounter {
       CountedWindow spent = windows.pollFirstEntry().getValue();
       spent.ordered.forEach(this::release);
       windowBytes -= spent.bytes();
+      pagedBytes -= spent.pagedBytes();
+      spent.close();
       recent = null;
     }
   }
@@ -256,12 +277,15 @@ final class WindowCounter {
         forgetSpentWindows();
         if (readers.isEmpty()) {
           rows.counters().remove(this);
+          windows.values().forEach(CountedWindow::close);
+          windows.clear();
+          recent = null;
         }
       }
     }
   }
 
-  /** Says whether it is done with the row. If not, an engine needs more turns for it. */
+  /** Says whether it is done with the row. If not, that takes more turns. */
   private boolean fold(Segment segment, long at, int index, long clock, RowBatch batch) {
     int row = rows.rowOf(at);
     if (clock < from) {
@@ -273,72 +297,87 @@ final class WindowCounter {
       return false;
     }
     batch.work += 1 + outcomes.size();
-    for (int i = 0; i < outcomes.size(); i++) {
+    unfinished = unfinished != null && unfinished.row == at ? unfinished : null;
+    for (int i = unfinished == null ? 0 : unfinished.outcomesDone; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       // A moved window is counted again when a partition falls due, so each depot must have one.
       Partition partition = partitionOf(window, outcome, segment, row);
-      if (!hasMoved(window) && isNew(outcome, at, clock, window, batch)) {
-        add(partition, nameOf(outcome, words, question.groupValues(), window), outcome, at);
+      Novelty novelty =
+          hasMoved(window) ? Novelty.OLD : noveltyOf(outcome, at, clock, window, batch);
+      if (novelty == Novelty.NOT_YET_KNOWN) {
+        if (!listMembers(at, i, window, batch)) {
+          return false;
+        }
+        novelty = noveltyOf(outcome, at, clock, window, batch);
+      }
+      if (novelty == Novelty.NEW && !partition.isOut) {
+        long group = nameOf(outcome, words, question.groupValues(), window);
+        groups += window.add(partition, group, words[words.length - 1], outcome, at) ? 1 : 0;
       }
     }
     return true;
   }
 
-  /** Whether no earlier row of its key has given this member. */
-  private boolean isNew(
+  /** It is not known if the row's key has too many links, and its members have yet to be listed. */
+  private Novelty noveltyOf(
       Outcome outcome, long at, long clock, CountedWindow window, RowBatch batch) {
     int memberValues = words.length - 1;
-    LongOpenHashSet seen = window.crowdedKeys.isEmpty() ? null : window.crowdedKeys.get(keyAt(at));
+    if (window.crowdedKeys.size() > 0 && window.crowdedKeys.find(keyAt(at), 0) != Rows.NONE) {
+      return window.crowdedMembers.add(keyAt(at), nameOf(outcome, words, memberValues, window))
+          ? Novelty.NEW
+          : Novelty.OLD;
+    }
     int links = 0;
     for (long earlier = rows.previous(at);
-        seen == null && earlier >= window.firstPosition;
+        earlier >= window.firstPosition;
         earlier = rows.previous(earlier)) {
       batch.work++;
       if (++links > mostLinks) {
-        LongList near = rowsNear(at, window);
-        batch.work += near.size();
-        seen = membersOf(near, at, window);
-        window.crowdedKeys.put(keyAt(at), seen);
-        window.crowdedMembers += seen.size();
+        return Novelty.NOT_YET_KNOWN;
       } else if ((!membersHaveClocks || rows.get(earlier, clockColumn) == clock)
           && outcomesOf(earlier, window).contains(outcome)
           && Arrays.equals(words, 0, memberValues, earlierWords, 0, memberValues)) {
-        return false;
+        return Novelty.OLD;
       }
     }
-    boolean isNew = seen == null || seen.add(nameOf(outcome, words, memberValues, window));
-    window.crowdedMembers += isNew && seen != null ? 1 : 0;
-    return isNew;
+    return Novelty.NEW;
   }
 
-  /** Some rows of a row's key, with all the earlier ones in its window among them. */
-  private LongList rowsNear(long at, CountedWindow window) {
-    var near = new LongArrayList();
-    if (rows.isHot(keyAt(at))) {
-      var first = new ClockIndex.Entry(keyAt(at), window.start, Arrangement.NONE);
-      rows.hotRows()
-          .after(first, window.end, Integer.MAX_VALUE)
-          .forEach(entry -> near.add(entry.position()));
-      return near;
+  /**
+   * Notes some of the members that the earlier rows of a row's key have given. True after the last.
+   */
+  private boolean listMembers(long at, int outcomesDone, CountedWindow window, RowBatch batch) {
+    long key = keyAt(at);
+    if (rows.isHot(key)) {
+      ClockIndex.Entry last =
+          unfinished == null
+              ? new ClockIndex.Entry(key, window.start, Arrangement.NONE)
+              : unfinished.lastRead;
+      List<ClockIndex.Entry> some = rows.hotRows().after(last, window.end, rowsATurn);
+      some.forEach(entry -> noteMembers(entry.position(), at, window, batch));
+      if (some.size() == rowsATurn) {
+        unfinished = new Unfinished(at, outcomesDone, some.getLast());
+        return false;
+      }
+    } else {
+      for (long row = rows.previous(at); row >= window.firstPosition; row = rows.previous(row)) {
+        noteMembers(row, at, window, batch);
+      }
     }
-    for (long row = rows.previous(at); row >= window.firstPosition; row = rows.previous(row)) {
-      near.add(row);
-    }
-    return near;
+    var _ = window.crowdedKeys.add(key, 0);
+    return true;
   }
 
-  /** Of those rows that come before {@code at} and are in the window. */
-  private LongOpenHashSet membersOf(LongList near, long at, CountedWindow window) {
-    var names = new LongOpenHashSet();
-    near.longStream()
-        .filter(row -> window.firstPosition <= row && row < at)
-        .forEach(
-            row ->
-                outcomesOf(row, window)
-                    .forEach(
-                        outcome ->
-                            names.add(nameOf(outcome, earlierWords, words.length - 1, window))));
-    return names;
+  /** Those of a row of the same key, if it comes before {@code at} and is in the window. */
+  private void noteMembers(long row, long at, CountedWindow window, RowBatch batch) {
+    batch.work++;
+    if (window.firstPosition <= row && row < at) {
+      for (Outcome outcome : outcomesOf(row, window)) {
+        var _ =
+            window.crowdedMembers.add(
+                keyAt(at), nameOf(outcome, earlierWords, words.length - 1, window));
+      }
+    }
   }
 
   /** Of the members that an earlier row has given to the window. It sets the earlier words. */
@@ -358,23 +397,6 @@ final class WindowCounter {
           value == 0 && question.inputs().isEmpty() ? values[0] : window.pair(name, values[value]);
     }
     return name;
-  }
-
-  private void add(Partition partition, long group, Outcome outcome, long at) {
-    if (partition.groups == null) {
-      return;
-    }
-    long weight = words[words.length - 1];
-    int index = partition.groups.getOrDefault(group, -1);
-    if (index < 0) {
-      partition.groups.put(group, partition.counts.size());
-      partition.counts.add(weight);
-      partition.positions.add(at);
-      partition.outcomes.add(outcome);
-      groups++;
-    } else {
-      partition.counts.set(index, partition.counts.getLong(index) + weight);
-    }
   }
 
   private Partition partitionOf(CountedWindow window, Outcome outcome, Segment segment, int row) {
@@ -400,13 +422,24 @@ final class WindowCounter {
       reweighRecent();
       recent =
           windows.computeIfAbsent(
-              windowing.start(clock), start -> new CountedWindow(start, windowing.end(start), at));
+              windowing.start(clock),
+              start -> new CountedWindow(start, windowing.end(start), at, pages));
     }
     return recent;
   }
 
   private void reweighRecent() {
-    windowBytes += recent == null ? 0 : recent.reweigh();
+    if (recent != null) {
+      reweigh(recent);
+    }
+  }
+
+  private void reweigh(CountedWindow window) {
+    windowBytes -= window.bytes();
+    pagedBytes -= window.pagedBytes();
+    window.reweigh();
+    windowBytes += window.bytes();
+    pagedBytes += window.pagedBytes();
   }
 
   private long keyAt(long at) {

@@ -2,8 +2,10 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
+import dev.tallymark.engine.store.Rows;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Invariant;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -31,7 +33,7 @@ final class WindowTotals {
 
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
 
-  /** How many totals of the first due partition have been given. */
+  /** The last total that has been given of the first due partition, if any has. */
   private int taken;
 
   /** It wants nothing of the windows that end before this time. */
@@ -117,16 +119,12 @@ final class WindowTotals {
   Total takeTotal() {
     synchronized (counter) {
       Partition next = due.element();
-      next.groups = null;
-      var total =
-          new Total(
-              next.positions.getLong(taken),
-              next.outcomes.get(taken).labels(),
-              next.counts.getLong(taken),
-              next.window.end,
-              next.owners);
-      if (++taken == next.counts.size()) {
-        taken = 0;
+      next.isOut = true;
+      taken = taken == Rows.NONE ? next.first : next.window.after(taken);
+      Invariant.check(taken != Rows.NONE, "a partition that is due has a total");
+      Total total = next.window.total(next, taken);
+      if (next.window.after(taken) == Rows.NONE) {
+        taken = Rows.NONE;
         given.computeIfAbsent(next.window.end, _ -> new BitSet()).set(next.number);
         counter.releaseIfSpent(due.remove());
       }

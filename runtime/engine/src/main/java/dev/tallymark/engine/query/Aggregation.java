@@ -16,6 +16,8 @@ final class Aggregation extends Level {
   private static final int WORTH_REMEMBERING = 4;
   private static final int MOST_REMEMBERED = 1 << 18;
 
+  private static final int BYTES_REMEMBERED = 128;
+
   private final Machine machine;
   private final Query body;
   private final Accumulator accumulator;
@@ -137,7 +139,8 @@ final class Aggregation extends Level {
 
   private void remember(OptionalLong value) {
     if (work > WORTH_REMEMBERING) {
-      if (memo.size() == MOST_REMEMBERED) {
+      if (memo.size() == MOST_REMEMBERED
+          || machine.pages().isCrowdedBy((long) BYTES_REMEMBERED * memo.size())) {
         memo.clear();
       }
       memo.put(group.copy(), value);

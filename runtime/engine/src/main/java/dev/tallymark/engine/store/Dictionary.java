@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Numbers byte strings, and forgets those that a sweep finds unmarked. Numbers are used again. */
-final class Dictionary {
+public final class Dictionary {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -38,14 +38,14 @@ final class Dictionary {
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
 
-  Dictionary(Pages pages) {
+  public Dictionary(Pages pages) {
     slots = new Slots(true, pages);
     texts = new Words(pages);
     large = new LongTexts(pages);
   }
 
   /** The text has at least eight bytes. */
-  int intern(byte[] text, int from, int length) {
+  public int intern(byte[] text, int from, int length) {
     int id =
         length > Spelling.LONGEST
             ? internLarge(text, from, length)
@@ -127,12 +127,12 @@ final class Dictionary {
     return true;
   }
 
-  long bytes() {
+  public long bytes() {
     return textBytes + large.bytes() + slots.bytes();
   }
 
   /** Some of the long texts, and the marks of a collection. */
-  long unpagedBytes() {
+  public long unpagedBytes() {
     return large.unpagedBytes() + end / Byte.SIZE;
   }
 

@@ -9,6 +9,8 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Page;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
@@ -27,7 +29,8 @@ class CountedInputTest {
   private static final Schema SCHEMA =
       Language.schema(
               new Source(
-                  "schema", ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)"))
+                  "schema",
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, address: symbol)"))
           .orElseThrow();
 
   private static final String PARCELS_BY_WINDOW =
@@ -127,6 +130,85 @@ class CountedInputTest {
   }
 
   @Test
+  void noStepReadsAllTheStoredRowsOfAHotKey() {
+    CountedInput input = inputOf(PARCELS_BY_DEPOT);
+    LongStream.range(0, 200_000)
+        .forEach(
+            row ->
+                input
+                    .table()
+                    .arrangement()
+                    .append(Values.encode(List.of("NOREAD", "d" + row % 50, row % 10))));
+    input.queueNewRows();
+    while (input.hasRowsDue()) {
+      long before = batch.work;
+      var _ = input.siftNext(batch, (_, _) -> true);
+      assertThat(batch.work - before).isLessThan(20_000);
+    }
+
+    input.aimAt(
+        Cut.level(new Roster(LongStream.range(0, 50).mapToObj(n -> "d" + n).toList()), 1, 9));
+    assertThat(totalsOf(input)).hasSize(50).containsOnly(1L);
+  }
+
+  @Test
+  void aSharedCountThatCrowdsTheHeapMovesToEachReadersPages() {
+    var taken = new long[1];
+    var crowded =
+        new Pages() {
+          @Override
+          public Page take() {
+            taken[0] += Pages.pageBytes();
+            return Pages.HEAP.take();
+          }
+
+          @Override
+          public void give(Page page) {
+            taken[0] -= Pages.pageBytes();
+          }
+
+          @Override
+          public boolean isCrowdedBy(long heapBytes) {
+            return heapBytes > 1 << 20;
+          }
+        };
+    String byName =
+        """
+    .decl seen(p: symbol, a: symbol, w: time)
+    seen(p, a, w) :- scan{parcel: p, at: t, address: a}, w = bucket(t, 1d).
+    .decl out(a: symbol, w: time, n: number)
+    .output out
+    out(a, w, n) :- seen(_, a, w), n = count : { seen(_, a, w) }.""";
+    CountedInput closed = inputOf(byName);
+    closed.close();
+    Arrangement rows = closed.table().arrangement();
+    List<CountedInput> inputs =
+        List.of(inputOf(byName, _ -> rows, crowded), inputOf(byName, _ -> rows, crowded));
+    for (long at = 0; at < 100_000; at++) {
+      rows.append(
+          Values.encode(
+              List.of(
+                  "p" + at,
+                  at,
+                  at + " Long Acre, London",
+                  "q" + at,
+                  at,
+                  at + " Long Acre, London")));
+      if (at % 1_000 == 999) {
+        inputs.forEach(input -> assertThat(totalsOf(input)).isEmpty());
+      }
+    }
+    assertThat(inputs).allMatch(input -> input.bytes() - input.pagedBytes() < input.bytes() / 50);
+    assertThat(taken[0]).isGreaterThan(2 * 100_000 * 40);
+
+    for (CountedInput input : inputs) {
+      input.aimAt(Cut.level(new Roster(List.of("d0")), 1, 86_400_000));
+      assertThat(totalsOf(input)).hasSize(100_000).allMatch(count -> count.equals(2L));
+    }
+    assertThat(taken[0]).isZero();
+  }
+
+  @Test
   void equalCountsAreFoldedOnceAndEachProgramTakesTheTotalsUnderItsOwnCut() {
     CountedInput first = inputOf(PARCELS_BY_WINDOW);
     CountedInput second = beside(first);
@@ -174,6 +256,11 @@ class CountedInputTest {
   }
 
   private static CountedInput inputOf(String program, Function<ArrangedRead, Arrangement> choice) {
+    return inputOf(program, choice, Pages.HEAP);
+  }
+
+  private static CountedInput inputOf(
+      String program, Function<ArrangedRead, Arrangement> choice, Pages pages) {
     var layout = new Layout.Fleet(1, LocalWork.ON_SHARDS);
     Stage stage =
         Compiler.compile(SCHEMA, new Source("p", program), layout).orElseThrow().stages().get(1);
@@ -182,7 +269,8 @@ class CountedInputTest {
     Arrangement rows = choice.apply(read);
     var setup = new Engine.Setup(SCHEMA, stage, Map.of(), 0);
     var input =
-        new CountedInput(setup, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
+        new CountedInput(
+            setup, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits, pages, true);
     input.open();
     return input;
   }

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
@@ -124,7 +125,7 @@ class RecomputedInputTest {
 
   private RecomputedInput startingAt(long start) {
     var table = new ArrangedTable(SCHEMA, read.spec(), 0, rows);
-    var input = new RecomputedInput(SCHEMA, read, table, LIMITS, start, _ -> {});
+    var input = new RecomputedInput(SCHEMA, read, table, LIMITS, Pages.HEAP, start, _ -> {});
     input.open();
     return input;
   }

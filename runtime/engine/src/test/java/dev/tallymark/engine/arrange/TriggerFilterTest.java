@@ -155,7 +155,12 @@ class TriggerFilterTest {
     var cursor = new TriggerCursor(rows, lone, 0);
     cursor.queueNewRows(0);
     while (cursor.hasRowsThrough(Time.FOR_EVER)) {
-      var _ = cursor.siftNext(batch, Time.FOR_EVER, survivors::add);
+      var _ =
+          cursor.siftNext(
+              batch,
+              Time.FOR_EVER,
+              new ArrangedTable(SCHEMA, rows.spec(), 0, rows),
+              survivors::add);
       cursor.offerNextRows(10_000, offer -> offer.run(helpers, () -> false));
     }
 
@@ -198,7 +203,12 @@ class TriggerFilterTest {
     var cursor = new TriggerCursor(rows, filter, 0);
     cursor.queueNewRows(0);
     while (cursor.hasRowsThrough(Time.FOR_EVER)) {
-      var _ = cursor.siftNext(batch, Time.FOR_EVER, survivors::add);
+      var _ =
+          cursor.siftNext(
+              batch,
+              Time.FOR_EVER,
+              new ArrangedTable(SCHEMA, rows.spec(), 0, rows),
+              survivors::add);
     }
     return List.copyOf(survivors);
   }

@@ -137,6 +137,8 @@ public final class Jvm {
   private static List<String> g1(int mostCollectors, int pauseMillis) {
     int collectors = Math.min(mostCollectors, Runtime.getRuntime().availableProcessors());
     return List.of(
+        // The optimizing compiler of JDK 25 can crash after escape analysis (JDK-8376104).
+        "-XX:-DoEscapeAnalysis",
         "-XX:+UseG1GC",
         "-Xms64m",
         "-XX:MaxGCPauseMillis=" + pauseMillis,

@@ -147,6 +147,44 @@ class LongRepliesIT {
     tally.insist("DELETE", "/v1/programs/bells", "").is(204);
   }
 
+  @Test
+  void aBurstOfAnswersForManySubscribersEndsNoNode() throws Exception {
+    String source =
+        ".decl o(n: number, s: symbol)\n.output o\no(n, \"%s\") :- scan{parcel: \"burst\"}, n = range(0, 300)."
+            .formatted("x".repeat(900));
+    tally
+        .as(cluster.adminToken())
+        .insist("PUT", "/v1/programs/burst?priority=critical", source)
+        .is(201);
+    URI url = URI.create(tally.url());
+    String call =
+        "GET /v1/programs/burst/answers HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
+    var sockets = new ArrayList<Socket>();
+    try (Subscriber subscriber = tally.subscribe("burst")) {
+      for (int i = 0; i < 1_500; i++) {
+        var socket = new Socket(url.getHost(), url.getPort());
+        sockets.add(socket);
+        socket.setSoTimeout(120_000);
+        socket.getOutputStream().write(call.formatted(tally.token()).getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+      }
+      cluster
+          .node("d000-a")
+          .insist("POST", "/v1/facts/scan", Cluster.scan("burst", "d000", 600))
+          .is(200);
+      Shell.eventually("the burst", () -> subscriber.answers().size() == 300 || !tally.listens());
+      for (Socket socket : sockets) {
+        assertThat(socket.getInputStream().readNBytes(2_000)).asString(UTF_8).contains("xxxx");
+        socket.close();
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    tally.as(cluster.adminToken()).insist("DELETE", "/v1/programs/burst", "").is(204);
+  }
+
   /** A reply that is made whole on the node's first thread would have its length. */
   @Test
   void aLongListOfVersionsIsWrittenInPieces() throws Exception {
