@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
 
 /**
  * The plan of a one-off question.
@@ -91,31 +90,35 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   }
 
   private static StartPoint kept(Analysis analysis, StartPoint asked, long expiredThrough) {
-    if (expiredThrough == Time.NEVER || firstRead(analysis, asked) > expiredThrough) {
+    if (expiredThrough == Time.NEVER) {
       return asked;
     }
-    LongFunction<StartPoint> at = start -> new StartPoint(start, asked.since(), asked.scope());
-    long tooEarly = Math.max(asked.start(), expiredThrough);
-    long start = tooEarly;
+    StartPoint narrow = FirstFact.narrow(analysis, asked);
+    if (firstRead(analysis, narrow, asked.start()) > expiredThrough) {
+      return asked;
+    }
+    long start = Math.max(asked.start(), expiredThrough);
+    // Where the last step would have ended, had it only made up for the shortfall.
+    long least = start;
     for (long leastStep = 1; start <= LookBack.LAST_CLOCK; leastStep *= GROWTH) {
-      long first = firstRead(analysis, at.apply(start));
+      long first = firstRead(analysis, narrow, start);
       if (first > expiredThrough) {
-        // The first step is exact for a window of a fixed length. Buckets need more.
-        for (int i = 0; leastStep > GROWTH && i < HALVINGS; i++) {
-          long middle = tooEarly + (start - tooEarly) / 2;
-          if (firstRead(analysis, at.apply(middle)) > expiredThrough) {
+        for (int i = 0; least < start && i < HALVINGS; i++) {
+          long middle = least + (start - least) / 2;
+          if (firstRead(analysis, narrow, middle) > expiredThrough) {
             start = middle;
           } else {
-            tooEarly = middle;
+            least = middle + 1;
           }
         }
-        return at.apply(start);
+        return new StartPoint(start, asked.since(), asked.scope());
       }
       if (first <= asked.firstFact()) {
         break;
       }
-      tooEarly = start;
-      start += Math.max(expiredThrough + 1 - first, leastStep);
+      // That is exact for a window of a fixed length. Buckets need longer steps.
+      least = start + expiredThrough + 1 - first;
+      start = Math.max(least, start + leastStep);
     }
     // It reads everything. If it waits for nothing, then fewer facts give only true answers.
     return analysis.points().stream().noneMatch(Analysis.Waits.class::isInstance)
@@ -123,8 +126,8 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         : asked;
   }
 
-  private static long firstRead(Analysis analysis, StartPoint startPoint) {
-    return RestrictedProgram.of(analysis, FirstFact.narrow(analysis, startPoint))
+  private static long firstRead(Analysis analysis, StartPoint facts, long start) {
+    return RestrictedProgram.of(analysis, new StartPoint(start, facts.since(), facts.scope()))
         .lookBack()
         .earliest();
   }
