@@ -12,3 +12,4 @@
 **Tried first.** Judging the relations from the bottom up would have changed which member of a recursion is met first, and so some plans. And the prover bounds `a - b` only by constants on each: it must be asked for `a` with `b` known.
 
 **Left.** Such a state is still refused as `blinded-mixed` if it is read under a negation, as in `!held(p) @ t`, since a token then meets the list inside braces. `SeededStateTest` has that as a known bug.
+After an expiry, `why` of `lost.dl` with the parcel alone gets `too-large`: the probe with a start passes the compiler's budget. The whole row works. `WhyAfterExpiryTest` has that as a known bug.

@@ -18,6 +18,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
@@ -67,6 +68,9 @@ final class QuestionFleet implements Caller {
 
   /** How many plans have been made for questions that were no lookups. */
   int deployablePlans;
+
+  /** Whether the compiler has only as many steps as a real node gives a question. */
+  boolean hasBudget;
 
   /** If not, every question is deployed. */
   boolean allowsLookups = true;
@@ -298,7 +302,10 @@ final class QuestionFleet implements Caller {
 
   @Override
   public <T> T compute(Source source, Supplier<Result<T>> passes) {
-    Result<T> result = passes.get();
+    Result<T> result =
+        hasBudget
+            ? new CompileBudget(3 * CompileBudget.STEPS, () -> {}).limit(source, passes)
+            : passes.get();
     return result.value().orElseThrow(() -> new QuestionFailed(result.diagnostics()));
   }
 

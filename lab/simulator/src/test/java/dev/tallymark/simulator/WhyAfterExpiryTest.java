@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -42,6 +43,7 @@ class WhyAfterExpiryTest {
 
   @Test
   void aRecentRowIsRefuted() {
+    fleet.hasBudget = true;
     Map<String, Object> row =
         Map.of("parcel", "P", "depot", "d000", "last_seen", 100 * DAY, "due", 101 * DAY);
     assertThat(fleet.why(lost, "lost", row).verdict()).isEqualTo(Verdict.REFUTED);
@@ -50,6 +52,13 @@ class WhyAfterExpiryTest {
   @Test
   void soIsARecentParcel() {
     assertThat(fleet.why(lost, "lost", Map.of("parcel", "P")).verdict()).isEqualTo(Verdict.REFUTED);
+  }
+
+  @Test
+  @KnownBug("too complex to plan")
+  void thatFitsTheCompilersBudget() {
+    fleet.hasBudget = true;
+    assertThatCode(this::soIsARecentParcel).doesNotThrowAnyException();
   }
 
   @Test
