@@ -1,6 +1,6 @@
 # A time in another unit is refused
 
-The depot's clock no longer counts as evidence: see [W37](bugs/w37-files-were-misread-in-silence.md).
+The depot's clock no longer counts as evidence: see [W37](bugs/w37-files-were-misread-in-silence.md). [Fewer other times](bugs/w37-stray-dates-vouched-for-seconds.md) do, too.
 
 **Problem.** An archive with Unix seconds was filed under January 1970, and `ingest --history` then handed the depot to the clock, which closed over the rows' true time. They could never be loaded again.
 But a fleet under a manual clock really does use small times, and day 21 of such a clock is the same number as January 2027 in seconds. Second 46 is a spreadsheet's date.

@@ -36,7 +36,7 @@ public final class RecordTimeCheck {
   }
 
   private void require(Consumer<TimeUnitCheck> show) throws BadInput {
-    var check = new TimeUnitCheck();
+    var check = TimeUnitCheck.ofStream(wallClock);
     if (reached > 0) {
       check.vouchBy(reached);
     }

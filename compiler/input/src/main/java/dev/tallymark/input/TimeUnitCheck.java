@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -36,7 +37,10 @@ public final class TimeUnitCheck {
   private static final long SECOND = 1000;
   private static final long HOUR = 3600 * SECOND;
   private static final long DAY_SECONDS = 86_400;
-  private static final long FIRST_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+
+  /** Clocks that are reset begin in 2000 by local time, or with GPS in August 1999. */
+  private static final long FIRST_DAY = LocalDate.of(1999, 8, 1).toEpochDay();
+
   private static final long LAST_DAY = LocalDate.of(2049, 12, 31).toEpochDay();
   private static final long SPREADSHEET_DAY_ZERO = LocalDate.of(1899, 12, 30).toEpochDay();
   private static final String SPELL_IT = "Write it as in 2027-01-04T09:30:00Z";
@@ -76,19 +80,33 @@ public final class TimeUnitCheck {
   private final Set<Reading> readingsOfRound = new HashSet<>();
 
   private final Function<Reading, String> advice;
+  private final LongPredicate vouches;
+  private final boolean excusesSmall;
 
-  /** For the rows of streams. */
-  public TimeUnitCheck() {
-    this(reading -> reading.advice + ", or give --time-unit ms if it is right");
+  /** For the rows of streams. In real time, a clock in 1970 is broken and vouches for nothing. */
+  public static TimeUnitCheck ofStream(boolean realTime) {
+    return new TimeUnitCheck(
+        reading -> reading.advice + ", or give --time-unit ms if it is right",
+        _ -> !realTime,
+        true);
   }
 
-  /** For one column of a table, which may also hold lengths of time. */
+  /**
+   * For one column of a table, which may hold round lengths of time. Any other number may be a date
+   * in the same unit as the doubtful ones, or that unit's "never".
+   */
   static TimeUnitCheck ofTableColumn() {
-    return new TimeUnitCheck(_ -> SPELL_IT + ", or put `ms` after it if it is right");
+    return new TimeUnitCheck(
+        _ -> SPELL_IT + ", or put `ms` after it if it is right",
+        time -> excuseFor(time) == Excuse.ROUND,
+        false);
   }
 
-  private TimeUnitCheck(Function<Reading, String> advice) {
+  private TimeUnitCheck(
+      Function<Reading, String> advice, LongPredicate vouches, boolean excusesSmall) {
     this.advice = advice;
+    this.vouches = vouches;
+    this.excusesSmall = excusesSmall;
   }
 
   /** One unit is given for all files and columns, and some of them may be in another. */
@@ -122,7 +140,8 @@ public final class TimeUnitCheck {
         && !noteDoubt(time, field, line)
         && canVouch
         && time > 0
-        && time < SMALL_BELOW) {
+        && time < SMALL_BELOW
+        && vouches.test(time)) {
       vouchBy(time);
     }
   }
@@ -152,7 +171,10 @@ public final class TimeUnitCheck {
     return switch (excuse) {
       case NONE -> false;
       case ROUND -> plainlySmall > 0 || readingsOfRound.size() > 1;
-      case SMALL -> 10 * plainlySmall >= doubtful && 3 * greatestPlainlySmall >= greatestDoubtful;
+      case SMALL ->
+          excusesSmall
+              && 10 * plainlySmall >= doubtful
+              && 3 * greatestPlainlySmall >= greatestDoubtful;
     };
   }
 

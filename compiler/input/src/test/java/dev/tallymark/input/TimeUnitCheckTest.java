@@ -42,6 +42,11 @@ class TimeUnitCheckTest {
   }
 
   @Test
+  void aScannerThatBeganAgainIn2000VouchesForNothing() {
+    assertThat(verdict(SECONDS, 946_681_207)).contains("line 1", "seconds");
+  }
+
+  @Test
   void aClockOfZeroVouchesForNothing() {
     assertThat(verdict(0, SECONDS)).contains("line 2", "seconds");
     assertThat(verdict(0, 1000 * SECONDS)).isEmpty();
@@ -49,7 +54,7 @@ class TimeUnitCheckTest {
 
   private static String verdict(long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
-    var check = new TimeUnitCheck();
+    var check = TimeUnitCheck.ofStream(false);
     for (int i = 0; i < times.length; i++) {
       check.see(new Row(i + 1, new Object[] {times[i]}), fields, 0);
     }

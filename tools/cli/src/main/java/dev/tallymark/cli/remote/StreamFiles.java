@@ -48,7 +48,12 @@ final class StreamFiles {
    * {@code columns} are as {@code GET /v1/schema} lists them. Rows may name only {@code depots}.
    */
   StreamFiles(
-      String stream, JsonNode columns, Fields.Newest newest, Options options, Set<String> depots) {
+      String stream,
+      JsonNode columns,
+      Fields.Newest newest,
+      Options options,
+      Set<String> depots,
+      boolean realTime) {
     this.options = options;
     this.depots = depots;
     List<Field> known = Field.listOf(columns);
@@ -67,7 +72,7 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
-    units = new TimeUnitCheck();
+    units = TimeUnitCheck.ofStream(realTime);
   }
 
   /** Unlike a pipe. */

@@ -114,13 +114,15 @@ class IngestTest {
     byte[] bytes = file.toByteArray();
     Path archive = write("archive/scan/a.gz", "");
     Files.write(archive, bytes);
-    loadHistory(this::depot).exits(0);
+    ingest(this::depot, "--history", temp.resolve("archive"), "--time-unit", "ms").exits(0);
     assertThat(stored).hasSize(533);
 
     stored.clear();
     bytes[lastMember] = 0;
     Files.write(archive, bytes);
-    assertThat(loadHistory(this::depot).exits(2)).contains("damaged");
+    assertThat(
+            ingest(this::depot, "--history", temp.resolve("archive"), "--time-unit", "ms").exits(2))
+        .contains("damaged");
     assertThat(stored).isEmpty();
   }
 
@@ -222,6 +224,19 @@ class IngestTest {
     assertThat(stored).isEmpty();
     ingest(closedIn1970, "scan", file, "--time-unit", "ms").exits(0);
     assertThat(stored).singleElement().asString().endsWith(seconds + "}");
+  }
+
+  @Test
+  void noStrayClockVouchesForSecondsInRealTime() throws Exception {
+    Path file = write("archive/scan/a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n");
+    FakeNodes.Script wall =
+        request ->
+            request.target().equals("/v1/schema")
+                ? Reply.ok(SCHEMA.formatted("'fleet_clock': 'wall',", ""))
+                : depot(request);
+    assertThat(ingest(wall, "scan", file).exits(1)).contains("looks like seconds");
+    assertThat(loadHistory(this::depot).exits(1)).contains("looks like seconds");
+    assertThat(stored).isEmpty();
   }
 
   /** It hears of the column {@code weight} only when it asks the catalog. */
