@@ -2,12 +2,14 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.ShortSums;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Case;
@@ -67,6 +69,7 @@ class RandomQuestionsTest {
   void askGivesTheAnswersThatAProgressCovers() {
     forEachSeed(Trial::ask);
     assertThat(outcomes.get("answers")).isGreaterThan((int) SEEDS / 2);
+    assertThat(outcomes.getOrDefault("short sums", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
   }
 
   /** The bounds that end this program once made the compiler refuse its tick. */
@@ -173,6 +176,14 @@ class RandomQuestionsTest {
     }
 
     void ask() {
+      var source = new Source("p.dl", subject.program());
+      if (!ShortSums.in(Language.check(fleet.schema(), source).orElseThrow()).isEmpty()) {
+        assertThatThrownBy(
+                () -> fleet.start(source.text(), Optional.of(startPoint), OptionalLong.empty()))
+            .hasMessageContaining("uncounted-wildcard");
+        outcomes.merge("short sums", 1, Integer::sum);
+        return;
+      }
       Ask ask = fleet.start(subject.program(), Optional.of(startPoint), OptionalLong.empty());
       Set<List<Object>> asked = fleet.finish(ask);
       assertThat(fleet.catalog.fleet().programs()).isEmpty();
