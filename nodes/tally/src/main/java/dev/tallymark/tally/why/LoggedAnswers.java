@@ -20,11 +20,13 @@ final class LoggedAnswers {
   private final Tally.Subscription subscription;
   private int version;
   private long progress = Time.NEVER;
+  private long lacksThrough;
 
   LoggedAnswers(Caller caller, Deployment program, String relation, Map<Integer, Term> wanted) {
     this.caller = caller;
     this.relation = relation;
     this.wanted = wanted;
+    lacksThrough = program.requestedStart().start();
     subscription =
         caller.await(
             (node, done) -> {
@@ -71,9 +73,16 @@ final class LoggedAnswers {
     return progress;
   }
 
+  /** Rows with a stamp up to this time have expired, or are from before the program's start. */
+  long lacksThrough() {
+    return lacksThrough;
+  }
+
   private void take(Tally.Event event, List<List<Term>> found) {
     if (event instanceof Tally.Progress newer) {
       progress = newer.through();
+    } else if (event instanceof Tally.Expired expired) {
+      lacksThrough = Math.max(lacksThrough, expired.through());
     } else if (event instanceof Tally.Answer answer && answer.relation().name().equals(relation)) {
       List<Term> row = Probes.rowOf(answer);
       if (wanted.entrySet().stream()

@@ -50,6 +50,8 @@ final class TooLateFacts {
   static List<Reason> find(
       Subject subject, Probes probes, List<List<Literal>> bodies, long expiredThrough) {
     var lateness = new HashMap<>(probes.caller().genesis().schema().lateness());
+    // A later stream may have the name of one of the program's own relations.
+    lateness.keySet().removeIf(name -> subject.program().schema().find(name).isEmpty());
     lateness.replaceAll((_, _) -> 0L);
     lateness.putAll(probes.compute(() -> LateUnions.latenessIn(subject.program())));
     if (lateness.isEmpty()) {

@@ -101,7 +101,7 @@ public final class Why {
   public Explanation explain(Relation output, SortedMap<Integer, Term> row) {
     var log = new LoggedAnswers(caller, deployment, output.name(), row);
     // No probe of this version would find what another has derived.
-    boolean replaced = version.from() != Time.NEVER;
+    boolean replaced = version.from() != Time.NEVER || !version.tables().isEmpty();
     List<List<Term>> answers = log.find(replaced ? Long.MAX_VALUE : QUICK_SEARCH, MAX_ANSWERS + 1);
     if (answers.isEmpty()) {
       return probeEachVersion(output, row, log);
@@ -115,7 +115,7 @@ public final class Why {
   }
 
   /**
-   * A row is ruled out only if no version that has yet to reach its end can give it. Where one
+   * A row is ruled out only if no version can give it whose rows are not all in the log. Where one
    * derives it from facts that are not its own, the verdict is that of the version before.
    */
   private Explanation probeEachVersion(
@@ -125,13 +125,13 @@ public final class Why {
     // Present while the last version that was asked leaves the row, of this stamp, to another.
     OptionalLong leftAt = OptionalLong.empty();
     List<Timeline.Period> periods =
-        new Timeline(deployment.fullHistory(fleet.revisions())).periods();
+        new Timeline(RowHistory.of(deployment, fleet.revisions())).periods();
     for (Timeline.Period period : periods.reversed()) {
       boolean isNewest = period.replacedAt() == Time.FOR_EVER;
       boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
       if (isNewest || isItsTime || progress < period.tenure().until()) {
-        Why why = isNewest ? this : new Why(caller, deployment, period.version());
-        Optional<Explanation> found = why.probe(period, output, row, log);
+        Why why = by(period);
+        Optional<Explanation> found = why.probe(period, output, row, log, true);
         if (found.isPresent() && !isRuledOut(found.get())) {
           return found.get();
         }
@@ -141,6 +141,11 @@ public final class Why {
           leftAt = OptionalLong.empty();
         }
         ruledOut = ruledOut.or(() -> found);
+      } else if (mayHaveUnloggedRows(period, log)) {
+        Optional<Explanation> derived = by(period).probe(period, output, row, log, false);
+        if (derived.isPresent() && !isRuledOut(derived.get())) {
+          return derived.get();
+        }
       }
     }
     return ruledOut.orElseThrow(
@@ -154,21 +159,36 @@ public final class Why {
                     "This row is of the time of a version that is no longer remembered."));
   }
 
+  private Why by(Timeline.Period period) {
+    return period.version().equals(version) ? this : new Why(caller, deployment, period.version());
+  }
+
+  /** Those whose facts have expired too are beyond what any explanation covers. */
+  private boolean mayHaveUnloggedRows(Timeline.Period period, LoggedAnswers log) {
+    return period.tenure().from() < log.lacksThrough()
+        && period.tenure().until() > fleet.retention().expiredThrough()
+        && !fleet.revisions().hasDroppedAny(period.version().tables().values());
+  }
+
   private static boolean isRuledOut(Explanation explanation) {
     return explanation.verdict() == Verdict.REFUTED
         || explanation.verdict() == Verdict.NO_CANDIDATE;
   }
 
-  /** Empty if this version derives the row, but by no derivation that is its to give. */
+  /**
+   * Empty if this version derives the row, but by no derivation that is its to give.
+   *
+   * @param explainsAbsence if not, it is also empty if this version does not derive the row
+   */
   private Optional<Explanation> probe(
-      Timeline.Period period, Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+      Timeline.Period period, Relation output, SortedMap<Integer, Term> row, LoggedAnswers log, boolean explainsAbsence) {
     try {
-      return probe(period, output, row, log, false);
+      return probe(period, output, row, log, explainsAbsence, false);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;
       }
-      return probe(period, output, row, log, true);
+      return probe(period, output, row, log, explainsAbsence, true);
     }
   }
 
@@ -177,6 +197,7 @@ public final class Why {
       Relation output,
       SortedMap<Integer, Term> row,
       LoggedAnswers log,
+      boolean explainsAbsence,
       boolean inWindows) {
     TickArithmetic ticks = ticks();
     var tree = new ProofTree(subject, ticks);
@@ -228,6 +249,9 @@ public final class Why {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
         covered = outcome.covered();
         unreachable.addAll(logs.silent());
+        if (!explainsAbsence && unreachable.isEmpty()) {
+          return Optional.empty();
+        }
         boolean mayLackRows = outcome.mayWaitLonger() || looseTicks.isPresent();
         answers = hasSeenAllFacts() && !mayLackRows ? List.of() : log.find(Long.MAX_VALUE, 1);
         if (answers.isEmpty()) {
