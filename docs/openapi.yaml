@@ -633,7 +633,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
-          description: '`incomplete` says that there may be more.'
+          description: '`incomplete` says that there may be more. A row is left out if it rests on a count or a negation of which a depot that is behind still holds its own part.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Held'}}}
         '403': {$ref: '#/components/responses/Problem', description: 'Its rows would pass a cap on disclosures.'}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}

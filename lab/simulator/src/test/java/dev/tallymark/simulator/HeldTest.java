@@ -88,6 +88,32 @@ class HeldTest {
     fleet.settle();
 
     assertThat(replies.getFirst().orElseThrow().complete()).isFalse();
+    assertThat(replies.getFirst().orElseThrow().rows()).as("a count of 1 for 3").isEmpty();
+  }
+
+  @Test
+  void rowsThatRestOnNoShareAreStillShown() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment both =
+        fleet.deploy(
+            "both",
+            """
+            .decl quiet(hour: time) .decl last(parcel: symbol, at: time) .output quiet, last
+            quiet(w) :- scan{at: t}, w = bucket(t, 1h), count : { scan{at: u}, bucket(u, 1h) = w } < 2.
+            last(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1h }.
+            """);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("B", "d001", HOUR, "arrive");
+    fleet.close(3 * HOUR, "d000");
+    fleet.settle();
+
+    var replies = new ArrayList<Optional<Tally.Held>>();
+    fleet.tally("t1").call(node -> node.held(both, replies::add));
+    fleet.settle();
+
+    assertThat(replies.getFirst().orElseThrow().rows())
+        .map(row -> Values.decode(row.values()))
+        .containsExactlyInAnyOrder(List.of("A", HOUR), List.of("B", HOUR));
   }
 
   @Test

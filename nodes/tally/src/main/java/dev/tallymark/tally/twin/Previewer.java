@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
@@ -154,26 +153,14 @@ final class Previewer {
             engine,
             closes,
             wished,
-            new Collector(planned, question.stage(), real),
+            new Collector(
+                planned, question.stage(), real, new MissingShares(planned, real, wished)),
             done);
     begun.complete = wished.equals(real);
     if (!begun.complete && engine.stateBytes() <= MAX_STATE_BYTES) {
       begun.attempt(() -> begun.makeCopy(question));
     }
     return begun;
-  }
-
-  /** What a depot decides or counts by itself stays there until that depot has closed. */
-  private static boolean lacksADepotsShare(Planned planned, Cut real, Cut wished) {
-    return planned.plan().stages().getFirst().strata().stream()
-            .flatMap(List::stream)
-            .anyMatch(Step.Decide.class::isInstance)
-        && planned.streams().stream()
-            .anyMatch(
-                stream ->
-                    real.roster().names().stream()
-                        .anyMatch(
-                            depot -> real.through(stream, depot) < wished.through(stream, depot)));
   }
 
   private interface Work {
@@ -280,7 +267,7 @@ final class Previewer {
       do {
         boolean done = running.run(SLICE_FUEL);
         boolean fits = !sent.hasLeftSomeOut;
-        complete = done && fits && !lacksADepotsShare(sent.planned, sent.real, wished);
+        complete = done && fits && !sent.missingShares.areAny();
         if (done
             || !fits
             || ++slices == MAX_SLICES
@@ -343,9 +330,11 @@ final class Previewer {
     private final int stage;
     private final Cut real;
     private final LaggingDepots awaited;
+    private final MissingShares missingShares;
     private long roomBytes;
 
-    Collector(Planned planned, int stage, Cut real) {
+    Collector(Planned planned, int stage, Cut real, MissingShares missingShares) {
+      this.missingShares = missingShares;
       this.planned = planned;
       this.stage = stage;
       this.real = real;
@@ -358,7 +347,9 @@ final class Previewer {
     @Override
     public void accept(int send, Tuple tuple) {
       boolean isAnswer = planned.send(stage, send) instanceof Send.Answer;
-      if (hasLeftSomeOut || (isAnswer && real.covers(tuple.need()))) {
+      if (hasLeftSomeOut
+          || missingShares.mayFalsify(planned.send(stage, send).relation())
+          || (isAnswer && real.covers(tuple.need()))) {
         return;
       }
       List<String> awaits = isAnswer ? awaited.by(tuple.need()) : List.of();
