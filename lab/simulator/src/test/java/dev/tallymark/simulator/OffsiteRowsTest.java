@@ -2,12 +2,15 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +29,7 @@ class OffsiteRowsTest {
           .orElseThrow();
 
   private final ScriptedFleet fleet = ScriptedFleet.withSchema(SCHEMA, 2, 1);
-  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private Deployment missing = fleet.deploy("missing", example("missing"));
 
   @Test
   void oldRowsBehindAYoungOneLeaveAndEveryAlertStillComes() {
@@ -45,6 +48,23 @@ class OffsiteRowsTest {
     fleet.close(48 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", missing).stream().map(List::getFirst))
         .containsExactly("lost", "young");
+  }
+
+  @Test
+  void theFirstRowsOfAProgramThatReadsAllHistoryAreNotSpared() {
+    fleet.catalog.apply(new Change.RemoveProgram(missing.id()));
+    fleet.world.run(HOUR);
+    fleet.catalog.apply(new Change.AddProgram("all", example("missing"), Time.NEVER, true));
+    fleet.settle();
+    missing = requireNonNull(fleet.catalog.fleet().programs().get("all"));
+    fleet.scans(
+        IntStream.range(0, 20_000).mapToObj(i -> "old " + i).toList(), "d001", HOUR, "delivered");
+    fleet.scan("young", "d000", 20 * HOUR, "arrive");
+    long before = storedBytes();
+
+    fleet.close(30 * HOUR, "d000", "d001");
+
+    assertThat(storedBytes()).isLessThan(before / 2);
   }
 
   private long storedBytes() {

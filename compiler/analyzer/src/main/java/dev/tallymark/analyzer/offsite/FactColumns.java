@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
@@ -28,15 +29,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Follows the facts of one stream through a plan. A table has rows for single facts if a column
  * tells facts apart: it comes from a blinded column, from the stream's first ordinary symbol, or
- * from a time that has not been rounded. An aggregate's result tells none apart.
+ * from a time that has not been rounded. Of aggregates, only a minimum or a maximum hands that on.
  */
 final class FactColumns {
   /** A recursion whose bounds still grow after so many rounds has none. */
   private static final int MOST_ROUNDS = 4;
+
+  private static final Pattern SECONDS = Pattern.compile("%[ST]");
 
   /** For each table that has rows for single facts, the columns that tell them apart. */
   private final Map<String, BitSet> telling = new HashMap<>();
@@ -165,6 +169,12 @@ final class FactColumns {
       for (Literal literal : body) {
         if (literal instanceof Atom atom && telling.get(atom.relation()) instanceof BitSet some) {
           some.stream().forEach(column -> found.addAll(Variables.of(atom.arguments().get(column))));
+        } else if (literal instanceof Literal.Range range && tells(range.from(), found)) {
+          found.add(range.value());
+        } else if (literal instanceof Literal.Aggregate extreme && Points.isExtreme(extreme)) {
+          if (tells(extreme.target().orElseThrow(), tellingIn(extreme.body()))) {
+            found.add(extreme.result());
+          }
         } else if (literal instanceof Comparison test && test.operator() == Operator.EQUAL) {
           if (test.left() instanceof Variable left && tells(test.right(), found)) {
             found.add(left);
@@ -177,7 +187,17 @@ final class FactColumns {
     return found;
   }
 
+  private static boolean showsSeconds(Term.Call call) {
+    return !(call.arguments().get(1) instanceof Term.Symbol(String text))
+        || (call.functor() == Functor.FORMAT_TIME
+            ? SECONDS.matcher(text.replace("%%", "")).find()
+            : text.equals("second"));
+  }
+
   private boolean rounds(Term.Call call) {
+    if (call.functor().readsCalendar()) {
+      return !showsSeconds(call);
+    }
     return call.functor() == Functor.BUCKET
         && (leastRounding == 1
             || Order.atMost(Linear.of(leastRounding), Linear.of(call.arguments().get(1))));
@@ -186,7 +206,6 @@ final class FactColumns {
   boolean tells(Term term, Set<Variable> tellers) {
     return term instanceof Term.Call call
         ? !rounds(call)
-            && !call.functor().readsCalendar()
             && call.functor() != Functor.SHARD_OF
             && call.arguments().stream().anyMatch(argument -> tells(argument, tellers))
         : term instanceof Variable variable && tellers.contains(variable);

@@ -49,6 +49,11 @@ class OffsiteStayTest {
           48h  | r(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x, u <= t + 2d }.
           12h  | r(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u, u <= t + 12h.
           none | r(p, 0) :- scan{parcel: p, route: "r1"}.
+          none | a("", x, 0) :- scan{at: t}, x = format_time(t, "%H:%M %%S", "UTC"). r(x, u) :- a(_, x, _), hold{depot: x, at: u}.
+          1h   | r("", m) :- scan{at: t}, w = bucket(t, 1h), m = max u : { scan{at: u}, bucket(u, 1h) = w }.
+          1h   | r("", m) :- tick(w, 1h), m = min u : { scan{at: u}, w <= u, u < w + 1h }.
+          24h  | r(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+          24h  | r(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }, !{ hold{at: v}, m < v, v <= m + 1h }.
           none | r(x, w) :- scan{route: x, at: t}, w = bucket(t, 30d), !{ hold{at: w} }.
           none | r(d, n) :- scan{depot: d, at: t}, w = bucket(t, 7d), n = count : { scan{depot: d, at: u}, bucket(u, 7d) = w }.
           none | r(p, t) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 9d }.
@@ -72,6 +77,10 @@ class OffsiteStayTest {
         "r(p, t) :- hold{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 4d < u, u <= t }.",
         "r(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }.",
         "r(p, t) :- scan{parcel: p}, hold{parcel: p, at: t}.",
+        "a(\"\", x, 0) :- scan{at: t}, x = format_time(t, \"%F %T\", \"UTC\"). r(x, u) :- a(_, x, _), hold{depot: x, at: u}.",
+        "a(d, \"\", s) :- scan{depot: d, at: t}, s = bucket(t, 1m) + part_of(t, \"second\", \"UTC\"). r(d, u) :- a(d, _, s), hold{at: u}, u > s.",
+        "a(d, \"\", s) :- scan{depot: d, at: t}, s = range(t, t + 1). r(d, u) :- a(d, _, s), hold{at: u}, u > s.",
+        "a(d, \"\", s) :- scan{depot: d, at: t}, s = max v : { scan{depot: d, at: v}, t <= v, v <= t + 1 }. r(d, u) :- a(d, _, s), hold{at: u}, u > s.",
         "r(p, t) :- scan_late{parcel: p}, hold{parcel: p, at: t}.",
         "a(p, x, bucket(t, 7d)) :- scan{parcel: p, route: x, at: t}. r(x, n) :- a(_, x, w), n = count : { a(_, x, w) }.",
         "a(p, x, t - 2d) :- scan{parcel: p, route: x, at: t}. r(p, t) :- a(p, _, t), !{ hold{parcel: p, at: t + 6d} }.",

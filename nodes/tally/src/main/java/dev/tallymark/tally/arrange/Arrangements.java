@@ -561,12 +561,10 @@ public final class Arrangements {
   private boolean staysWhole(SharedArrangement one, long floor) {
     boolean areFew =
         Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
-    if (one.floor == Time.NEVER && areFew) {
-      return true;
-    }
     // So would the next programs of a crowd, however many the rows are.
     return !store.hasOffsiteLimit(one)
-        && ((areFew && one.beginsBeforeTheLogs()) || (burst().isCrowd() && !isShortOfRoom()));
+        && ((areFew && (one.floor == Time.NEVER || one.beginsBeforeTheLogs()))
+            || (burst().isCrowd() && !isShortOfRoom()));
   }
 
   private Stream<ArrangementReader> readers() {
