@@ -7,6 +7,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Queue;
@@ -85,9 +87,17 @@ public final class AuditLog {
     try {
       String text = endsInTheMiddleOfALine() ? "\n" + line : line;
       Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      closeToOthers();
     } catch (IOException e) {
       // With a full disk the operator must still be able to remove a program, or revoke a token.
       LOG.error("not in the audit log ({}): {}", e.getMessage(), line.strip());
+    }
+  }
+
+  /** The operator may have opened it to a group. */
+  private void closeToOthers() throws IOException {
+    if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
   }
 

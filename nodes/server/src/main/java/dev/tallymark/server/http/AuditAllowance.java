@@ -11,14 +11,13 @@ import java.util.function.ObjLongConsumer;
  */
 final class AuditAllowance {
   static final long PERIOD_MILLIS = 60_000;
-  static final int FORBIDDEN_CALLS = 200;
 
   /** Once the log has taken much of its disk. */
   static final int CALLS_WHEN_OVERGROWN = 20;
 
   private static final class Calls {
     long noted;
-    long forbidden;
+
     long unnoted;
   }
 
@@ -35,15 +34,14 @@ final class AuditAllowance {
   }
 
   /** Whether the call gets its lines. If not, it must not be carried out. */
-  boolean admits(String name, boolean forbidden) {
+  boolean admits(String name) {
     Calls calls = byName.computeIfAbsent(name, _ -> new Calls());
-    if ((forbidden && calls.forbidden >= FORBIDDEN_CALLS)
-        || (calls.noted >= CALLS_WHEN_OVERGROWN && isOvergrown.getAsBoolean())) {
+    if (calls.noted >= CALLS_WHEN_OVERGROWN && isOvergrown.getAsBoolean()) {
       calls.unnoted++;
       return false;
     }
     calls.noted++;
-    calls.forbidden += forbidden ? 1 : 0;
+
     return true;
   }
 

@@ -87,7 +87,7 @@ final class Gate {
               ReadGuard.Auditor auditor = audited ? _ -> {} : refused -> audit(exchange, refused);
               exchange.admit(identity, new ReadGuard(bearer, supervisor.catalog()::fleet, auditor));
               boolean forbidden = !bearer.isAdmin() && !allowed.test(bearer.grant());
-              if (audited) {
+              if (audited || forbidden) {
                 audit(exchange, forbidden);
               }
               if (forbidden) {
@@ -144,7 +144,7 @@ final class Gate {
                               .audit()
                               .note(Json.object().put("who", name).put("refused_calls", calls))));
     }
-    if (bearer.isAdmin() || allowance.admits(bearer.name(), forbidden)) {
+    if (bearer.isAdmin() || allowance.admits(bearer.name())) {
       note(exchange, bearer);
     } else if (!forbidden) {
       throw new Problem(
@@ -164,7 +164,11 @@ final class Gate {
         Json.object()
             .put("who", bearer.name())
             .put("from", String.valueOf(exchange.request().remoteAddress()))
-            .put("call", exchange.request().method() + " " + shortened(exchange.request().uri()));
+            .put(
+                "call",
+                exchange.request().method()
+                    + " "
+                    + shortened(QueryParameters.addressWithoutValues(exchange)));
     access.audit().note(act);
     exchange.whenFinished(
         () -> {

@@ -1,8 +1,10 @@
 package dev.tallymark.server.http;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a query parameter that a call does not know, if the call changes something. Otherwise a
@@ -34,12 +36,37 @@ final class QueryParameters {
 
   private QueryParameters() {}
 
+  /** For a log. A filter, a cursor or an unknown parameter may hold a fact's values. */
+  static String addressWithoutValues(Exchange exchange) {
+    String path = exchange.request().path();
+    if (!(exchange.request().query() instanceof String query)) {
+      return path;
+    }
+    return Arrays.stream(query.split("[&;]"))
+        .map(
+            parameter -> {
+              String name = parameter.split("=", 2)[0];
+              if (knownTo(exchange).contains(name)) {
+                return parameter;
+              }
+              return parameter.contains("=") && NAME.matcher(name).matches()
+                  ? name + "=..."
+                  : "...";
+            })
+        .collect(Collectors.joining("&", path + "?", ""));
+  }
+
+  private static List<String> knownTo(Exchange exchange) {
+    return KNOWN.getOrDefault(
+        exchange.request().method().name() + " " + exchange.route(), List.of());
+  }
+
   static void requireKnown(Exchange exchange) {
     String method = exchange.request().method().name();
     if (method.equals("GET") || exchange.route().startsWith("/v1/drafts/")) {
       return;
     }
-    List<String> known = KNOWN.getOrDefault(method + " " + exchange.route(), List.of());
+    List<String> known = knownTo(exchange);
     for (String name : exchange.queryNames()) {
       if (known.stream().noneMatch(name::equalsIgnoreCase)) {
         throw new Problem(

@@ -11,25 +11,26 @@ class AuditAllowanceTest {
   private boolean overgrown;
   private final AuditAllowance allowance = new AuditAllowance(() -> overgrown);
 
-  private long admitted(String name, boolean forbidden) {
-    return IntStream.range(0, 1_000).filter(_ -> allowance.admits(name, forbidden)).count();
+  private long admitted(String name) {
+    return IntStream.range(0, 1_000).filter(_ -> allowance.admits(name)).count();
   }
 
   @Test
-  void aFloodOfForbiddenCallsIsSummedUp() {
-    assertThat(admitted("eve", true)).isEqualTo(AuditAllowance.FORBIDDEN_CALLS);
-    assertThat(admitted("eve", false)).isEqualTo(1_000);
+  void callsAreOnlySummedUpOnceTheLogIsOvergrown() {
+    assertThat(admitted("eve")).isEqualTo(1_000);
+    overgrown = true;
+    assertThat(admitted("eve")).isZero();
 
     var unnoted = new HashMap<String, Long>();
     allowance.endPeriod(unnoted::put);
-    assertThat(unnoted).isEqualTo(Map.of("eve", 1_000L - AuditAllowance.FORBIDDEN_CALLS));
+    assertThat(unnoted).isEqualTo(Map.of("eve", 1_000L));
   }
 
   @Test
   void anOvergrownLogTakesAFewCallsOfEachCaller() {
     overgrown = true;
 
-    assertThat(admitted("eve", false)).isEqualTo(AuditAllowance.CALLS_WHEN_OVERGROWN);
-    assertThat(admitted("ann", false)).isEqualTo(AuditAllowance.CALLS_WHEN_OVERGROWN);
+    assertThat(admitted("eve")).isEqualTo(AuditAllowance.CALLS_WHEN_OVERGROWN);
+    assertThat(admitted("ann")).isEqualTo(AuditAllowance.CALLS_WHEN_OVERGROWN);
   }
 }

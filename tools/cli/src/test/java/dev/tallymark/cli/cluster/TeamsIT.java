@@ -7,6 +7,7 @@ import dev.tallymark.cli.InProcess;
 import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -94,11 +95,21 @@ class TeamsIT {
       assertThat(reader.get(path + "/rows").is(200).text()).contains("P1");
       reader.insist("POST", path + "/why", WHY).is(403);
     }
+    admin.get(path + "/rows?where=parcel=NG42");
+    String monitor = "{\"name\": \"mo\", \"role\": \"monitor\"}";
+    admin
+        .as(admin.insist("POST", "/v1/tokens", monitor).is(201).json().get("token").asString())
+        .get(path + "/rows")
+        .is(403);
     Shell.eventually(
         "each read in the audit log",
         () ->
             audited("GET " + path + "/rows")
-                .containsAll(List.of("rob 200", "oidc:rita 200", "bob 403")));
+                .containsAll(List.of("rob 200", "oidc:rita 200", "bob 403", "mo 403")));
+    Path log = cluster.dir().resolve("logs/t0.audit.jsonl");
+    assertThat(Files.readString(log)).contains("/rows?where=...").doesNotContain("NG42");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(log)))
+        .isEqualTo("rw-------");
 
     ann.insist("DELETE", path, "").is(204);
     ann.insist("PUT", path, SCANS).is(201);
