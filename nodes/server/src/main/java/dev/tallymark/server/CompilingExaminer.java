@@ -296,7 +296,6 @@ public final class CompilingExaminer implements Examiner {
     return estimate(genesis, source, plan, compiled.lookBack(), fleet, poll);
   }
 
-  /** An estimate that fails, or takes too long, must not keep a program from running. */
   private static Estimate estimate(
       Genesis genesis,
       Source source,
@@ -304,21 +303,28 @@ public final class CompilingExaminer implements Examiner {
       LookBack lookBack,
       FleetProfile fleet,
       Runnable poll) {
-    Supplier<Result<Estimate>> work =
-        () ->
-            Result.of(
-                Estimator.estimate(genesis, fleet, CostConstants.DEFAULT, plan, lookBack),
-                List.of());
+    return orRefusal(
+        source,
+        poll,
+        () -> Estimator.estimate(genesis, fleet, CostConstants.DEFAULT, plan, lookBack));
+  }
+
+  /** A cost that is unknown does not fit, unless the admin forces it. */
+  static Estimate orRefusal(Source source, Runnable poll, Supplier<Estimate> estimate) {
     try {
-      return new CompileBudget(CompileBudget.STEPS / 100 * SMALL_PERCENT, poll)
-          .limit(source, work)
+      return new CompileBudget(CompileBudget.STEPS, poll)
+          .limit(source, () -> Result.of(estimate.get(), List.of()))
           .value()
-          .orElse(Estimate.NOTHING);
+          .orElseGet(
+              () ->
+                  Estimate.NOTHING.refused(
+                      "its rules are too intricate for their cost to be estimated"));
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError bug) {
       LOG.error("the estimate failed for {}", source.name(), bug);
-      return Estimate.NOTHING;
+      return Estimate.NOTHING.refused(
+          "its cost could not be estimated, which is a defect in Tallymark");
     }
   }
 

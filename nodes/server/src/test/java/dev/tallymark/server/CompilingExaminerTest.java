@@ -10,6 +10,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.DepotProfile;
+import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.StreamProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -70,6 +72,19 @@ class CompilingExaminerTest {
     Examiner.Accepted forbidden = examine(rules, Optional.of(LocalWork.AT_DEPOTS), FLEET);
     assertThat(forbidden.compiled().outline().remainder()).isPresent();
     assertThat(forbidden.analysis().get("outputs")).isEqualTo(chosen.analysis().get("outputs"));
+  }
+
+  @Test
+  void anEstimateThatFailsIsARefusal() {
+    Supplier<Estimate> failing =
+        () -> {
+          throw new IllegalStateException();
+        };
+
+    assertThat(CompilingExaminer.orRefusal(new Source("p.dl", ""), () -> {}, failing).refusal())
+        .get()
+        .asString()
+        .contains("could not be estimated");
   }
 
   @Test

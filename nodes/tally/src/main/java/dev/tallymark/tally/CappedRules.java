@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,10 +40,13 @@ final class CappedRules {
   private static final String TOO_MANY =
       "it is under a cap on disclosures, and matches blinded values with more constants than its author has guesses left. Delete it, or resume it once the admin has raised that limit";
 
+  private static final String UNCHECKED =
+      "it is under a cap on disclosures, and its use of blinded values could not be checked, since this build cannot compile its text. Replace it, or resume it once the cap is lifted";
+
   private final Genesis genesis;
 
   /** By the id of the run. */
-  private final Map<Long, Guesses> guesses = new HashMap<>();
+  private final Map<Long, Optional<Guesses>> guesses = new HashMap<>();
 
   CappedRules(Genesis genesis) {
     this.genesis = genesis;
@@ -71,8 +76,10 @@ final class CappedRules {
         boolean isOlder =
             capsOn(fleet, program).stream().allMatch(cap -> program.origin() < cap.id());
         for (Deployment run : program.runs().toList()) {
-          Guesses made = guesses.computeIfAbsent(run.id(), _ -> guessesOf(run));
-          if (made.takesApart().isPresent()) {
+          Guesses made = guesses.computeIfAbsent(run.id(), _ -> guessesOf(run)).orElse(null);
+          if (made == null) {
+            broken.add(new Suspended(run.id(), UNCHECKED));
+          } else if (made.takesApart().isPresent()) {
             broken.add(new Suspended(run.id(), REASON.formatted(made.takesApart().get())));
           } else if (isOlder && !owe(fleet.blinding(), program.author(), made.atBlinded(), owed)) {
             broken.add(new Suspended(run.id(), TOO_MANY));
@@ -124,21 +131,20 @@ final class CappedRules {
             : caps.stream().allMatch(cap -> program.origin() < cap.id()));
   }
 
-  /** A source that this build cannot read goes on with its stored plan, as it would with no cap. */
-  private Guesses guessesOf(Deployment run) {
+  /** Empty if this build cannot read its source. */
+  private Optional<Guesses> guessesOf(Deployment run) {
     var source = new Source(run.name(), run.source());
     try {
-      return new CompileBudget(CompileBudget.STEPS, () -> {})
+      return new CompileBudget(CompiledProgram.STEPS_FOR_A_VERSION, () -> {})
           .limit(
               source,
               () ->
                   Language.check(genesis.atRevision(run.schemaRevision()).schema(), source)
                       .then(program -> Result.of(Guesses.of(program), List.of())))
-          .value()
-          .orElse(Guesses.NONE);
+          .value();
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", run.name(), bug);
-      return Guesses.NONE;
+      return Optional.empty();
     }
   }
 }

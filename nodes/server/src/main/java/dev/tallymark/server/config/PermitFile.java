@@ -3,6 +3,7 @@ package dev.tallymark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.slf4j.LoggerFactory;
 
 /**
  * Where commands leave a node's {@link Permit}. It lies apart from the node's data and from {@code
@@ -86,8 +86,8 @@ public record PermitFile(Path file, String fleet) {
         write(Permit.NONE);
       }
     } catch (IOException e) {
-      LoggerFactory.getLogger(PermitFile.class)
-          .warn("cannot mark {} as used until the next start: {}", file, e.toString());
+      // A permit that stayed valid would let an empty disk found the node again.
+      throw new Disk.Failure(Disk.Failure.Kind.IO_ERROR, "cannot mark " + file + " as used: " + e);
     }
   }
 

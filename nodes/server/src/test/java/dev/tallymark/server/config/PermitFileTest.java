@@ -1,7 +1,9 @@
 package dev.tallymark.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +28,14 @@ class PermitFileTest {
     assertThat(permitAfterAStart(fleet, "d000-a")).isEqualTo(Permit.NONE);
     assertThat(permitAfterAStart(fleet, "t0")).isEqualTo(Permit.FOUNDING);
     assertThat(permitAfterAStart(fleetOn("one", "two"), "d000-a")).isEqualTo(Permit.FOUNDING);
+  }
+
+  @Test
+  void aPermitThatCannotBeMarkedAsUsedStopsItsNode() throws IOException {
+    PermitFile permit = PermitFile.of(new FleetDir(root), fleetOn("one", "two"), "t0");
+    Files.createDirectories(permit.file());
+
+    assertThatThrownBy(permit::use).isInstanceOf(Disk.Failure.class);
   }
 
   @Test
