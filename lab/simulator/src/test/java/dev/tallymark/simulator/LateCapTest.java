@@ -4,16 +4,21 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +73,43 @@ class LateCapTest {
       fleet.world.run(30_000);
       assertThat(answers("spells")).isEqualTo(1);
     }
+  }
+
+  @Test
+  void rulesThatCannotBeCheckedAreSuspended() {
+    CompiledProgram plan =
+        CompiledProgram.compile(
+                fleet.genesis().schema(), 2, new Source("old", SPELLS), StartPoint.BEGINNING)
+            .orElseThrow();
+    fleet.catalog.apply(
+        new Change.AddProgram("old", SPELLS + " what?", Time.NEVER, true, "eve").with(plan));
+    scan();
+    assertThat(answers("old")).isEqualTo(1);
+
+    cap(DisclosureCap.FLEET, OptionalLong.of(1_000));
+    scan();
+
+    assertThat(answers("old")).isEqualTo(1);
+    assertThat(fleet.tally("t2").node().suspended(program("old")))
+        .get()
+        .asString()
+        .contains("could not be checked");
+  }
+
+  @Test
+  void onePersonsGuessesLeaveRoomForAnothers() {
+    int many = 256 << 10;
+    cap(DisclosureCap.ofGuesses("centre"), OptionalLong.of(1_000_000));
+    fleet.catalog.apply(
+        new Change.ChargeGuesses("centre", LongStream.range(0, many).boxed().toList()));
+
+    fleet.catalog.apply(new Change.ChargeGuesses("ann", List.of(1L, 2L)));
+    fleet.catalog.apply(new Change.ChargeGuesses("centre", List.of(-1L)));
+    fleet.catalog.apply(new Change.ChargeGuesses("ann", List.of(2L, 3L)));
+
+    var caps = fleet.catalog.fleet().blinding().caps().values();
+    assertThat(caps).map(DisclosureCap::drawn).containsExactly(3L, many + 1L);
+    assertThat(caps.stream().mapToInt(cap -> cap.lastDraws().size()).sum()).isEqualTo(many);
   }
 
   @Test

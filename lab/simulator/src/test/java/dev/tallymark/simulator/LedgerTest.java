@@ -127,6 +127,16 @@ class LedgerTest {
   }
 
   @Test
+  void theLastQuarterOfTheFleetsCapIsKeptBeforeAnyProgramIsCritical() {
+    fleet.catalog.apply(new Change.CapDisclosures(DisclosureCap.FLEET, OptionalLong.of(100)));
+    lose(45);
+    fleet.world.run(10_000);
+
+    assertThat(fleet.catalog.fleet().blinding().cap(DisclosureCap.FLEET).orElseThrow().drawn())
+        .isBetween(45L, 75L);
+  }
+
+  @Test
   void aMemberWithANewDiskSaysWhileItLacksTheLedger() {
     lose(5);
     Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.depot.disclose.LedgerTotals;
@@ -77,6 +78,9 @@ final class QuestionFleet implements Caller {
 
   /** Where the work of a question runs that leaves this to the fleet. */
   LocalWork estimatesChoose = LocalWork.AT_DEPOTS;
+
+  /** How many guesses at private values the questions were charged. */
+  int chargedGuesses;
 
   private final int shards;
   private final LookupPlanner lookupPlanner = new LookupPlanner();
@@ -257,6 +261,11 @@ final class QuestionFleet implements Caller {
       return type == Type.FLOAT ? (Object) Double.longBitsToDouble(bits) : (Object) bits;
     }
     return ((Term.Symbol) constant).value();
+  }
+
+  @Override
+  public void charge(Guesses guesses) {
+    chargedGuesses += guesses.atPrivate().size();
   }
 
   @Override

@@ -31,8 +31,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** {@code ask} and {@code why} on Northgate's programs, and under faults. */
@@ -141,6 +144,22 @@ class QuestionsTest {
     assertThat(old.isIncomplete()).isTrue();
     assertThatThrownBy(() -> fleet.why(missing, "missing", Map.of("last_seen", 2 * HOUR)))
         .hasMessageContaining("expired");
+  }
+
+  @Test
+  void onlyAQuestionThatRunsIsChargedItsGuesses() {
+    IntFunction<String> signers =
+        count ->
+            IntStream.range(0, count)
+                .mapToObj("o(t) :- scan{parcel: \"P\", at: t, signer: \"s%d\"}.\n"::formatted)
+                .collect(Collectors.joining("", ".decl o(t: time) .output o\n", ""));
+    fleet.closeAll(HOUR, ALL);
+
+    assertThatThrownBy(() -> fleet.start(signers.apply(70), Optional.empty(), OptionalLong.empty()))
+        .isInstanceOf(QuestionFailed.class);
+    assertThat(fleet.chargedGuesses).isZero();
+    fleet.finish(fleet.start(signers.apply(3), Optional.empty(), OptionalLong.empty()));
+    assertThat(fleet.chargedGuesses).isEqualTo(3);
   }
 
   @Test

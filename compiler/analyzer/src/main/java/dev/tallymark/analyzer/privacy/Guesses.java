@@ -2,7 +2,9 @@ package dev.tallymark.analyzer.privacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -10,6 +12,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What a program can find out about protected values with none of them being disclosed. A guess is
@@ -23,7 +26,14 @@ public record Guesses(
     List<Long> atPrivate, List<Long> atBlinded, boolean openValues, Optional<String> takesApart) {
   public static final Guesses NONE = new Guesses(List.of(), List.of(), false, Optional.empty());
 
-  public static Guesses of(Program program) {
+  /** A rule that no output depends on, as many of a module's are, never runs. */
+  public static Guesses of(Program written) {
+    Set<String> used = Dependencies.of(written).beneath(written.outputs(), _ -> false);
+    List<Rule> rules =
+        written.rules().stream().filter(rule -> used.contains(rule.head().relation())).toList();
+    var program =
+        new Program(
+            written.schema(), written.relations(), rules, written.outputs(), written.directives());
     var blinded = new BlindedUses(program);
     List<Term> atPrivate =
         PrivateGuesses.of(program).byColumn().values().stream()

@@ -20,6 +20,19 @@ class GuessesTest {
   private static final String HEAD =
       ".decl o(t: time, s: symbol)\n.output o\n.decl r(s: symbol, n: number)\n";
 
+  @Test
+  void aRuleThatNoOutputDependsOnLearnsNothing() {
+    String text =
+        """
+        .decl o, unused(p: symbol) .output o
+        o(p) :- scan{parcel: p}.
+        unused(x) :- scan{parcel: p, signer: "kim"}, x = substr(p, 0, 2).
+        """;
+
+    assertThat(Guesses.of(Language.check(SCHEMA, new Source("p.dl", text)).orElseThrow()))
+        .isEqualTo(Guesses.NONE);
+  }
+
   private static Guesses of(String rules) {
     return Guesses.of(Language.check(SCHEMA, new Source("p.dl", HEAD + rules)).orElseThrow());
   }

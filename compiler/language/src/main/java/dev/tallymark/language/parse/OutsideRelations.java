@@ -43,8 +43,23 @@ public final class OutsideRelations {
   private void readClauses(List<Token> tokens, int ownLength) {
     List<String> clause = new ArrayList<>();
     boolean inHead = true;
+    int depth = 0;
+    // What looks like an atom in a head's time, or in a declaration before it, defines nothing.
+    boolean inTime = false;
+    boolean inDeclaredNames = false;
     for (int i = 0; i + 1 < tokens.size(); i++) {
       Token token = tokens.get(i);
+      switch (token.getType()) {
+        case RulesLexer.LPAREN, RulesLexer.LBRACE -> {
+          depth++;
+          inDeclaredNames = false;
+        }
+        case RulesLexer.RPAREN, RulesLexer.RBRACE -> depth--;
+        case RulesLexer.DECL, RulesLexer.STATE -> inDeclaredNames = true;
+        case RulesLexer.AT -> inTime = true;
+        case RulesLexer.COMMA, RulesLexer.DOT -> inTime &= depth > 0;
+        default -> {}
+      }
       if (token.getType() == RulesLexer.DOT) {
         clause = new ArrayList<>();
         inHead = true;
@@ -52,7 +67,7 @@ public final class OutsideRelations {
         inHead = false;
       } else if (beginsAtom(tokens, i)) {
         (token.getStartIndex() < ownLength ? reached : clause).add(token.getText());
-        if (inHead) {
+        if (inHead && depth == 0 && !inTime && !inDeclaredNames) {
           clauses.computeIfAbsent(token.getText(), _ -> new ArrayList<>()).add(clause);
         }
       }

@@ -41,9 +41,6 @@ final class CapAllowances {
   /** A node draws ahead as much as it has used, but at most this fraction of what is left. */
   private static final int SHARES = 16;
 
-  /** One part in so many of the fleet's cap is kept for critical programs, if there are any. */
-  private static final int CRITICAL_PART = 4;
-
   /** A cap that is lifted and set again has another id. */
   private record Key(String scope, long id) {}
 
@@ -79,7 +76,7 @@ final class CapAllowances {
     if (payer.yields()
         && values > 0
         && blinding.caps().get(DisclosureCap.FLEET) instanceof DisclosureCap all
-        && held(DisclosureCap.FLEET) + all.left() - values < all.limit() / CRITICAL_PART) {
+        && held(DisclosureCap.FLEET) + all.left() - values < all.criticalPart()) {
       return new Exceeded(
           "it must disclose %d more blinded values, and what is left of the cap of %d on the fleet is kept for critical programs. The operator can raise the cap"
               .formatted(values, all.limit()));
@@ -94,7 +91,9 @@ final class CapAllowances {
                     values, cap.limit(), scope.equals(DisclosureCap.FLEET) ? "the fleet" : scope));
       }
     }
-    lacking.forEach(scope -> draw(scope, values - held(scope)));
+    lacking.forEach(
+        scope ->
+            draw(scope, values - held(scope), payer.yields() && scope.equals(DisclosureCap.FLEET)));
     return lacking.isEmpty() ? new Allowed() : new Drawing();
   }
 
@@ -111,16 +110,21 @@ final class CapAllowances {
     return capOf(scope).drawn() > capOf(scope).limit() ? 0 : allowanceOf(scope).left;
   }
 
-  private void draw(String scope, long lacking) {
+  private void draw(String scope, long lacking, boolean yields) {
     DisclosureCap cap = capOf(scope);
     Allowance allowance = allowanceOf(scope);
     if (allowance.drawing) {
       return;
     }
     allowance.drawing = true;
-    long values = Math.max(lacking, Math.min(cap.left() / SHARES, lacking + allowance.used));
+    long left = cap.left() - (yields ? cap.criticalPart() : 0);
+    long values = Math.max(lacking, Math.min(left / SHARES, lacking + allowance.used));
     catalog.propose(
-        new Change.DrawDisclosures(scope, cap.id(), values, host.random().nextLong()),
+        new Change.DrawDisclosures(
+            yields ? DisclosureCap.FLEET_BUT_CRITICAL_PART : scope,
+            cap.id(),
+            values,
+            host.random().nextLong()),
         outcome -> {
           allowance.drawing = false;
           if (outcome == Catalog.Outcome.CHANGED || outcome == Catalog.Outcome.ALREADY_SO) {

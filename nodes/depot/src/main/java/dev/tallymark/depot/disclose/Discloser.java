@@ -52,9 +52,6 @@ final class Discloser {
   private final Map<Asker, List<DisclosureReplies.Reply>> unsent = new LinkedHashMap<>();
   private Fleet fleet;
 
-  /** It is worked out only while the fleet has a cap. */
-  private boolean hasCriticalPrograms;
-
   private int pendingTokens;
 
   Discloser(
@@ -66,7 +63,6 @@ final class Discloser {
     this.host = host;
     this.cipher = cipher;
     this.fleet = fleet;
-    hasCriticalPrograms = hasCriticalPrograms(fleet);
     this.ledger = ledger;
     allowances = new CapAllowances(host, catalog, this::retry);
     allowances.follow(fleet.blinding());
@@ -74,7 +70,6 @@ final class Discloser {
 
   void follow(Fleet newer) {
     fleet = newer;
-    hasCriticalPrograms = hasCriticalPrograms(fleet);
     allowances.follow(fleet.blinding());
     retry();
   }
@@ -122,7 +117,7 @@ final class Discloser {
     if (request.program().equals(QuestionName.ASK)) {
       var payer =
           new CapAllowances.Payer(
-              DisclosureCap.ofProgram(QuestionName.ASK), account.author(), hasCriticalPrograms);
+              DisclosureCap.ofProgram(QuestionName.ASK), account.author(), true);
       return serve(asker, request, account, payer);
     }
     if (!(fleet.programs().get(request.program()) instanceof Deployment program)
@@ -158,18 +153,13 @@ final class Discloser {
         asker.part.isAnswers()
             || (QuestionName.isQuestion(program.name())
                 && !account.program().equals(QuestionName.ASK));
-    boolean yields = (isAbout || program.priority() != Lane.CRITICAL) && hasCriticalPrograms;
+    boolean yields = isAbout || program.priority() != Lane.CRITICAL;
     return new CapAllowances.Payer(
         isAbout
             ? DisclosureCap.ofQuestionsAbout(account.program())
             : DisclosureCap.ofProgram(account.program()),
         account.author(),
         yields);
-  }
-
-  private static boolean hasCriticalPrograms(Fleet fleet) {
-    return fleet.blinding().caps().containsKey(DisclosureCap.FLEET)
-        && fleet.programs().values().stream().anyMatch(one -> one.priority() == Lane.CRITICAL);
   }
 
   private void disclose(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -286,6 +287,11 @@ final class ProgramCalls {
                 }
                 if (known.isEmpty()) {
                   planRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
+                } else if (fresh
+                    && !accepted.guesses().equals(Guesses.NONE)
+                    && !known.get().source().equals(change.source())) {
+                  // Rules that will not run are not charged their guesses.
+                  throw holdsAnother(name);
                 }
                 GuessGate.pass(
                     managing(exchange, supervisor),
@@ -386,6 +392,14 @@ final class ProgramCalls {
     throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
   }
 
+  private static Problem holdsAnother(String name) {
+    return new Problem(
+        409,
+        "`"
+            + name
+            + "` holds another program, or this one with another `start` or `since`. Delete it first, choose another name, or ask for `replace=true`.");
+  }
+
   private void add(
       Exchange exchange,
       Change.AddProgram asked,
@@ -432,11 +446,7 @@ final class ProgramCalls {
                 "There is no room for this program. " + ProgramQuota.RULES + " Delete some first.");
           }
           if (outcome == Catalog.Outcome.REFUSED) {
-            throw new Problem(
-                409,
-                "`"
-                    + change.name()
-                    + "` holds another program, or this one with another `start` or `since`. Delete it first, choose another name, or ask for `replace=true`.");
+            throw holdsAnother(change.name());
           }
           if (program == null || !program.source().equals(change.source())) {
             throw new Problem(409, "The program was added, but somebody has already removed it.");

@@ -111,6 +111,9 @@ public final class Ask {
   /** The logs of the depots that gave no reply, and are known to have closed far enough. */
   private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
 
+  /** Its guesses count only once it has a plan that can run. */
+  private Optional<Guesses> uncharged;
+
   private long rememberedBytes;
   private OptionalLong undefinedResults = OptionalLong.of(0);
   private Tenure period;
@@ -153,7 +156,7 @@ public final class Ask {
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
     Guesses all =
         caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of()));
-    caller.charge(all);
+    uncharged = Optional.of(all);
     underACap = new Guesses(List.of(), all.atBlinded(), all.openValues(), all.takesApart());
     plans =
         new AskPlans(
@@ -203,9 +206,19 @@ public final class Ask {
         .filter(LookupPlan::isStatelessAtDepots)
         .map(plan -> new Lookup(plan, QuestionName.ASK, OptionalLong.empty()))
         .flatMap(
-            lookup ->
-                RunningLookup.fetch(caller, kept, lookup, 0)
-                    .map(got -> new Fetched(lookup.plan(), got)));
+            lookup -> {
+              chargeFor(lookup.plan().lookBack());
+              return RunningLookup.fetch(caller, kept, lookup, 0)
+                  .map(got -> new Fetched(lookup.plan(), got));
+            });
+  }
+
+  private void chargeFor(LookBack lookBack) {
+    if (uncharged.orElse(null) instanceof Guesses all) {
+      kept.require(caller.fleet(), lookBack);
+      caller.charge(all);
+      uncharged = Optional.empty();
+    }
   }
 
   private Result<Analysis> analyze(Schema schema, StartPoint start) {
@@ -384,6 +397,7 @@ public final class Ask {
         || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
       return deploy.get();
     }
+    chargeFor(plan.lookBack());
     var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(period.until()));
     Optional<DepotReplies> replies =
         ahead
@@ -405,6 +419,7 @@ public final class Ask {
     if (!needed.isEmpty()) {
       throw noReplyFrom(needed);
     }
+    chargeFor(plan.compiled().lookBack());
     return RunningQuestion.start(
         caller, kept, account, source.text(), plan, OptionalLong.of(period.until()));
   }

@@ -3,8 +3,10 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -38,7 +40,10 @@ public record Blinding(
   /** How many different guesses a person may make, unless the admin has set another limit. */
   public static final long USUAL_GUESSES = 1_000;
 
-  /** Of all people together. Every node holds them, and the whole catalog must fit a message. */
+  /**
+   * So many are remembered, of all people together. Every node holds them, and the whole catalog
+   * must fit a message.
+   */
   private static final long MAX_GUESSES = 256 << 10;
 
   public static Blinding of(OptionalLong fingerprint) {
@@ -97,15 +102,36 @@ public record Blinding(
         caps.getOrDefault(
             scope, new DisclosureCap(fleet.version() + 1, USUAL_GUESSES, 0, List.of()));
     List<Long> fresh = fleet.blinding().newGuesses(charge.author(), charge.guesses());
-    long kept = caps.values().stream().mapToLong(cap -> cap.lastDraws().size()).sum();
     if (fresh.isEmpty()
         || fresh.size() > held.left()
-        || kept + fresh.size() > MAX_GUESSES
         || (caps.size() >= MAX_CAPS && !caps.containsKey(scope))) {
       return Transition.unchanged(fleet, fresh.isEmpty());
     }
     List<Long> all = Stream.concat(held.lastDraws().stream(), fresh.stream()).toList();
-    return withCap(fleet, scope, new DisclosureCap(held.id(), held.limit(), all.size(), all));
+    var next = new TreeMap<>(caps);
+    next.put(scope, new DisclosureCap(held.id(), held.limit(), held.drawn() + fresh.size(), all));
+    makeRoom(next);
+    return withCaps(fleet, next);
+  }
+
+  /** Forgets the oldest guesses of whoever has the most. Those count again if they are repeated. */
+  private static void makeRoom(SortedMap<String, DisclosureCap> caps) {
+    long excess =
+        caps.values().stream().mapToLong(cap -> cap.lastDraws().size()).sum() - MAX_GUESSES;
+    while (excess > 0) {
+      Map.Entry<String, DisclosureCap> most =
+          caps.entrySet().stream()
+              .filter(one -> DisclosureCap.guesserOf(one.getKey()).isPresent())
+              .max(Comparator.comparingInt(one -> one.getValue().lastDraws().size()))
+              .orElseThrow();
+      DisclosureCap cap = most.getValue();
+      if (cap.lastDraws().isEmpty()) {
+        return;
+      }
+      List<Long> kept = cap.lastDraws().stream().skip(excess).toList();
+      excess -= cap.lastDraws().size() - kept.size();
+      most.setValue(new DisclosureCap(cap.id(), cap.limit(), cap.drawn(), kept));
+    }
   }
 
   /** Whether noting these tests would add nothing. */
@@ -174,16 +200,20 @@ public record Blinding(
   }
 
   static Transition draw(Fleet fleet, Change.DrawDisclosures draw) {
-    DisclosureCap held = fleet.blinding().cap(draw.scope()).orElse(null);
+    boolean yields = draw.scope().equals(DisclosureCap.FLEET_BUT_CRITICAL_PART);
+    String scope = yields ? DisclosureCap.FLEET : draw.scope();
+    DisclosureCap held = fleet.blinding().cap(scope).orElse(null);
     if (held == null
         || held.id() != draw.cap()
         || DisclosureCap.guesserOf(draw.scope()).isPresent()) {
       return Transition.unchanged(fleet, false);
     }
     boolean repeated = held.lastDraws().contains(draw.nonce());
-    return repeated || draw.values() <= 0 || draw.values() > held.left()
+    return repeated
+            || draw.values() <= 0
+            || draw.values() > held.left() - (yields ? held.criticalPart() : 0)
         ? Transition.unchanged(fleet, repeated)
-        : withCap(fleet, draw.scope(), held.afterDraw(draw.values(), draw.nonce()));
+        : withCap(fleet, scope, held.afterDraw(draw.values(), draw.nonce()));
   }
 
   private static Transition withCap(Fleet fleet, String scope, @Nullable DisclosureCap cap) {
@@ -192,6 +222,10 @@ public record Blinding(
     if (cap == null) {
       DisclosureCap.programOf(scope).map(DisclosureCap::ofQuestionsAbout).ifPresent(caps::remove);
     }
+    return withCaps(fleet, caps);
+  }
+
+  private static Transition withCaps(Fleet fleet, SortedMap<String, DisclosureCap> caps) {
     var next =
         new Blinding(
             fleet.blinding().fingerprint,

@@ -18,6 +18,9 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
   /** The scope of the cap on all programs together. */
   public static final String FLEET = "fleet";
 
+  /** The scope of a draw on the fleet's cap that must leave its {@link #criticalPart}. */
+  public static final String FLEET_BUT_CRITICAL_PART = "fleet but its critical part";
+
   private static final String PROGRAM = "program ";
   private static final String QUESTIONS = "questions about ";
   private static final String AUTHOR = "author ";
@@ -67,6 +70,11 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
 
   private static Optional<String> nameAfter(String kind, String scope) {
     return scope.startsWith(kind) ? Optional.of(scope.substring(kind.length())) : Optional.empty();
+  }
+
+  /** So much of the fleet's cap is kept for critical programs. */
+  public long criticalPart() {
+    return limit / 4;
   }
 
   public long left() {
