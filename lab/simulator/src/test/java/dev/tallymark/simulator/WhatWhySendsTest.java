@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Notes are long and random, so no encoding hides them in the bytes that leave the depots. */
 class WhatWhySendsTest {
   private static final int VISITS = 2_000;
-  private static final int NOTE_BYTES = 600;
+  private static final int NOTE_BYTES = 1_500;
   private static final long HOUR = 3_600_000;
 
   private final QuestionFleet fleet =
@@ -33,6 +33,8 @@ class WhatWhySendsTest {
   static Stream<Arguments> questions() {
     String hourly =
         "o(h, n) :- visit{at: t}, h = bucket(t, 1h), n = count : { visit{at: u}, h <= u, u < h + 1h }.";
+    String once = "visit{depot: d, at: t, note: x}, h = bucket(t, 1h), !{ visit{depot: d, at: u, note: x}, ";
+    String all = "n = count : { visit{at: v}, h <= v, v < h + 1h }.";
     return Stream.of(
         Arguments.of(hourly, 40_000, Map.of("at", 3 * HOUR, "n", 5L)),
         Arguments.of(hourly, 40_000, Map.of("at", 3 * HOUR)),
@@ -47,6 +49,10 @@ class WhatWhySendsTest {
             Map.of()),
         Arguments.of(hourly.replace("n = count", "n = 1, 0 = count"), 1_000, Map.of()),
         Arguments.of(hourly, 0, Map.of("at", 0L)),
+        Arguments.of("o(h, 1) :- " + once + "t < u, u <= t + 2d }.", 1_000, Map.of("at", 0L)),
+        Arguments.of("o(h, 1) :- " + once + "t <= u, u <= t + 1h }.", 1_000, Map.of("at", 0L)),
+        Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of("n", 5L)),
+        Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of()),
         Arguments.of("o(h, 1) :- visit{at: t}, h = bucket(t, 1d).", 1_000, Map.of()),
         Arguments.of(
             "o(t, 1) :- visit{at: t, spent: 0}, !{ visit{at: u}, t < u, u <= t + 1h }.",

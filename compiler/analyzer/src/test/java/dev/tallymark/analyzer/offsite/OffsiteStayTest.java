@@ -51,7 +51,7 @@ class OffsiteStayTest {
           none | r(p, 0) :- scan{parcel: p, route: "r1"}.
           none | a("", x, 0) :- scan{at: t}, x = format_time(t, "%H:%M %%S", "UTC"). r(x, u) :- a(_, x, _), hold{depot: x, at: u}.
           1h   | r("", m) :- scan{at: t}, w = bucket(t, 1h), m = max u : { scan{at: u}, bucket(u, 1h) = w }.
-          1h   | r("", m) :- tick(w, 1h), m = min u : { scan{at: u}, w <= u, u < w + 1h }.
+          1h   | r("", m) :- tick(1h, w), m = min u : { scan{at: u}, w <= u, u < w + 1h }.
           24h  | r(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }.
           24h  | r(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }, !{ hold{at: v}, m < v, v <= m + 1h }.
           none | r(x, w) :- scan{route: x, at: t}, w = bucket(t, 30d), !{ hold{at: w} }.

@@ -51,18 +51,18 @@ final class Candidates {
   private final List<PhaseRows> phases = new ArrayList<>();
 
   /** Adds what it has to know to the probe. */
-  Candidates(
-      Subject subject, TickArithmetic ticks, ProbeProgram probe, Rule rule, boolean inWindows) {
+  Candidates(Subject subject, TickArithmetic ticks, ProbeProgram probe, Rule rule, boolean inWindows, Set<Variable> withheld) {
     this.rule = rule;
-    List<Literal> whole = ticks.pastAndFuture(rule.body());
-    List<Phase> all =
-        Phase.of(subject, whole, Variables.of(rule.head())).stream()
-            .map(phase -> inWindows ? phase.withinWindowsOf(subject, whole) : phase)
-            .toList();
-    // With nothing to wait for, a candidate is an answer, and the probe has those already.
-    if (all.size() > 1 || !all.getFirst().negations().isEmpty()) {
-      all.forEach(phase -> phases.add(new PhaseRows(subject, ticks, probe, phase)));
+    for (Phase phase : phasesOf(subject, ticks, rule, withheld)) {
+      Phase searched = inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
+ phases.add(new PhaseRows(subject, ticks, probe, searched));
     }
+  }
+
+  static List<Phase> phasesOf(Subject subject, TickArithmetic ticks, Rule rule, Set<Variable> withheld) {
+    List<Phase> all = Phase.of(subject, ticks.pastAndFuture(rule.body()), Variables.of(rule.head()), withheld);
+    // With nothing to wait for, a candidate is an answer, and the probe has those already.
+    return all.size() > 1 || !all.getFirst().negations().isEmpty() ? all : List.of();
   }
 
   /** For a probe that is complete under these closes, and has not derived the row. */
@@ -165,9 +165,7 @@ final class Candidates {
                 ticks.past(Subject.join(phase.body(), subject.fresh(negation).body()))));
         add(subject.needs().need(negation), subject, probe, negationWaits);
       }
-      var known = new LinkedHashSet<>(Variables.of(phase.next()));
-      known.retainAll(Variables.of(phase.body()));
-      var fails = new Literal.Negation(List.copyOf(known), phase.next(), Span.NOWHERE);
+      Literal.Negation fails = phase.failure();
       List<Wait> need = subject.needs().need(fails);
       add(need, subject, probe, nextWaits);
       // What can come at any time, as a threshold can, never fails for good.

@@ -1,6 +1,7 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
@@ -22,7 +23,7 @@ import java.util.Set;
  *     with that of the phase before.
  * @param negations those that can be tested now, and could not before
  * @param next what the next phase adds. It is empty for the last.
- * @param exact false if the rest also depends on private values, so that bindings with one key may
+ * @param exact false if the rest also depends on private or withheld values, so that bindings with one key may
  *     have different fates
  */
 record Phase(
@@ -33,8 +34,9 @@ record Phase(
     boolean exact) {
 
   /** The first key also has those of {@code shown} that the first phase binds. */
-  static List<Phase> of(Subject subject, List<Literal> whole, Set<Variable> shown) {
-    Set<Variable> secrets = subject.privateVariables(whole);
+  static List<Phase> of(Subject subject, List<Literal> whole, Set<Variable> shown, Set<Variable> withheld) {
+ var secrets = new HashSet<>(subject.privateVariables(whole));
+ secrets.addAll(withheld);
     var rest = new ArrayList<>(whole);
     var body = new ArrayList<Literal>();
     var bound = new LinkedHashSet<Variable>();
@@ -98,6 +100,29 @@ record Phase(
         .filter(Linear::isConstant)
         .mapToLong(Linear::constant)
         .min();
+  }
+
+  /** It holds once what the next phase adds has turned out not to. */
+  Literal.Negation failure() {
+    var known = new LinkedHashSet<>(Variables.of(next));
+    known.retainAll(Variables.of(body));
+    return new Literal.Negation(List.copyOf(known), next, Span.NOWHERE);
+  }
+
+  /** The variables that say which closes a binding waits for. */
+  Set<Variable> awaitedBy(Subject subject) {
+    var variables = new HashSet<Variable>();
+    for (Literal point : Subject.join(negations, List.of(failure()))) {
+      for (Wait wait : subject.needs().need((Literal.Point) point)) {
+        variables.addAll(Variables.ofTerms(wait.through()));
+        if (wait instanceof Wait.Close(_, Wait.One(var depot), _)) {
+          variables.addAll(Variables.of(depot));
+        } else if (wait instanceof Wait.Close(_, Wait.Group group, _)) {
+          variables.addAll(Variables.of(group.body()));
+        }
+      }
+    }
+    return variables;
   }
 
   /** Whether the next phase can have several bindings for one of this phase, at different times. */

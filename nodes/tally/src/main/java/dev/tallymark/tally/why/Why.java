@@ -206,15 +206,16 @@ public final class Why {
       RunScope scope = scopeOf(period);
       Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
       boolean byWindows = stretch.filter(Stretch::hasWindowGuards).isPresent();
-      VerdictProbe probe =
+      VerdictProbe exact =
           probes.compute(
               () -> new VerdictProbe(subject, ticks, output.name(), row, inWindows, byWindows));
-      asked = probe.asked();
+      asked = exact.asked();
       if (!inWindows) {
         // A second try makes the same guesses.
-        caller.charge(probes.compute(() -> guessesOf(probe)));
+        caller.charge(probes.compute(() -> guessesOf(exact)));
       }
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
+      VerdictProbe probe = exact.withinLimits(probes, ticks, expired);
       Predicate<ProbeRows> isItsOwn =
           rows ->
               stretch.isEmpty()
