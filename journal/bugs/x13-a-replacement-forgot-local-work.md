@@ -13,4 +13,7 @@ We first meant to store whether the author had chosen. But stored programs do no
 
 **Test.** `StartIT#thePlaceOfTheWorkLastsThroughAReplacementAndARestore` and `WhatQuestionsSendTest#aDryRunWorksWhereItsProgramDoes`.
 
-**Cost.** A program that the fleet left at the depots no longer moves when an edit makes it large. Its author gives `local_work=shards`.
+**A regression, and its fix.** That pinned programs whose authors had named nothing. An independent, model-written test edited a plain filter into a large local join, which was then suspended at the depots.
+So the catalog now stores the fleet's choice as `LEFT_AT_DEPOTS`, which binds no edit and no dry run. A repeated deploy that names the depots for such a program gets 409, since it would change nothing. The same test of `StartIT` shows both.
+
+**Cost.** Programs from formats 7 and before do not say who chose, and stay bound. Their authors give `local_work=shards`.

@@ -13,3 +13,6 @@ One cap for both would let a reader get an alert suspended, which was X7. Refusi
 **Test.** `WhoseCapTest#questionsAboutAProgramShareOneAllowanceOfItsCapsSize`, with a mutant, and `WhatQuestionsSendTest#aDryRunIsBoundByItsProgramsCap`.
 
 **Cost.** The ledgers can show twice a program's cap under its name. Once the questions have used their part, they are refused until the cap is raised.
+
+**A regression, and its fix.** A dry run of a capped program now had that program's account, which other code took for the mark of a probe. An independent, model-written test had a table accepted behind a row that such a dry run had given, and its ticks were not limited.
+`QuestionName.isProbe` is now the one test for a probe. See `QuestionBesideTableTest#noTableBeginsBehindARowOfACappedProgramsDryRun`.

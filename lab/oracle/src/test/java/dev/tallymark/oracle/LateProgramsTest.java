@@ -101,6 +101,7 @@ class LateProgramsTest {
     return random.nextInt(4) == 0
         ? new Layout.OneProcess()
         : new Layout.Fleet(
-            1 + random.nextInt(3), LocalWork.values()[random.nextInt(LocalWork.values().length)]);
+            1 + random.nextInt(3),
+            LocalWork.values()[random.nextInt(LocalWork.LEFT_AT_DEPOTS.ordinal())]);
   }
 }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.question.Ask;
@@ -113,6 +116,26 @@ class QuestionBesideTableTest {
     }
     fleet.closeAll(300 * HOUR, ALL);
     assertThat(fleet.finish(waiting)).containsExactly(List.of("named", "north"));
+  }
+
+  @Test
+  void noTableBeginsBehindARowOfACappedProgramsDryRun() {
+    fleet.deploy("p", ".decl o(t: time) .output o o(t) :- scan{at: t}.", StartPoint.BEGINNING);
+    fleet.catalog.apply(
+        new Change.CapDisclosures(DisclosureCap.ofProgram("p"), OptionalLong.of(1_000)));
+    fleet.closeAll(2 * HOUR, ALL);
+    var about = new Ask.Options(Optional.empty(), Optional.of("p"), Optional.empty());
+    var waiting =
+        new Ask(
+            fleet, new Source("q.dl", SEEN), Optional.empty(), OptionalLong.of(5 * HOUR), about);
+    fleet.play(new Fact("scan", "d000", 4 * HOUR, List.of("d000", 4 * HOUR)));
+    fleet.world.run(2_000);
+    assertThat(waiting.next().answers()).hasSize(1);
+
+    beginSlowTable(OptionalLong.of(3 * HOUR));
+    fleet.world.run(10_000);
+
+    assertThat(outcome).singleElement().isInstanceOf(ReplaceOutcome.TooLate.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.why.Explanation;
+import dev.tallymark.tally.why.Reason;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ class WhatWhySendsTest {
   static Stream<Arguments> questions() {
     String hourly =
         "o(h, n) :- visit{at: t}, h = bucket(t, 1h), n = count : { visit{at: u}, h <= u, u < h + 1h }.";
-    String once = "visit{depot: d, at: t, note: x}, h = bucket(t, 1h), !{ visit{depot: d, at: u, note: x}, ";
+    String once =
+        "visit{depot: d, at: t, note: x}, h = bucket(t, 1h), !{ visit{depot: d, at: u, note: x}, ";
     String all = "n = count : { visit{at: v}, h <= v, v < h + 1h }.";
     return Stream.of(
         Arguments.of(hourly, 40_000, Map.of("at", 3 * HOUR, "n", 5L)),
@@ -92,8 +94,15 @@ class WhatWhySendsTest {
 
     assertThat(why.isIncomplete()).isFalse();
     assertThat(why.facts()).isNotEmpty().allMatch(fact -> fact.row().size() == 5);
+    long shown =
+        why.tree().stream()
+            .flatMap(Reason::all)
+            .filter(it -> it.kind() == Reason.Kind.FACT)
+            .count();
     // Each goes to two twins.
-    assertThat(bytesLeft / (2 * NOTE_BYTES)).as("facts that left").isLessThan(VISITS / 10);
+    assertThat(bytesLeft / (2 * NOTE_BYTES) - shown)
+        .as("facts that left, and are not shown")
+        .isLessThan(VISITS / 10);
   }
 
   private void visitsEvery(long step) {

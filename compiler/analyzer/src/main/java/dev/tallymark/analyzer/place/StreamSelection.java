@@ -231,8 +231,7 @@ record StreamSelection(
         .anyMatch(
             guard ->
                 guard.column() == streamColumn(key)
-                    || (roleOf(guard.column()) == Column.Role.OWNER
-                        && localWork == LocalWork.AT_DEPOTS));
+                    || (roleOf(guard.column()) == Column.Role.OWNER && !localWork.offloads()));
   }
 
   /** Has the depots derive the arrangement's rows, and returns their new relation. */

@@ -20,7 +20,10 @@ public enum LocalWork {
    * So do plain selections of facts. A program's history then comes from rows that the shards have
    * already, and no depot reads its log for it. Only the fleet chooses this.
    */
-  ALL_ON_SHARDS("shards");
+  ALL_ON_SHARDS("shards"),
+
+  /** It is planned as {@link #AT_DEPOTS}, but the fleet chose that, so it binds no other text. */
+  LEFT_AT_DEPOTS("depots");
 
   private final String word;
 
@@ -29,12 +32,17 @@ public enum LocalWork {
   }
 
   public boolean offloads() {
-    return this != AT_DEPOTS;
+    return this == ON_SHARDS || this == ALL_ON_SHARDS;
+  }
+
+  /** The same place, as it is stored if nobody has named it. */
+  public LocalWork asFleetsChoice() {
+    return this == AT_DEPOTS ? LEFT_AT_DEPOTS : this;
   }
 
   /** What binds the questions about a program that works here. Empty if nothing does. */
   public Optional<LocalWork> forQuestions() {
-    return offloads() ? Optional.empty() : Optional.of(this);
+    return this == AT_DEPOTS ? Optional.of(this) : Optional.empty();
   }
 
   /** As clients write it. */

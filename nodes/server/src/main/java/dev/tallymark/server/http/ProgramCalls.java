@@ -411,7 +411,10 @@ final class ProgramCalls {
             asked
                 .options()
                 .withPriority(priority.orElse(Lane.NORMAL))
-                .withLocalWork(accepted.localWork()));
+                .withLocalWork(
+                    localWork(exchange).isPresent()
+                        ? accepted.localWork()
+                        : accepted.localWork().asFleetsChoice()));
     if (!analysis.path("guesses").isEmpty()) {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
@@ -455,6 +458,15 @@ final class ProgramCalls {
           RestrictionCalls.requireSameReaders(session, program, change.readers());
           boolean sameWork =
               program.options().localWork().offloads() == accepted.localWork().offloads();
+          if (sameWork
+              && localWork(exchange).isPresent()
+              && program.options().localWork() == LocalWork.LEFT_AT_DEPOTS) {
+            throw new Problem(
+                409,
+                "`"
+                    + program.name()
+                    + "` holds this program, but is not bound to the depots. To bind it, ask for `replace=true` too.");
+          }
           if (!sameWork && localWork(exchange).isPresent()) {
             throw new Problem(
                 409,

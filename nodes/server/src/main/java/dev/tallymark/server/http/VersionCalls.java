@@ -151,12 +151,14 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));
     // The estimate needs only about the right start. The runs are planned once the time is sure.
     long likely = at.orElseGet(() -> session.ask(it -> it.role().replacements().progress(program)));
+    Optional<LocalWork> named =
+        ProgramCalls.localWork(exchange).or(() -> keptLocalWork(program, same));
     programs.examine(
         examiner,
         exchange,
         new Source(program.name() + ".dl", source),
         new StartPoint(Math.min(likely, LookBack.LAST_CLOCK), since),
-        ProgramCalls.localWork(exchange).or(() -> keptLocalWork(program, same)),
+        named,
         fleet,
         accepted -> {
           if (!forced) {
@@ -168,7 +170,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   program.origin(),
                   source,
                   accepted.compiled().plan().schemaRevision(),
-                  accepted.localWork(),
+                  named.isPresent() ? accepted.localWork() : accepted.localWork().asFleetsChoice(),
                   at,
                   exchange.bearer().name(),
                   System.currentTimeMillis(),
@@ -189,12 +191,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   }
 
   /**
-   * The place of the work lasts for a program's life. Only whether the store alone can serve it
-   * depends on its text.
+   * The place of the work lasts for a program's life. But the fleet chooses again for another text,
+   * if it had left the work at the depots, or to the store alone.
    */
   private static Optional<LocalWork> keptLocalWork(Deployment program, boolean sameText) {
     return Optional.of(program.options().localWork())
-        .filter(where -> sameText || where != LocalWork.ALL_ON_SHARDS);
+        .filter(where -> sameText || where == LocalWork.AT_DEPOTS || where == LocalWork.ON_SHARDS);
   }
 
   /** Rules that cannot take over never run, so they are refused before their guesses count. */

@@ -52,8 +52,8 @@ record VersionStarts(NavigableMap<Integer, Long> starts, Set<Integer> overridden
     RunScope scope = program.startPoint().scope();
     return QuestionName.parse(program.name())
         .map(
-            name ->
-                name.account().equals(QuestionName.ASK)
+            _ ->
+                !QuestionName.isProbe(program)
                     && (!scope.tables().isEmpty()
                         || program.requestedStart().start() <= scope.until()))
         .orElse(true);

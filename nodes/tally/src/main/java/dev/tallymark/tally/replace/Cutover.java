@@ -566,7 +566,7 @@ final class Cutover {
   private void pollQuestions(AnswerFence fence, Runnable then) {
     List<Deployment> open =
         QuestionName.among(catalog.current()).stream()
-            .filter(one -> QuestionName.account(one.name()).equals(QuestionName.ASK))
+            .filter(one -> !QuestionName.isProbe(one))
             .filter(one -> one.source().contains(revision.relation()))
             .toList();
     List<String> nodes =

@@ -267,7 +267,7 @@ final class Notary {
     return evaluations
         .get(program)
         .map(Evaluation::program)
-        .filter(QuestionName::keepsTokens)
+        .filter(QuestionName::isProbe)
         .isPresent();
   }
 

@@ -277,9 +277,7 @@ final class TickLimit {
   }
 
   private static boolean isProbe(Planned planned) {
-    return QuestionName.parse(planned.program().name())
-        .filter(name -> !name.account().equals(QuestionName.ASK))
-        .isPresent();
+    return QuestionName.isProbe(planned.program());
   }
 
   private static List<Relation.Tick> ticksOf(Plan plan) {

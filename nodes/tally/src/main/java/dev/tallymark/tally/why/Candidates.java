@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
@@ -51,16 +50,25 @@ final class Candidates {
   private final List<PhaseRows> phases = new ArrayList<>();
 
   /** Adds what it has to know to the probe. */
-  Candidates(Subject subject, TickArithmetic ticks, ProbeProgram probe, Rule rule, boolean inWindows, Set<Variable> withheld) {
+  Candidates(
+      Subject subject,
+      TickArithmetic ticks,
+      ProbeProgram probe,
+      Rule rule,
+      boolean inWindows,
+      Set<Variable> withheld) {
     this.rule = rule;
     for (Phase phase : phasesOf(subject, ticks, rule, withheld)) {
-      Phase searched = inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
- phases.add(new PhaseRows(subject, ticks, probe, searched));
+      Phase searched =
+          inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
+      phases.add(new PhaseRows(subject, ticks, probe, searched));
     }
   }
 
-  static List<Phase> phasesOf(Subject subject, TickArithmetic ticks, Rule rule, Set<Variable> withheld) {
-    List<Phase> all = Phase.of(subject, ticks.pastAndFuture(rule.body()), Variables.of(rule.head()), withheld);
+  static List<Phase> phasesOf(
+      Subject subject, TickArithmetic ticks, Rule rule, Set<Variable> withheld) {
+    List<Phase> all =
+        Phase.of(subject, ticks.pastAndFuture(rule.body()), Variables.of(rule.head()), withheld);
     // With nothing to wait for, a candidate is an answer, and the probe has those already.
     return all.size() > 1 || !all.getFirst().negations().isEmpty() ? all : List.of();
   }

@@ -1,15 +1,16 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.tally.question.QuestionFailed;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import dev.tallymark.analyzer.ir.Variables;
-import java.util.ArrayList;
 import dev.tallymark.language.core.Literal;
-import java.util.Optional;
-import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * A verdict's probe sends a key for each candidate. If those are many, it leaves out the values
  * that the program keeps at the depots (I1), as it does private ones.
@@ -20,15 +21,24 @@ final class LocalValues {
   private LocalValues() {}
 
   /** {@code rules} are the ways to derive a row. */
-  static Set<Variable> toWithhold(Subject subject, Probes probes, TickArithmetic ticks, List<Rule> rules, long expiredThrough) {
+  static Set<Variable> toWithhold(
+      Subject subject, Probes probes, TickArithmetic ticks, List<Rule> rules, long expiredThrough) {
     if (probes.localWork().offloads()) {
       return Set.of();
     }
     List<Sampler.Wanted> wanted =
-        probes.compute(() -> rules.stream()
-            .flatMap(rule -> searchFor(subject, probes, ticks, rule).stream())
-            .map(search -> new Sampler.Wanted(List.of(search), FEW_CANDIDATES, FEW_CANDIDATES + 1, (_, _) -> true))
-            .toList());
+        probes.compute(
+            () ->
+                rules.stream()
+                    .flatMap(rule -> searchFor(subject, probes, ticks, rule).stream())
+                    .map(
+                        search ->
+                            new Sampler.Wanted(
+                                List.of(search),
+                                FEW_CANDIDATES,
+                                FEW_CANDIDATES + 1,
+                                (_, _) -> true))
+                    .toList());
     var withheld = new HashSet<Variable>();
     if (wanted.isEmpty()) {
       return withheld;
@@ -51,18 +61,21 @@ final class LocalValues {
   }
 
   /** For those of the rule's keys that stay at the depots, and that no wait is computed from. */
-  private static Optional<Search> searchFor(Subject subject, Probes probes, TickArithmetic ticks, Rule rule) {
+  private static Optional<Search> searchFor(
+      Subject subject, Probes probes, TickArithmetic ticks, Rule rule) {
     List<Phase> phases = Candidates.phasesOf(subject, ticks, rule, Set.of());
     if (phases.isEmpty()) {
       return Optional.empty();
     }
     var local = new ArrayList<>(phases.getFirst().key());
-    List<Literal> comparisons = rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
+    List<Literal> comparisons =
+        rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
     local.removeAll(Variables.bound(comparisons, Set.of()));
     phases.forEach(phase -> local.removeAll(phase.awaitedBy(subject)));
     if (!local.isEmpty()) {
       SharedValues.of(subject, probes, rule.body()).ifPresent(local::removeAll);
     }
-    return Optional.of(new Search(phases.getFirst().body(), List.of(), local, Optional.empty())).filter(_ -> !local.isEmpty());
+    return Optional.of(new Search(phases.getFirst().body(), List.of(), local, Optional.empty()))
+        .filter(_ -> !local.isEmpty());
   }
 }

@@ -1,8 +1,8 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term.Variable;
@@ -23,8 +23,8 @@ import java.util.Set;
  *     with that of the phase before.
  * @param negations those that can be tested now, and could not before
  * @param next what the next phase adds. It is empty for the last.
- * @param exact false if the rest also depends on private or withheld values, so that bindings with one key may
- *     have different fates
+ * @param exact false if the rest also depends on private or withheld values, so that bindings with
+ *     one key may have different fates
  */
 record Phase(
     List<Literal> body,
@@ -34,9 +34,10 @@ record Phase(
     boolean exact) {
 
   /** The first key also has those of {@code shown} that the first phase binds. */
-  static List<Phase> of(Subject subject, List<Literal> whole, Set<Variable> shown, Set<Variable> withheld) {
- var secrets = new HashSet<>(subject.privateVariables(whole));
- secrets.addAll(withheld);
+  static List<Phase> of(
+      Subject subject, List<Literal> whole, Set<Variable> shown, Set<Variable> withheld) {
+    var secrets = new HashSet<>(subject.privateVariables(whole));
+    secrets.addAll(withheld);
     var rest = new ArrayList<>(whole);
     var body = new ArrayList<Literal>();
     var bound = new LinkedHashSet<Variable>();

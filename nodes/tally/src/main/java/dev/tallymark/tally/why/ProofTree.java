@@ -141,7 +141,9 @@ final class ProofTree {
     var searches = new ArrayList<Search>();
     for (Search search : task.searches) {
       List<Literal> positive =
-          Phase.of(subject, ticks.pastAndFuture(search.body()), Set.of(), Set.of()).getFirst().body();
+          Phase.of(subject, ticks.pastAndFuture(search.body()), Set.of(), Set.of())
+              .getFirst()
+              .body();
       List<Literal> shown = search.shown().stream().filter(positive::contains).toList();
       searches.add(Search.of(subject, positive, shown, search.rule()));
     }

@@ -1,7 +1,7 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -32,12 +32,12 @@ final class VerdictProbe {
   private final Subject subject;
   private final List<String> answers = new ArrayList<>();
   private final List<List<Literal>> answerBodies = new ArrayList<>();
- private final List<Rule> alternatives = new ArrayList<>();
+  private final List<Rule> alternatives = new ArrayList<>();
   private final List<Candidates> candidates = new ArrayList<>();
   private final List<Literal> askedRow;
   private final ProbeProgram probe;
   private final Program program;
- private final boolean inWindows;
+  private final boolean inWindows;
 
   /**
    * @param row the values that are given, by column
@@ -60,14 +60,14 @@ final class VerdictProbe {
     probe = new ProbeProgram(subject);
     for (List<Literal> body : byRules ? instances(asked) : sourcesOf(asked)) {
       answers.add(probe.output(columns, Subject.join(body, given)));
- answerBodies.add(Subject.join(body, given));
+      answerBodies.add(Subject.join(body, given));
     }
     for (Rule rule : subject.rules(relation)) {
       for (List<Literal> body : unfolded(instance(rule, asked), Set.of(relation))) {
         alternatives.add(Subject.unified(new Rule(asked, Subject.join(body, given), rule.span())));
       }
     }
-this.inWindows = inWindows;
+    this.inWindows = inWindows;
     alternatives.forEach(
         rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, Set.of())));
     if (!subject.isDerived(relation)) {
@@ -79,19 +79,23 @@ this.inWindows = inWindows;
   private VerdictProbe(VerdictProbe exact, TickArithmetic ticks, Set<Variable> withheld) {
     subject = exact.subject;
     askedRow = exact.askedRow;
- inWindows = exact.inWindows;
+    inWindows = exact.inWindows;
     alternatives.addAll(exact.alternatives);
     probe = new ProbeProgram(subject);
     List<Variable> columns = List.copyOf(Variables.of(askedRow.getFirst()));
     exact.answerBodies.forEach(body -> answers.add(probe.output(columns, body)));
-    alternatives.forEach(rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, withheld)));
+    alternatives.forEach(
+        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, withheld)));
     program = probe.build();
   }
 
   /** The same, without the {@link LocalValues} of which too many would leave. */
   VerdictProbe withinLimits(Probes probes, TickArithmetic ticks, long expiredThrough) {
-    Set<Variable> withheld = LocalValues.toWithhold(subject, probes, ticks, alternatives, expiredThrough);
-    return withheld.isEmpty() ? this : probes.compute(() -> new VerdictProbe(this, ticks, withheld));
+    Set<Variable> withheld =
+        LocalValues.toWithhold(subject, probes, ticks, alternatives, expiredThrough);
+    return withheld.isEmpty()
+        ? this
+        : probes.compute(() -> new VerdictProbe(this, ticks, withheld));
   }
 
   /**

@@ -125,7 +125,7 @@ public final class Why {
     // Present while the last version that was asked leaves the row, of this stamp, to another.
     OptionalLong leftAt = OptionalLong.empty();
     List<Timeline.Period> periods =
-        new Timeline(RowHistory.of(deployment, fleet.revisions())).periods();
+        new Timeline(JudgingVersions.of(deployment, fleet.revisions())).periods();
     for (Timeline.Period period : periods.reversed()) {
       boolean isNewest = period.replacedAt() == Time.FOR_EVER;
       boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
@@ -181,7 +181,11 @@ public final class Why {
    * @param explainsAbsence if not, it is also empty if this version does not derive the row
    */
   private Optional<Explanation> probe(
-      Timeline.Period period, Relation output, SortedMap<Integer, Term> row, LoggedAnswers log, boolean explainsAbsence) {
+      Timeline.Period period,
+      Relation output,
+      SortedMap<Integer, Term> row,
+      LoggedAnswers log,
+      boolean explainsAbsence) {
     try {
       return probe(period, output, row, log, explainsAbsence, false);
     } catch (QuestionFailed failed) {

@@ -8,7 +8,7 @@ import java.util.Optional;
  * that an analyst may choose begins as these do.
  *
  * @param node the tally node that has the caller's connection
- * @param account the program that is being explained, or {@link #ASK}
+ * @param account the program that is charged for it, or {@link #ASK}
  */
 public record QuestionName(String node, long nonce, String account) {
   /** The account of all one-off questions. It is no program's name either. */
@@ -24,7 +24,8 @@ public record QuestionName(String node, long nonce, String account) {
     return program.startsWith(MARK);
   }
 
-  public static boolean keepsTokens(Deployment program) {
+  /** The account does not tell, since that of a dry run may be a program's too. */
+  public static boolean isProbe(Deployment program) {
     return program.source().equals(UNDISCLOSED_PROBE)
         && isQuestion(program.name())
         && !account(program.name()).equals(ASK);

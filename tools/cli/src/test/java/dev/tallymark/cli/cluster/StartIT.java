@@ -132,7 +132,15 @@ class StartIT {
       assertThat(reply.get("local_work").asString()).isEqualTo("depots");
       assertThat(reply.get("leaves").toString()).doesNotContain("parcel");
     }
-    for (String name : List.of("sends", "follows", "stays")) {
+    String filter =
+        ".decl volume(depot: symbol, day: time, n: number) .output volume\n"
+            + "volume(d, t, 1) :- scan{depot: d, at: t, route: \"x\"}.";
+    put("free", filter).is(201);
+    put("free?local_work=depots", filter).is(409);
+    assertThat(put("free?replace=true", edited).is(200).json().get("local_work").asString())
+        .as("nobody had named the depots")
+        .isEqualTo("shards");
+    for (String name : List.of("sends", "follows", "stays", "free")) {
       tally.insist("DELETE", "/v1/programs/" + name, "").is(204);
     }
   }

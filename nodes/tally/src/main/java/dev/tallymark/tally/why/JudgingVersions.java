@@ -12,14 +12,14 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The versions by which a program's rows are judged, those from before its start included. */
-final class RowHistory {
-  private RowHistory() {}
+final class JudgingVersions {
+  private JudgingVersions() {}
 
   /** The first version is there once for each set of tables that came before its own. */
   static List<ProgramVersion> of(Deployment program, Revisions revisions) {
     List<ProgramVersion> history = program.fullHistory(revisions);
     ProgramVersion first = history.getFirst();
-    if (first.number() != 1 || first.from() != Time.NEVER) {
+    if (first.number() != 1) {
       return history;
     }
     Set<String> reads = first.tables().keySet();
@@ -31,6 +31,11 @@ final class RowHistory {
       if (versions.isEmpty() || !tables.equals(versions.getLast().tables())) {
         versions.add(first.withTables(1, time, tables, first.author(), first.madeAt()));
       }
+    }
+    if (first.from() != Time.NEVER) {
+      return Stream.concat(
+              versions.stream().filter(one -> one.from() < first.from()), history.stream())
+          .toList();
     }
     while (!versions.isEmpty() && !versions.getLast().tables().equals(first.tables())) {
       versions.removeLast();
