@@ -12,4 +12,8 @@
 
 **Cost.** The newcomer waits until that depot runs again or is written off, or until another's shutdown ends.
 
+**A second find,** by an independent, model-written test of this fix. The only open depot had ended one stream, so it waited for the one that was shut, and that passed its 90 days on.
+Either sponsor alone does lasting harm: one passes on its shutdown, and the other its end. Now both carry the news. The one that is shut records a `JoinOffer`, and the open one admits the newcomer, which begins with only the ended streams closed to the offer's time (`TwoSponsorsTest`).
+If the depot that is shut has ended streams too, but fewer, the newcomer waits for the shutdown's end.
+
 **Left.** If every depot has closed even one stream far ahead, the newcomer has all streams closed that far. Answers may have relied on that stream, and a join has one time for all.

@@ -4,13 +4,18 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither member of a site has a whole store, but between them they may have every entry. */
@@ -180,6 +186,27 @@ class MendingTest {
     consentAt("d000-a");
 
     expectStopped();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "9, true", "9, false"})
+  void withConsentTheFactsBeyondAHoleCanBeSalvaged(int hole, boolean knowsItsEnd) {
+    scanAll();
+    fleet.settle();
+    long lost = fleet.member("d000-a").node().log().read(hole) instanceof Entry.Facts ? 1 : 0;
+    condemn("d000-a", knowsItsEnd ? entry(hole) : HEAD.or(entry(hole)));
+    fleet.member("d000-b").wipe();
+    consentAt("d000-a");
+    expectStopped();
+
+    var disk = FakeDisk.viewOf(fleet.member("d000-a").disk().copy());
+    assertThat(SiteBackup.objection(disk::get, "d000-a")).isEmpty();
+    var log = new Log(disk, new Streams(ScriptedFleet.SCHEMA));
+    var parcels = new ArrayList<Object>(OldDiskAfterRestoreTest.parcelsIn(log));
+    log.setAside()
+        .forEachStranded(
+            facts -> facts.rows().forEach(row -> parcels.add(Values.decode(row).getFirst())));
+    assertThat(parcels).doesNotHaveDuplicates().hasSize((int) (SCANS - lost));
   }
 
   @Test

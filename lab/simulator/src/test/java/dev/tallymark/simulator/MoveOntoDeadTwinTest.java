@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class MoveOntoDeadTwinTest {
   /** The only node that could stand in is the one that is leaving the shard. */
   @Test
-  @KnownBug("the twins after a move that kept a dead one")
   void aLeavingTwinTakesThePlaceOfADeadOne() {
     var fleet = new ScriptedFleet(2, 3, 1);
     fleet.deploy("missing", ScriptedFleet.example("missing"));

@@ -199,7 +199,6 @@ class RestoredSiteTest {
   }
 
   @Test
-  @KnownBug("the site that had saved a program's state")
   void andThoughItHasClosedForEverAndSavedAProgramsState() {
     fleet = new ScriptedFleet(2, 2, 1);
     fleet.deploy("dwell", ExpiryTest.DWELL);
@@ -383,6 +382,29 @@ class RestoredSiteTest {
     }
     site("d000").forEach(member -> fleet.member(member).crash());
     return backup;
+  }
+
+  @Test
+  void anOldDiskThatStoppedRightAfterAnAcknowledgementWarnsOfItForGood() {
+    FakeDisk.Copy backup = backUp();
+    Runnable connect = fleet.world.network().cut(site("d000"), TALLIES);
+    fleet.scan("acknowledged", "d000", 2 * HOUR, "arrive");
+    FakeDisk.Copy old = fleet.member("d000-b").disk().copy();
+    restore(backup, "d000-a");
+    fleet.settle();
+    connect.run();
+    fleet.scan("new", "d000", 3 * HOUR, "arrive");
+    fleet.close(4 * HOUR, "d000");
+    fleet.settle();
+
+    fleet.member("d000-b").restore(old);
+    for (int start = 0; start < 2; start++) {
+      fleet.member("d000-b").start();
+      fleet.world.run(15_000);
+      assertThat(fleet.member("d000-b").node().warning()).asString().contains("--set-aside");
+      fleet.member("d000-b").crash();
+    }
+    assertThat(fleet.member("d000-a").node().warning()).isEmpty();
   }
 
   @Test

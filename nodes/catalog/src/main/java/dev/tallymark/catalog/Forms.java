@@ -8,8 +8,10 @@ import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EndedFacts;
 import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
+import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
@@ -175,6 +177,9 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
+      case Change.ReportEndedFacts c -> c.ended().write(out.octet(222).text(c.depot()));
+      case Change.OfferJoin c -> c.offer().write(out.octet(223).text(c.depot()));
       case Change.ReportTail c -> c.tail().write(out.octet(181).text(c.depot()));
       case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
       case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
@@ -229,6 +234,9 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 221 -> new Change.ReportRestore(in.text(), in.natural());
+      case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
+      case 223 -> new Change.OfferJoin(in.text(), JoinOffer.read(in));
       case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));

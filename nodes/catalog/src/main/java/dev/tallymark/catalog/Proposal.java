@@ -78,6 +78,9 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportCloses _,
           Change.ReportPause _,
           Change.ReportTail _,
+          Change.ReportRestore _,
+          Change.ReportEndedFacts _,
+          Change.OfferJoin _,
           Change.Admit _ ->
           Optional.empty();
     };

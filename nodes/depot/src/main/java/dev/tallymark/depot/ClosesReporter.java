@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.EndedFacts;
 import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -62,8 +63,13 @@ final class ClosesReporter {
   /** Reports until the catalog knows each stream that is closed for ever, or this session ends. */
   void reportEnds() {
     Change.ReportCloses report = report();
-    if (!reportingEnds && !known().endedStreams().containsAll(report.closes().endedStreams())) {
+    List<Integer> ended = report.closes().endedStreams();
+    boolean knowsTheirFacts =
+        requireNonNull(catalog.current().sites().get(depot)).status().history().knowsEndOf(ended);
+    if (!reportingEnds && !(knowsTheirFacts && known().endedStreams().containsAll(ended))) {
       reportingEnds = true;
+      var facts = new EndedFacts(ended, log.newest(log.committed()));
+      catalog.propose(new Change.ReportEndedFacts(depot, facts), _ -> {});
       catalog.propose(
           report,
           _ ->

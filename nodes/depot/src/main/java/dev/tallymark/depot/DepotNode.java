@@ -249,7 +249,7 @@ public final class DepotNode implements Depot {
               .formatted(genesis.schemas().disputed().getAsInt()));
     }
     return log.setAside()
-        .warning()
+        .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
         .or(() -> site == null ? Optional.empty() : site.member.warning());
   }
 

@@ -10,9 +10,11 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteHistory;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -231,6 +233,17 @@ final class Owner {
             .toList();
     if (!open.isEmpty() && !genesis.fleet().sites().containsKey(depot)) {
       record(intake.close(Time.FOR_EVER, open));
+    }
+    SiteHistory history = requireNonNull(catalog.current().sites().get(depot)).status().history();
+    if (history.offer().orElse(null) instanceof JoinOffer(_, long through, List<Integer> covered)) {
+      List<Integer> behind =
+          covered.stream()
+              .filter(stream -> stream < streams.count())
+              .filter(stream -> Mark.of(log.marks(), stream).through() < through)
+              .toList();
+      if (!behind.isEmpty()) {
+        record(intake.close(through, behind));
+      }
     }
   }
 

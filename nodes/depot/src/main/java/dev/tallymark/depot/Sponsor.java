@@ -7,6 +7,8 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -30,6 +32,8 @@ final class Sponsor {
 
   /** A close that is further ahead of the time of day may well have a wrong year. */
   private static final long FAR_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(180);
+
+  private static final int ANY_NUMBER = Integer.MAX_VALUE;
 
   private final String depot;
   private final Catalog catalog;
@@ -88,7 +92,10 @@ final class Sponsor {
       if (ended > 0 && ended == all.marks().size()) {
         return; // It has left, and no time is above its closes.
       }
-      if (!othersHaveEnded(ended) || anotherOpensSooner(all.horizon(), ended)) {
+      boolean mayPassOnItsEnds =
+          othersHaveEnded(ended) || listed.standingOffer(catalog.current()).isPresent();
+      // With no stream ended, it can at least make an offer for a depot that has ended some.
+      if (!mayPassOnItsEnds || anotherOpensSooner(all.horizon(), ended == 0 ? 0 : ANY_NUMBER)) {
         lead.later(TURN_MILLIS, () -> sponsor(newcomer));
         return;
       }
@@ -114,6 +121,7 @@ final class Sponsor {
     // The catalog may have missed a close ahead. Under a wall clock no other goes so far.
     long opens = limits.followsTimeOfDay() && horizon > limits.latestClose() ? horizon : own;
     return others()
+        .filter(Site::isOpen)
         .filter(site -> site.status().closes().endedStreams().size() <= endedStreams)
         .anyMatch(site -> Math.max(opensAt(site), lead.now()) < opens);
   }
@@ -151,8 +159,22 @@ final class Sponsor {
   private void admit(String newcomer) {
     CommittedLog.Prefix told = throughNews(newcomer);
     long at = newsIn(told, newcomer).orElseThrow().at();
-    catalog.propose(
-        new Change.Admit(newcomer, at, depot, ClosesReporter.endedStreams(told.marks())),
-        _ -> lead.later(TURN_MILLIS, () -> sponsor(newcomer)));
+    Runnable again = () -> lead.later(TURN_MILLIS, () -> sponsor(newcomer));
+    Fleet fleet = catalog.current();
+    boolean leavesItToAnother =
+        ClosesReporter.endedStreams(told.marks()).isEmpty()
+            && at > lead.now()
+            && anotherOpensSooner(at, ANY_NUMBER);
+    if (!leavesItToAnother) {
+      catalog.propose(
+          new Change.Admit(newcomer, at, depot, ClosesReporter.endedStreams(told.marks())),
+          _ -> again.run());
+    } else if (fleet.sites().get(newcomer) instanceof Site site
+        && site.standingOffer(fleet).isEmpty()) {
+      catalog.propose(
+          new Change.OfferJoin(newcomer, new JoinOffer(depot, at, List.of())), _ -> again.run());
+    } else {
+      again.run();
+    }
   }
 }

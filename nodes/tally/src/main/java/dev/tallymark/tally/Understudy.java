@@ -77,11 +77,14 @@ final class Understudy {
         LOST_MILLIS
             + BUSY_MILLIS * shards.stream().filter(twins -> twins.contains(host.name())).count();
     for (int shard = 0; shard < shards.size() && now - watchingSince > patience; shard++) {
-      // A third is on its way out already.
+      int place = shards.get(shard).indexOf(host.name());
+      // A third is on its way out already. It stays only if no free node has come.
+      long wait = place < 0 ? patience : patience + BUSY_MILLIS;
       for (String twin : shards.get(shard).stream().limit(2).toList()) {
         if (!offered
-            && !shards.get(shard).contains(host.name())
-            && answers.silentMillis(shard, twin) > patience
+            && (place < 0 || place >= 2)
+            && now - watchingSince > wait
+            && answers.silentMillis(shard, twin) > wait
             && keepsTwinsApart(shards.get(shard), twin)) {
           offer(shard, twin);
         }
@@ -106,7 +109,14 @@ final class Understudy {
             return;
           }
           LOG.warn("{} has gone silent: offering to run shard {} in its place", lost, shard);
-          catalog.propose(new Change.ReplaceTwin(shard, lost, host.name()), _ -> offered = false);
+          List<String> twins = catalog.current().shards().get(shard);
+          int place = twins.indexOf(lost);
+          if (twins.indexOf(host.name()) >= 2 && (place == 0 || place == 1)) {
+            var stay = new Change.PlaceShard(shard, List.of(twins.get(1 - place), host.name()));
+            catalog.propose(stay, _ -> offered = false);
+          } else {
+            catalog.propose(new Change.ReplaceTwin(shard, lost, host.name()), _ -> offered = false);
+          }
         });
   }
 }

@@ -21,6 +21,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -179,13 +180,20 @@ final class StatefulPart {
     }
     var spool = new SnapshotSpool(works.host().disk(), works.keyOf(berth.id()).octet(7).toBytes());
     try {
-      if (engine != null) {
+      // Nothing more follows from a log that has ended. An empty state can go into the catalog,
+      // from which a backup is brought up to date.
+      if (engine != null && !hasEndedBefore(reached)) {
         engine.save(spool);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return Optional.of(spool.finish(reached));
+  }
+
+  private boolean hasEndedBefore(long entry) {
+    List<Mark> closed = log.prefix(entry).marks();
+    return !closed.isEmpty() && closed.stream().allMatch(mark -> mark.through() == Time.FOR_EVER);
   }
 
   long program() {
@@ -331,6 +339,9 @@ final class StatefulPart {
       return false;
     }
     if (engine == null) {
+      if (!log.hasAllSince(berth.since()) && hasEndedBefore(position)) {
+        return false; // it began from the empty state of a log that has ended
+      }
       fuel.spend(WORK_AN_ENGINE);
       Fitting fitting = works.fit(remainder.form());
       engine =

@@ -9,10 +9,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The entries of a log that damaged stores still have. Their digests say how they fit together. */
 public final class LogRemnants {
   private static final int CHUNK_ENTRIES = 4096;
+  private static final int STRANDED_ENTRIES = 512;
   private static final long CHUNK_WEIGHT = 1 << 20;
 
   private final List<DamagedStore> stores;
@@ -58,6 +60,37 @@ public final class LogRemnants {
       at = new Point(at.position() + 1, next.getFirst().digest());
     }
     return entries;
+  }
+
+  /**
+   * Sets aside the facts of some entries from a position on, whether or not they fit together.
+   *
+   * @return where to go on, if there may be more
+   */
+  public OptionalLong strand(long from, SetAsideFacts aside) {
+    var found = new ArrayList<Stored>();
+    long at = from;
+    for (long weight = 0; weight < CHUNK_WEIGHT && at < from + STRANDED_ENTRIES; at++) {
+      for (DamagedStore store : stores) {
+        for (byte[] bytes : store.readable(Log.key(at))) {
+          found.add(Stored.decode(at, bytes));
+          weight += bytes.length;
+        }
+      }
+    }
+    aside.strand(found);
+    return found.isEmpty() && at >= greatestLength() ? OptionalLong.empty() : OptionalLong.of(at);
+  }
+
+  /** The log was at least so long. */
+  private long greatestLength() {
+    return stores.stream()
+        .flatMap(store -> store.readable(Log.HEAD).stream())
+        .map(In::new)
+        .filter(head -> head.fixed() == name)
+        .mapToLong(In::natural)
+        .max()
+        .orElse(0);
   }
 
   private List<Stored> following(Point point) {

@@ -22,8 +22,9 @@ import java.util.Set;
  * entry from that store or from any node of the site, until the digest shows that it has that very
  * log again. The result counts as a restored copy, which the tally nodes must confirm.
  *
- * <p>If the damage hides where the log ended, it goes on only with the operator's consent, and then
- * takes entries until no node of the site has another.
+ * <p>If the damage hides where the log ended, or leaves a hole, it goes on only with the operator's
+ * consent, and then takes entries until no node of the site has another. The facts beyond a hole
+ * are set aside, to be salvaged.
  *
  * <p>A member with a whole log never answers, so that its partner is refilled in the usual way.
  */
@@ -46,6 +47,9 @@ final class Mending {
   private Optional<Claim> sparesClaim = Optional.empty();
 
   private boolean hasConsent;
+
+  /** From where it has yet to look for facts beyond a hole. */
+  private OptionalLong unsearched = OptionalLong.of(0);
 
   /** The nodes that have nothing to add to what it has reached. */
   private final Set<String> exhausted = new HashSet<>();
@@ -94,7 +98,7 @@ final class Mending {
     }
     sparesClaim = offer.claim().filter(claim -> claim.log() == logName()).or(() -> sparesClaim);
     Optional<Claim> goal = goal();
-    if (goal.isPresent() ? advanceTowards(goal.get(), offer) : advanceBlindly(from, offer)) {
+    if ((goal.isPresent() && advanceTowards(goal.get(), offer)) || advanceBlindly(from, offer)) {
       if (isNeeded()) {
         want(self.partner(), remnants().after(reached(), reached().position() + 1).isEmpty());
       }
@@ -136,9 +140,17 @@ final class Mending {
       return true;
     }
     exhausted.add(from);
+    if (!peers.all().stream().allMatch(peer -> exhausted.contains(peer.name))) {
+      return false;
+    }
+    if (unsearched.isPresent()) {
+      long next = Math.max(unsearched.getAsLong(), reached().position());
+      unsearched = remnants().strand(next, self.log.setAside());
+      self.host.disk().sync(() -> {});
+      return true;
+    }
     // An empty log would pass for that of a quiet depot.
     return reached().position() > 0
-        && peers.all().stream().allMatch(peer -> exhausted.contains(peer.name))
         && finish(new Claim(logName(), true, SiteBackup.WEAKEST_TERM, Ancestry.NONE, reached()));
   }
 

@@ -266,6 +266,14 @@ final class Reconcile extends Session {
       offer();
       return;
     }
+    if (self.site().status().history().restoredBefore() <= self.lastForgottenEpoch()) {
+      self.catalog.propose(
+          new Change.ReportRestore(self.depot, self.lastForgottenEpoch()),
+          outcome ->
+              after(
+                  outcome == Catalog.Outcome.CHANGED ? 0 : RESEND_MILLIS, this::offerInANewEpoch));
+      return;
+    }
     // The catalog may have lost epochs too, and takes only the next one.
     long epoch = Math.min(self.site().epoch(), self.pair().epoch());
     self.catalog.propose(

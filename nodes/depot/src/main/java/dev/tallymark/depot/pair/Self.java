@@ -62,6 +62,7 @@ final class Self {
     incarnation = freshName(host);
     standing = Standing.load(host.disk(), Pair.of(site));
     restored = host.disk().get(RESTORED) != null;
+    log.setAside().usedIn(standing.pair().epoch());
   }
 
   /** Never 0, and never drawn before: a counter on disk could come back old. */
@@ -143,6 +144,10 @@ final class Self {
     lastForgottenEpoch = Math.min(lastForgottenEpoch, Math.max(pair().epoch(), site().epoch()));
   }
 
+  long lastForgottenEpoch() {
+    return lastForgottenEpoch;
+  }
+
   boolean isPastForgottenTerms() {
     return pair().epoch() > lastForgottenEpoch;
   }
@@ -199,6 +204,7 @@ final class Self {
 
   /** Members that do not know their log to be registered meet again, before they take any call. */
   void reconciled() {
+    log.setAside().usedIn(pair().epoch());
     justStarted &= !standing.registered();
     lastForgottenEpoch = Long.MAX_VALUE;
     askedAbout = List.of();

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.log.SetAsideFacts;
 import dev.tallymark.node.Batch;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,7 +17,9 @@ public final class SiteBackup {
   public static Optional<String> objection(Function<byte[], byte @Nullable []> store, String node) {
     Optional<Standing> standing = standingIn(store);
     if (standing.isEmpty() || (standing.get().synced() == 0 && !standing.get().registered())) {
-      return Optional.of(node + " has no copy of the depot's log");
+      return SetAsideFacts.areStrandedIn(store)
+          ? Optional.empty()
+          : Optional.of(node + " has no copy of the depot's log");
     }
     return standing
         .filter(it -> it.synced() == 0 && it.pair().has(node))

@@ -16,6 +16,7 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
@@ -38,23 +39,28 @@ public record SavedFacts(Store store, Schema schema) {
         facts += write(held, log.streams(), stream, successor, out);
       }
     }
-    return facts;
+    return facts + writeAll(log.setAside()::forEachStranded, log, stream, successor, out);
   }
 
   /** The same for the facts that this copy of the log has given up for another's entries. */
   public long writeSetAside(int stream, String successor, Writer out) throws IOException {
     Log log = open();
+    return writeAll(log.setAside()::forEach, log, stream, successor, out);
+  }
+
+  private static long writeAll(
+      Consumer<Consumer<Entry.Facts>> source, Log log, int stream, String successor, Writer out)
+      throws IOException {
     var facts = new LongAdder();
     try {
-      log.setAside()
-          .forEach(
-              held -> {
-                try {
-                  facts.add(write(held, log.streams(), stream, successor, out));
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
+      source.accept(
+          held -> {
+            try {
+              facts.add(write(held, log.streams(), stream, successor, out));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
     }

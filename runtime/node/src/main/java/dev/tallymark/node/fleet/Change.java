@@ -160,6 +160,13 @@ public sealed interface Change {
    */
   record ChangePair(String depot, long epoch, String owner, String replica) implements Change {}
 
+  /** A restored log is about to be used, and has forgotten terms of epochs up to this one. */
+  record ReportRestore(String depot, long epoch) implements Change {}
+
+  record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
+
+  record OfferJoin(String depot, JoinOffer offer) implements Change {}
+
   /** A new depot, which takes no facts until it is admitted. */
   record AddSite(String depot, List<String> nodes, String tokenHash) implements Change {}
 

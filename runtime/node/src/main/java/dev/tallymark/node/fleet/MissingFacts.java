@@ -57,7 +57,7 @@ public record MissingFacts(long through, List<String> writtenOff) {
   }
 
   private static long lostThrough(Site site, long origin) {
-    return WrittenOffSites.writeOffOf(site).lostThroughFor(origin);
+    return WrittenOffSites.writeOffOf(site).latestFactFor(origin, site.status());
   }
 
   public boolean areWrittenOff() {

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -72,7 +73,25 @@ public record Site(
   public long firstClose(int stream) {
     return status.closes().endedStreams().contains(stream)
         ? Time.FOR_EVER
-        : joinedAt.orElse(Time.NEVER);
+        : Math.max(
+            joinedAt.orElse(Time.NEVER),
+            status
+                .history()
+                .offer()
+                .filter(offer -> offer.streams().contains(stream))
+                .map(JoinOffer::at)
+                .orElse(Time.NEVER));
+  }
+
+  /** Twins may pass an offer's time without its news, once its carrier is written off (I7). */
+  public Optional<JoinOffer> standingOffer(Fleet fleet) {
+    return status
+        .history()
+        .offer()
+        .filter(
+            offer ->
+                fleet.sites().get(offer.carrier()) instanceof Site carrier
+                    && !carrier.isWrittenOff());
   }
 
   public List<String> nodes() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The changes that concern a site's status: its clock, its being switched off, or its loss. */
@@ -72,6 +73,22 @@ final class SiteChanges {
     return site.status().pause().map(report.pause()::follows).orElse(true)
         ? with(fleet, site, site.status().with(report.pause()))
         : Transition.unchanged(fleet, true);
+  }
+
+  static Transition note(Fleet fleet, String depot, UnaryOperator<SiteHistory> edit) {
+    if (!(fleet.sites().get(depot) instanceof Site site)) {
+      return Transition.unchanged(fleet, false);
+    }
+    SiteHistory next = edit.apply(site.status().history());
+    return next.equals(site.status().history())
+        ? Transition.unchanged(fleet, true)
+        : with(fleet, site, site.status().with(next));
+  }
+
+  static Transition offerJoin(Fleet fleet, Change.OfferJoin made) {
+    return fleet.sites().get(made.depot()) instanceof Site site && site.joinedAt().isEmpty()
+        ? note(fleet, made.depot(), history -> history.with(made.offer()))
+        : Transition.unchanged(fleet, false);
   }
 
   static Transition reportTail(Fleet fleet, Change.ReportTail report) {

@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import dev.tallymark.seal.Time;
@@ -24,7 +25,8 @@ public record SiteStatus(
     long sparesSince,
     SiteCloses closes,
     Optional<SitePause> pause,
-    LogTail tail) {
+    LogTail tail,
+    SiteHistory history) {
   public static final SiteStatus ORDINARY =
       new SiteStatus(
           Optional.empty(),
@@ -34,7 +36,8 @@ public record SiteStatus(
           0,
           SiteCloses.UNKNOWN,
           Optional.empty(),
-          LogTail.NONE);
+          LogTail.NONE,
+          SiteHistory.NONE);
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
@@ -44,6 +47,7 @@ public record SiteStatus(
   private static final int CLOSES_TAG = 17;
   private static final int PAUSE_TAG = 23;
   private static final int TAIL_TAG = 29;
+  private static final int HISTORY_TAG = 37;
 
   /** How far the promise about its last close ahead has come, if it has begun. */
   public Optional<SitePause.Stage> pauseStage() {
@@ -64,39 +68,63 @@ public record SiteStatus(
   }
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes, pause, tail);
+    return new SiteStatus(
+        point, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, history);
   }
 
   SiteStatus with(ClosedAhead ahead) {
     return new SiteStatus(
-        lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause, tail);
+        lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause, tail, history);
   }
 
   SiteStatus with(WriteOff written) {
     return new SiteStatus(
-        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause, tail);
+        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause, tail, history);
   }
 
   SiteStatus with(ClosingClock set) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause, tail);
+        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause, tail, history);
   }
 
   SiteStatus withSparesSince(long epoch) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause, tail);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause, tail, history);
   }
 
   SiteStatus with(SiteCloses told) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told, pause, tail);
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, clock, sparesSince, told, pause, tail, history);
   }
 
   SiteStatus with(SitePause told) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told), tail);
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told), tail, history);
   }
 
   SiteStatus with(LogTail told) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, told);
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, told, history);
+  }
+
+  SiteStatus with(SiteHistory next) {
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, next);
+  }
+
+  /** The latest clock that a fact under this close can have. A close may be far ahead of all. */
+  long latestFact(int stream, long closed) {
+    long beforeAhead =
+        closedAhead
+            .filter(log -> closed <= Mark.of(log.marks(), stream).through())
+            .map(ClosedAhead::latestFact)
+            .orElse(closed);
+    long beforeEnd =
+        history
+            .ended()
+            .filter(end -> end.streams().contains(stream))
+            .map(EndedFacts::latest)
+            .orElse(closed);
+    return Math.min(closed, Math.min(beforeAhead, beforeEnd));
   }
 
   public void write(Out out) {
@@ -115,6 +143,10 @@ public record SiteStatus(
             SiteCloses::write)
         .putIfPresent(PAUSE_TAG, pause, SitePause::write)
         .putIfPresent(TAIL_TAG, Optional.of(tail).filter(it -> it.end() > 0), LogTail::write)
+        .putIfPresent(
+            HISTORY_TAG,
+            Optional.of(history).filter(it -> !it.equals(SiteHistory.NONE)),
+            SiteHistory::write)
         .write(out);
   }
 
@@ -128,6 +160,7 @@ public record SiteStatus(
         fields.get(SPARES_TAG, In::natural).orElse(0L),
         fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN),
         fields.get(PAUSE_TAG, SitePause::read),
-        fields.get(TAIL_TAG, LogTail::read).orElse(LogTail.NONE));
+        fields.get(TAIL_TAG, LogTail::read).orElse(LogTail.NONE),
+        fields.get(HISTORY_TAG, SiteHistory::read).orElse(SiteHistory.NONE));
   }
 }

@@ -109,6 +109,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
+      case Change.ReportRestore(String depot, long epoch) ->
+          SiteChanges.note(fleet, depot, history -> history.restoredIn(epoch));
+      case Change.ReportEndedFacts(String depot, EndedFacts ended) ->
+          SiteChanges.note(fleet, depot, history -> history.with(ended));
+      case Change.OfferJoin made -> SiteChanges.offerJoin(fleet, made);
       case Change.ReportTail report -> SiteChanges.reportTail(fleet, report);
       case Change.ReportPause report -> SiteChanges.reportPause(fleet, report);
       case Change.ReportCloses report -> SiteChanges.reportCloses(fleet, report);
@@ -355,6 +360,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(fleet, false);
     }
     SiteStatus status = site.status().with(new SiteCloses(Time.NEVER, admit.endedStreams(), false));
+    if (site.standingOffer(fleet).orElse(null)
+        instanceof JoinOffer(String carrier, long through, _)) {
+      var taken = new JoinOffer(carrier, through, admit.endedStreams());
+      status = site.status().with(site.status().history().with(taken));
+    }
     return withSite(fleet, site.with(site.log(), at).with(status), fleet.tokens());
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The operator's word that a site is destroyed. The twins of a shard may each have been sent
@@ -56,6 +57,25 @@ public record WriteOff(
   /** The same for the answers of one program. */
   public long lostThroughFor(long origin) {
     return forgottenPast().map(past -> past.throughFor(origin)).orElseGet(this::heardThrough);
+  }
+
+  /** The latest clock of a fact under those closes. */
+  long latestFactFor(long origin, SiteStatus site) {
+    if (forgottenPast().isPresent()) {
+      long through = lostThroughFor(origin);
+      return site.closedAhead()
+          .filter(log -> log.through() == Time.FOR_EVER)
+          .map(log -> Math.min(through, log.latestFact()))
+          .orElse(through);
+    }
+    return survivedAtFirst.values().stream()
+        .map(SurvivingCloses::through)
+        .flatMapToLong(
+            closes ->
+                IntStream.range(0, closes.size())
+                    .mapToLong(stream -> site.latestFact(stream, closes.get(stream))))
+        .max()
+        .orElse(Time.NEVER);
   }
 
   private Optional<UnknownPast> forgottenPast() {

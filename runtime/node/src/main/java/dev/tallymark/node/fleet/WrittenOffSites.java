@@ -37,6 +37,7 @@ public record WrittenOffSites(List<Site> sites, int shards) {
   public List<String> forgottenBy(Deployment run) {
     return sites.stream()
         .filter(site -> writeOffOf(site).isForgottenBy(run))
+        .filter(site -> run.since() <= writeOffOf(site).latestFactFor(run.origin(), site.status()))
         .map(Site::depot)
         .toList();
   }
