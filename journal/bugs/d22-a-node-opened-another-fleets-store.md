@@ -14,6 +14,11 @@ A store of formats 1 to 7 has no stamp. The first idea was to tell its fleet by 
 So `fleet.json` now says in which format each node got its machine. One that was founded, added or moved since stamps began refuses unstamped data. Any other adopts it, once.
 Adoption stamps only the fleet, or two disks that were swapped during an upgrade could never go back.
 
+**Three finds in that fix,** by another independent, model-written test.
+"Once" was not so: an upgraded node adopted any unstamped disk, for ever. The host now notes the identity of the first store that a node claims (`FirstStore`). A plain mark would also have refused the node's own snapshot from before the upgrade.
+A node that a new command had placed, but an old build had run, refused its own store. A used permit now shows that it ran there.
+A moved node refused its site's last disk, with no way out. Nothing on that host can tell whose it is, so the refusal stays, and names `restore --adopt`.
+
 **What is left.** If earlier builds made both the foreign store and the node's place, only the host's permit can tell, and `up` refuses if that names another fleet. With no such permit the store is adopted.
 Log points still do not name their log. A foreign one came only from a foreign store.
 

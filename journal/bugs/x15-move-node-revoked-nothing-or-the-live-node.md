@@ -12,4 +12,4 @@ Otherwise it changes nothing if the node answers, and makes a new move if the no
 
 **Test.** `MoveNodeIT`.
 
-**Cost.** Nothing tells the repeat of a finished move, while its node is down, from a second replacement of that machine. It counts as the second, which is the side that lets no stolen key in, so the files must be copied again. The command says so.
+**Cost.** Nothing tells the repeat of a finished move, while its node is down, from a second replacement of that machine. It first counted as the second, and an independent, model-written test then cut off a node that was restarting. Now the command refuses, and a second replacement takes `--again`.

@@ -5,7 +5,9 @@ import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Permit;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,19 @@ class NewSiteTest {
     rig.world.run(20_000);
 
     assertThat(rig.listed(Rig.DEPOT).log()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatWasMovedBeginsALogOnlyIfTheCatalogHasLostNothing(boolean hasLostChanges) {
+    rig.b.disk().grant(Permit.MOVED);
+    if (hasLostChanges) {
+      rig.catalog.loseChangesSince(
+          founding.withGap(VersionGap.between(founding, founding, Change.SkipVersions.COUNT, 1)));
+    }
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log().isEmpty()).isEqualTo(hasLostChanges);
   }
 
   @Test

@@ -202,7 +202,7 @@ final class NodeServer {
             upgrade::objection,
             Optional.of(witness),
             Optional.of(PermitFile.of(dir, config, self.name())),
-            Optional.of(StoreOwner.of(config, self))),
+            Optional.of(StoreOwner.of(dir, config, self))),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }

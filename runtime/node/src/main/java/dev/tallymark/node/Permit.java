@@ -13,7 +13,9 @@ public enum Permit {
   /** The command that set this node up took it for part of a new fleet or depot. */
   FOUNDING,
   /** The operator knows that every disk was lost, and wants to go on. */
-  LOSS_ACCEPTED;
+  LOSS_ACCEPTED,
+  /** A site's node was moved here, perhaps before the site had begun. Only the catalog can tell. */
+  MOVED;
 
   /** The command that gives {@link #LOSS_ACCEPTED}. A node that waits for it names it. */
   public static final String COMMAND = "accept-loss";
@@ -31,6 +33,7 @@ public enum Permit {
           case NONE -> 0;
           case FOUNDING -> 1;
           case LOSS_ACCEPTED -> 2;
+          case MOVED -> 3;
         });
   }
 
@@ -39,6 +42,7 @@ public enum Permit {
       case 0 -> NONE;
       case 1 -> FOUNDING;
       case 2 -> LOSS_ACCEPTED;
+      case 3 -> MOVED;
       default -> throw new In.Malformed("not a permit");
     };
   }

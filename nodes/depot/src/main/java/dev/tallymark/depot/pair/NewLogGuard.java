@@ -1,6 +1,7 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.node.Permit;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -15,6 +16,10 @@ final class NewLogGuard {
   private final Peers peers;
   private boolean hasUsedPermit;
   private long waitedMillis;
+  private boolean asking;
+
+  /** A quorum has said that the catalog never lost a change, so it would know of any log. */
+  private boolean catalogVouches;
 
   NewLogGuard(Self self, Peers peers) {
     this.self = self;
@@ -33,8 +38,29 @@ final class NewLogGuard {
     Peers.Peer partner = peers.get(self.partner());
     return partner.answered
         && !Permit.allowsBeginning(ownPermit(), List.of(partner.permit))
+        && !(catalogVouches && isFounderBesideMovedNode())
         && !peers.anyHadLog()
         && !self.hasHadALog();
+  }
+
+  private boolean isFounderBesideMovedNode() {
+    return EnumSet.of(ownPermit(), peers.get(self.partner()).permit)
+        .equals(EnumSet.of(Permit.FOUNDING, Permit.MOVED));
+  }
+
+  private void askCatalog() {
+    if (!asking && isFounderBesideMovedNode() && hasLostNothing()) {
+      asking = true;
+      self.catalog.refresh(
+          fresh -> {
+            asking = false;
+            catalogVouches = fresh && hasLostNothing();
+          });
+    }
+  }
+
+  private boolean hasLostNothing() {
+    return self.catalog.current().membership().gaps().isEmpty();
   }
 
   String reason() {
@@ -54,6 +80,9 @@ final class NewLogGuard {
     usePermitIfLogExists();
     long before = waitedMillis;
     waitedMillis = awaitsPermit() ? before + passedMillis : 0;
+    if (waitedMillis > 0) {
+      askCatalog();
+    }
     if (before < QUIET_MILLIS && waitedMillis >= QUIET_MILLIS) {
       self.warn("will not serve: " + reason());
     }

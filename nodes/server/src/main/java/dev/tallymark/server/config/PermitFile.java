@@ -54,6 +54,10 @@ public record PermitFile(Path file, String fleet) {
     for (Endpoint node : nodes) {
       if (isGivenAtFirstStart(dir, config, node)) {
         grantOnce(dir, config, List.of(node));
+      } else if (!isOnOneHost(config)
+          && node.depot().isPresent()
+          && of(dir, config, node.name()).saved().isEmpty()) {
+        of(dir, config, node.name()).write(Permit.MOVED);
       }
     }
   }
@@ -77,6 +81,15 @@ public record PermitFile(Path file, String fleet) {
       return saved().orElse(Permit.NONE);
     } catch (IOException _) {
       return Permit.NONE;
+    }
+  }
+
+  /** Whether the node has run on this host, for this fleet. */
+  public boolean isUsed() {
+    try {
+      return text().equals(Optional.of(textOf(Permit.NONE)));
+    } catch (IOException _) {
+      return false;
     }
   }
 

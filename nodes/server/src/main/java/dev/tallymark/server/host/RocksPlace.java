@@ -75,7 +75,7 @@ public record RocksPlace(
       opened.markSyncs(store);
       opened.standBeside(damaged);
       opened.requireFormat(store, objection);
-      owner.ifPresent(it -> it.claim(opened));
+      owner.ifPresent(it -> it.claim(opened, data));
       witness.ifPresent(it -> opened.showTo(it, store));
       permit.ifPresent(opened::heed);
       return opened;

@@ -5,8 +5,11 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.PermitFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Whose a store is. Every fleet names its nodes alike, so a store's place says nothing of that. A
@@ -14,21 +17,39 @@ import java.util.List;
  *
  * @param holder a tally node, or a site, whose nodes may use each other's disks
  * @param adoptsUnstamped whether the node may have run here under a build that stamped nothing
+ * @param first what this host remembers of the node's first store with a stamp
  */
-public record StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
+public record StoreOwner(
+    String fleet, String holder, boolean adoptsUnstamped, Optional<FirstStore> first) {
   /** Above every {@code Space}. */
   static final byte[] KEY = {-1, -1, 4};
 
   private static final String ANY_HOLDER = "";
 
-  public static StoreOwner of(FleetConfig config, Endpoint node) {
+  StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
+    this(fleet, holder, adoptsUnstamped, Optional.empty());
+  }
+
+  public static StoreOwner of(FleetDir dir, FleetConfig config, Endpoint node) {
+    PermitFile permit = PermitFile.of(dir, config, node.name());
+    // The command that placed the node may have been of a later build than the node.
     return new StoreOwner(
-        config.fingerprint(), node.depot().orElse(node.name()), node.mayHaveUnstampedData());
+        config.fingerprint(),
+        node.depot().orElse(node.name()),
+        node.mayHaveUnstampedData() || permit.isUsed(),
+        Optional.of(
+            new FirstStore(
+                permit.file().resolveSibling(node.name() + ".store"), config.fingerprint())));
   }
 
   /** For a store that is not known to be, or not meant to be, one holder's alone. */
   public StoreOwner wholeFleet() {
-    return new StoreOwner(fleet, ANY_HOLDER, adoptsUnstamped);
+    return new StoreOwner(fleet, ANY_HOLDER, adoptsUnstamped, first);
+  }
+
+  /** For a store that the operator vouches for. Another's stamp is still refused. */
+  public StoreOwner adoptingAny() {
+    return new StoreOwner(fleet, holder, true);
   }
 
   public Batch stamp(Batch batch) {
@@ -36,7 +57,8 @@ public record StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
   }
 
   /** Stamps a store that has been accepted, unless it has its stamp. */
-  void claim(RocksStore store) {
+  void claim(RocksStore store, Path data) {
+    first.ifPresent(it -> it.noteOnce(data));
     if (store.get(KEY) == null) {
       store.write((store.isEmpty() ? this : wholeFleet()).stamp(new Batch()));
     }
@@ -57,8 +79,12 @@ public record StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
 
   /** For a store that is whole, since damage could have taken its stamp. */
   void refuseUnstamped(RocksStore store, Path data) {
-    if (!adoptsUnstamped && store.get(KEY) == null && !store.isEmpty()) {
-      throw refusal(data, "an earlier node, perhaps of another fleet");
+    if (store.get(KEY) == null
+        && !store.isEmpty()
+        && !(adoptsUnstamped && first.map(it -> it.couldBe(data)).orElse(true))) {
+      throw refusal(
+          data,
+          "an earlier build, perhaps of another fleet. If you are sure that it is this fleet's, run `tallymark restore NODE --adopt` on this machine");
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,31 @@ class StoreOwnerTest {
     assertFilled(new StoreOwner("ours", "d000", true));
     assertThatThrownBy(place().ownedBy(TRIAL)::open).isInstanceOf(Store.Foreign.class);
     assertFilled(OURS);
+  }
+
+  @Test
+  void afterItsUpgradeANodeAdoptsOnlyAnEarlierStateOfItsOwnStore(@TempDir Path host)
+      throws IOException {
+    var upgraded =
+        new StoreOwner(
+            "ours", "d000", true, Optional.of(new FirstStore(host.resolve("first"), "ours")));
+    Path store = data.resolve("store");
+    Path snapshot = Files.createDirectory(host.resolve("snapshot"));
+    fill(place());
+    for (String name : RocksPlace.namesIn(store)) {
+      Files.copy(store.resolve(name), snapshot.resolve(name));
+    }
+    assertFilled(upgraded);
+
+    Files.move(store, host.resolve("lost"));
+    fill(place());
+    assertThatThrownBy(place().ownedBy(upgraded)::open).hasMessageContaining("--adopt");
+    place().ownedBy(upgraded.adoptingAny()).amend(_ -> upgraded.stamp(new Batch()));
+    assertFilled(upgraded);
+
+    Files.move(store, host.resolve("lost too"));
+    Files.move(snapshot, store);
+    assertFilled(upgraded);
   }
 
   @Test

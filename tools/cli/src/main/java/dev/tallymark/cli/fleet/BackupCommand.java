@@ -74,7 +74,7 @@ public final class BackupCommand extends FleetCommand {
       Folders.delete(claimed);
       try {
         snapshot(dir, node, data, claimed);
-        copy(claimed, node, StoreOwner.of(config, node));
+        copy(claimed, node, StoreOwner.of(dir, config, node));
       } finally {
         Folders.delete(claimed);
       }

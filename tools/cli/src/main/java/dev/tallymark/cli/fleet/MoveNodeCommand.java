@@ -45,6 +45,15 @@ public final class MoveNodeCommand extends FleetCommand {
           "Moves it although something silent listens on its port. You know that it is not the node.")
   private boolean force;
 
+  // Replaces a machine that an earlier move gave the node, under the same host name. It is off
+  // because a repeat of that move during a restart looks the same, and would revoke the live node.
+  // See journal/bugs/x15-move-node-revoked-nothing-or-the-live-node.md.
+  @Option(
+      names = "--again",
+      description =
+          "The machine that it was last moved to is lost too, and the next has the same name.")
+  private boolean again;
+
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var admin = new Admin(dir);
@@ -75,7 +84,7 @@ public final class MoveNodeCommand extends FleetCommand {
     boolean sameHost = old.host().equals(host);
     if (sameHost && UnfinishedMove.find(dir, old).isPresent()) {
       System.out.printf(
-          "This finishes the last move of %s to %s, whose config and keys/%s stay good. If that move's machine is lost too, run this once more when it has succeeded.%n",
+          "This finishes the last move of %s to %s, whose config and keys/%s stay good. If that move's machine is lost too, run this with --again when it has succeeded.%n",
           name, host, host);
       return;
     }
@@ -84,7 +93,7 @@ public final class MoveNodeCommand extends FleetCommand {
     if (admin.health(old).isPresent()) {
       if (sameHost && moves.movedAt().containsKey(name)) {
         System.out.printf(
-            "%s already runs on %s, so nothing is changed. To replace that machine, stop it first.%n",
+            "%s already runs on %s, so nothing is changed. To replace that machine, stop it, and add --again.%n",
             name, host);
         return;
       }
@@ -98,6 +107,11 @@ public final class MoveNodeCommand extends FleetCommand {
               .formatted(name, old.host()));
     }
 
+    if (sameHost && moves.movedAt().containsKey(name) && !again) {
+      throw new BadConfig(
+          "%s has already been moved to %s, so nothing is changed. If that machine is lost too, add --again to shut it out."
+              .formatted(name, host));
+    }
     move(dir, admin, config, moves);
     System.out.printf(
         "%s is to run on %s. Copy config and keys/%s there, in place of any earlier copy, and run `tallymark up --host %s`. Its old machine is shut out by every node that has heard the new one.%n",

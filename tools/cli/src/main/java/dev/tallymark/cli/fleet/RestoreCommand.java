@@ -5,6 +5,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.PermitFile;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -54,6 +56,15 @@ public final class RestoreCommand extends FleetCommand {
           "In place of a backup, takes all that the site's damaged stores still have. Its last facts may be missing.")
   private boolean fromDamaged;
 
+  // Takes a store from before formats 8, which names no fleet, for this node's. It is off because
+  // another fleet's store can stop a site for good. Turn it on when the node refuses a disk that
+  // you know to be of this fleet. See journal/bugs/d22-a-node-opened-another-fleets-store.md.
+  @Option(
+      names = "--adopt",
+      description =
+          "In place of a backup, takes the store of an earlier build that the node has refused. You know that it is this fleet's.")
+  private boolean adopt;
+
   @Spec private CommandSpec spec;
 
   // Lets a backup be restored into a node that has a store. It is off because that store may be
@@ -67,14 +78,35 @@ public final class RestoreCommand extends FleetCommand {
 
   @Override
   void run(FleetDir dir) throws IOException {
-    if (fromDamaged == (from != null)) {
-      throw new ParameterException(spec.commandLine(), "Give either --from or --from-damaged.");
+    if (Stream.of(from != null, fromDamaged, adopt).filter(given -> given).count() != 1) {
+      throw new ParameterException(
+          spec.commandLine(), "Give either --from or --from-damaged or --adopt.");
     }
-    if (from == null) {
+    if (adopt) {
+      adopt(dir);
+    } else if (from == null) {
       restoreFromDamagedStores(dir);
     } else {
       restore(dir, from);
     }
+  }
+
+  private void adopt(FleetDir dir) throws IOException {
+    Endpoint node = dir.config().process(name);
+    StoreOwner owner = StoreOwner.of(dir, dir.config(), node);
+    Path data = Share.remembered(dir).dataOf(dir, name);
+    try (var _ = Folders.lock(dir.run("commands.lock"))) {
+      requireStopped(dir);
+      if (!Files.isDirectory(Backup.storeIn(data))) {
+        throw new BadConfig(name + " has no store in " + data + ". Run this on its machine.");
+      }
+      new RocksPlace(data, RocksSettings.DEPOT)
+          .ownedBy(owner.adoptingAny())
+          .amend(_ -> owner.stamp(new Batch()));
+    } catch (Disk.Failure | Store.Foreign failure) {
+      throw new BadConfig("Nothing was adopted: " + failure.getMessage());
+    }
+    System.out.printf("The store in %s is now this fleet's. Start %s.%n", data, name);
   }
 
   private void restoreFromDamagedStores(FleetDir dir) throws IOException {
@@ -83,7 +115,7 @@ public final class RestoreCommand extends FleetCommand {
     }
     var place =
         new RocksPlace(Share.remembered(dir).dataOf(dir, name), RocksSettings.DEPOT)
-            .ownedBy(StoreOwner.of(dir.config(), dir.config().process(name)));
+            .ownedBy(StoreOwner.of(dir, dir.config(), dir.config().process(name)));
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       requireStopped(dir);
       if (!Files.isDirectory(Backup.storeIn(place.data()))
@@ -127,7 +159,7 @@ public final class RestoreCommand extends FleetCommand {
             name
                 + " has a store, which may be newer than the backup. Add --replace to move it aside.");
       }
-      install(backup, from, data, StoreOwner.of(config, config.process(name)));
+      install(backup, from, data, StoreOwner.of(dir, config, config.process(name)));
       if (backup.depot().isEmpty() && PermitFile.isHeededBy(config, config.process(name))) {
         PermitFile.of(dir, config, name).write(Permit.LOSS_ACCEPTED);
       }

@@ -88,10 +88,18 @@ class MoveNodeIT {
     succeed(tallymark("down", "--dir", old));
 
     assertThat(repeat()).contains("is revoked");
+    assertThat(move().output())
+        .as("a repeat while the node restarts")
+        .contains("nothing is changed", "--again");
     start(fresh, REPLICA);
     takesAScan("second");
     assertThat(repeat()).contains("nothing is changed").doesNotContain("revoked");
     takesAScan("third");
+
+    succeed(tallymark("down", "--dir", fresh));
+    assertThat(
+            tallymark("move-node", "--dir", dir(), "d000-b", "--host", REPLICA, "--again").output())
+        .contains("is revoked");
   }
 
   private void takesAScan(String parcel) throws Exception {
