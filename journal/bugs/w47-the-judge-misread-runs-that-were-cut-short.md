@@ -16,4 +16,5 @@
 `growth` had flags of the second kind. They did not recur, so that cause is inferred too.
 
 **Fix.** The product is unchanged. A run that is cut short now waits for its changes, and lists the versions, or says that it could not. It still fails for having been cut short.
-A token that expires before a node has had its time makes the run inconclusive.
+A `why` may lack its fact only if it says `incomplete`, and every depot that has one is unreachable.
+We also let an expired token make the run inconclusive. A second, model-written reading found that looser, so it is undone.

@@ -25,19 +25,15 @@ class Access:
         got = self.status(who, *what)
         self.t.probe("tokens", got == status, f"{who}: {what[:3]} got {got}, not {status}")
 
-    def everywhere(self, status, who, expires=None):
+    def everywhere(self, status, who):
         for node in self.f.nodes:
-            kept = until(lambda: self.status(who, node) == status, 15)
-            if not kept and expires and now() > expires:
-                self.t.record["inconclusive"].append(f"{who}'s token expired before {node} had had its time")
-            else:
-                self.t.probe("tokens", kept, f"{who}'s token does not get {status} at {node}")
+            self.t.probe("tokens", until(lambda: self.status(who, node) == status, 15), f"{who}'s token does not get {status} at {node}")
 
     def issue(self):
         for who, more in (("ann", {}), ("bob", {}), ("gone", {}), ("brief", {"expires": int(now()) + 25_000}),
                           ("scanner", {"role": "depot", "depot": "d000"})):
             self.tokens[who] = change(self.t, "POST", "/v1/tokens", {"name": who, "role": "analyst", **more}, admin=True).json
-            self.everywhere(200, who, more.get("expires"))
+            self.everywhere(200, who)
         self.expect(201, "ann", "t0", "PUT", "/v1/programs/anns", source("missing", HOUR))
 
     def revoke(self):

@@ -133,7 +133,7 @@ def explanations(judge):
         undecided = [f for f in possible(matches) if not known(witnesses(f)) and min(closed.values()) < f[2] + day]
         shown = [tuple(f.get(c) for c in ("parcel", "depot", "at", "route", "status", "due")) for f in reply["facts"]]
         among = lambda facts: shown and set(shown) <= {f[:6] for f in facts}
-        fits = {"derived": lambda: among(derived) or not shown and reply.get("incomplete") and any(f[1] in (silent or ()) for f in derived),
+        fits = {"derived": lambda: among(derived) or not shown and reply.get("incomplete") and derived and all(f[1] in (silent or ()) for f in derived),
                 "waiting": lambda: reply["awaits"] and (silent or not surely_derived and among(undecided) and
                                                         all(closed[d] < max(f[2] for f in undecided) + day for d in reply["awaits"])),
                 "refuted": lambda: all(possible(witnesses(f)) for f in known(matches)) and among(w for f in matches for w in witnesses(f)),
