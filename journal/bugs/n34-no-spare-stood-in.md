@@ -12,8 +12,10 @@ An owner that nobody relieves says so in its health after 30 s.
 
 **Test.** `SlowSiteTest.anOwnerWithoutItsUplinkIsReplacedOnce`, and its mutant.
 
-## A spare far behind at the peak
+## Still open: a spare far behind at the peak
 
-With 64 scanners at a hub's full rate, a failover took 22 s, all of it copying. A spare got 1 MiB for each round trip, and its requests queued behind the scanners' calls.
+With 64 scanners at a hub's full rate, a failover took 22 s, all of it copying. The guess was that a spare got only 1 MiB for each round trip, and that its requests queued behind the scanners' calls.
 It now gets twice what was committed since its last request, up to 8 MiB, and its health is 503 once a copy has lasted 3.5 s (`aSpareWhoseFetchesQueueAtTheOwnerKeepsUpWithAPeak`).
-Turning scanners away for the spare's sake was rejected: one slow spare would then stop the closes. So a spare on a weaker machine can still fall behind.
+
+That did not cure it. In one run with the fleet and the load on three cores, the failover after 32 million scans took 25.8 s, though the spare's health had said that it was behind. Why it is slower there was not traced (`soDoesOneThatIsSlowerThanTheOwner`).
+Turning scanners away for the spare's sake was rejected: one slow spare would then stop the closes.

@@ -40,7 +40,8 @@ class LastingFaultsTest {
     assertThat(
             IntStream.range(0, 150)
                 .mapToObj(seed -> new Run(seed).verdict())
-                .flatMap(Optional::stream))
+                .flatMap(Optional::stream)
+                .findFirst())
         .isEmpty();
   }
 

@@ -154,6 +154,16 @@ class SlowSiteTest {
 
   @Test
   void aSpareWhoseFetchesQueueAtTheOwnerKeepsUpWithAPeak() {
+    assertSpareKeepsUp(150);
+  }
+
+  @Test
+  @KnownBug("copies of the last scan")
+  void soDoesOneThatIsSlowerThanTheOwner() {
+    assertSpareKeepsUp(1200);
+  }
+
+  private static void assertSpareKeepsUp(long millisForAFetch) {
     Rig rig = settled(1);
     var delayed = Collections.newSetFromMap(new IdentityHashMap<Envelope, Boolean>());
     var _ =
@@ -166,7 +176,7 @@ class SlowSiteTest {
                   }
                   var copy = new Envelope(sent.from(), sent.to(), sent.topic(), sent.body());
                   delayed.add(copy);
-                  rig.world.after(150, () -> rig.world.network().replay(copy));
+                  rig.world.after(millisForAFetch, () -> rig.world.network().replay(copy));
                   return true;
                 });
     for (int i = 0; i < 200; i++) {
@@ -176,7 +186,7 @@ class SlowSiteTest {
     byte[] last = scan("last", rig.world.wallMillis());
     rig.append(rig.a, last);
     rig.world.run(1700);
-    assertThat(rig.copiesOf(List.of(last))).isEqualTo(3);
+    assertThat(rig.copiesOf(List.of(last))).as("copies of the last scan").isEqualTo(3);
   }
 
   private static void assertScansAreTakenAfterAPause(Rig rig) {
