@@ -159,7 +159,15 @@ final class NewVersions {
         outcome -> {
           tell.accept("%s at %s: %s".formatted(what, at, outcome));
           switch (outcome) {
-            case ReplaceOutcome.Done(long time, _, _) -> {
+            case ReplaceOutcome.Done(long time, var programs, var warnings) -> {
+              for (String name : programs) {
+                Violation.check(
+                    warnings.stream()
+                        .filter(one -> one.startsWith("`" + name + "` is suspended"))
+                        .allMatch(one -> mayKeepFromStarting(name, one, askedUnder.get())),
+                    "a table suspends only a reader whose facts are gone",
+                    warnings);
+              }
               Violation.check(
                   at.orElse(time) == time, "a version begins when it was asked to", outcome);
               counts.merge(kind + " made", 1L, Long::sum);
@@ -182,6 +190,10 @@ final class NewVersions {
   }
 
   private boolean mayKeepFromStarting(String name, String reason, long askedUnder) {
+    // Random tables can move deadlines ambiguously. The oracle's own tests judge such refusals.
+    if (reason.contains("nothing tells which were moved")) {
+      return true;
+    }
     Matcher lost = WRITTEN_OFF.matcher(reason);
     if (lost.find()) {
       long since = lost.group(1) == null ? Time.NEVER : Long.parseLong(lost.group(1));

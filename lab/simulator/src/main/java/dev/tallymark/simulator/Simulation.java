@@ -789,6 +789,12 @@ public final class Simulation {
 
   /** As the runbook says, once a program has had ample time to go on by itself. */
   private void removeStrandedPrograms() {
+    for (Deployment program : cluster.newestFleet().programs().values()) {
+      if (program.isStranded() && stranded.add(program.origin())) {
+        seen.merge("programs stranded by a table", 1L, Long::sum);
+        operator.after(0, new Change.RemoveProgram(program.origin()), _ -> {});
+      }
+    }
     for (Judge judge : judges) {
       if (!isStranded(judge)) {
         strandedLooks.remove(judge.program().origin());

@@ -73,7 +73,12 @@ class EmbeddedVersionsTest {
             30 * HOUR,
             OptionalLong.empty(),
             new RunScope(
-                scope.until(), scope.tables(), scope.outputs(), scope.stretches(), embedded));
+                scope.until(),
+                scope.tables(),
+                scope.outputs(),
+                scope.stretches(),
+                embedded,
+                List.of()));
     var marked =
         new CompiledProgram(
             new LookBack(start, run.options().lookBack().orElseThrow().readsFrom()),

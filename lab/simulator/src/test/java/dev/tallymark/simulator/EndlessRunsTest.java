@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replaced version whose rules do not bound its waits ends when its candidates' waits have. */
 class EndlessRunsTest {
@@ -17,6 +19,9 @@ class EndlessRunsTest {
       .decl o(parcel: symbol) .output o
       o(p) :- due(p, t, x), !{ scan{parcel: p, at: u}, t < u, u <= x }.
       """;
+
+  private static final String OTHER =
+      ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"none\"}.";
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Reviser ann = new Reviser(fleet, "t0");
@@ -40,6 +45,30 @@ class EndlessRunsTest {
     assertThat(ann.rowsAt("t0", program)).containsExactly("A v1", "slow v1");
     assertThat(ann.now("p").earlierRuns()).isEmpty();
     assertThat(fleet.catalog.fleet().programs()).containsOnlyKeys("p");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".late scan 1h\n"})
+  void aCandidateThatIsRefutedKeepsNoVersion(String lateness) {
+    String text =
+        lateness
+            + ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, at: t, status: \"arrive\"},"
+            + " !{ scan{parcel: p, at: u, status: \"depart\"}, u <= strlen(p) * 10h }.";
+    Deployment program = ann.deploy("p", text);
+    fleet.scans(List.of("delivered", "lost"), "d000", HOUR, "arrive");
+    fleet.scan("delivered", "d001", 6 * HOUR, "depart");
+    ann.replace(program, OTHER, 5 * HOUR);
+    close(7);
+    assertThat(ann.now("p").earlierRuns().getFirst().tenure().until())
+        .isBetween(90 * HOUR, 92 * HOUR);
+
+    List.of(8, 9, 10).forEach(hour -> ann.replace(program, OTHER + "// " + hour, hour * HOUR));
+    close(12);
+    fleet.world.run(600_000);
+    close(43);
+
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+    assertThat(ann.rowsAt("t0", program)).containsExactly("lost v1");
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 /** What the fleet still refuses, though an operator may well ask for it (K28, K29). */
 class LimitsThatStayTest {
   @Test
-  @KnownBug("CannotStart")
   void aReaderOfAllHistoryDoesNotKeepATableFromChanging() {
     var fleet = new ScriptedFleet(2, 2, 1);
     var admin = new Reviser(fleet, "t0");
@@ -36,6 +35,16 @@ class LimitsThatStayTest {
     fleet.settle();
 
     assertThat(admin.putRegion("north")).isEqualTo(done(5 * HOUR, "ever"));
+    fleet.close(9 * HOUR, "d000", "d001");
+    fleet.tally("t1").crash();
+    fleet.tally("t1").start();
+    fleet.world.run(60_000);
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.tally(node).node().suspended(admin.now("ever")).orElseThrow())
+          .contains("facts that are gone");
+      assertThat(admin.progressAt(node, admin.now("ever"))).isEqualTo(5 * HOUR);
+    }
+    assertThat(admin.putRegion("south")).isEqualTo(done(9 * HOUR));
   }
 
   @Test

@@ -68,6 +68,21 @@ class QuestionsAcrossVersionsTest {
   }
 
   @Test
+  @KnownBug("the row of both texts")
+  void aRowThatEachTextGivesAloneComes() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    var ann = new Reviser(fleet, "t0");
+    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
+    ann.replace(ann.deploy("p", seen.formatted("depart")), seen.formatted("arrive"), 2 * HOUR);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("A", "d000", 3 * HOUR, "depart");
+    fleet.close(9 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(fleet.answers("t0", ann.now("p"))).as("the row of both texts").hasSize(1);
+  }
+
+  @Test
   void aDerivationBeforeTheReplacementHidesNoLaterOne() {
     QuestionFleet fleet = replaced();
     fleet.catalog.apply(new Change.ResumeProgram(now(fleet).id(), 0, Optional.empty()));

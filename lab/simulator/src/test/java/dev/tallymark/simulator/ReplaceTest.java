@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -297,13 +298,16 @@ class ReplaceTest {
   @Test
   void aTableChangesNothingIfOneReaderCannotStart() {
     deploy("idle", REGIONAL);
-    deploy(
-        "ever",
-        """
+    Deployment ever =
+        deploy(
+            "ever",
+            """
         .decl ever(parcel: symbol, region: symbol)
         .output ever
         ever(p, r) :- scan{parcel: p, depot: d}, dispatch{parcel: p}, region(d, r).
         """);
+    fleet.catalog.apply(new Change.SetPriority(ever.id(), Lane.CRITICAL));
+    fleet.world.run(30_000);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(HOUR, HOUR));
     fleet.settle(); // The depots now report their closes.

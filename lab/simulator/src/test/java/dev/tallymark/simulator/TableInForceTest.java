@@ -94,6 +94,17 @@ class TableInForceTest {
     assertThat(admin.rowsAt("t2", program)).containsExactly("north v1", "west v3");
   }
 
+  @Test
+  void norDoesItTakeItsOwnClockForNow() {
+    fleet.world.run(15_000);
+    fleet.tally("t2").jumpClock(ScriptedFleet.HOUR);
+    long now = fleet.world.wallMillis();
+
+    assertThat(fleet.tally("t2").node().timeOfDay(now + ScriptedFleet.HOUR))
+        .isBetween(now - 250, now);
+    assertThat(fleet.tally("t0").node().timeOfDay(now)).isEqualTo(now);
+  }
+
   /** Seeds 70160, 303758, 1300958 and 1307472. */
   @Test
   void aFirstVersionThatHasAnsweredIsInForceForSomeTime() {

@@ -2,7 +2,6 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -10,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.TableBounds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +40,7 @@ final class Plans {
 
   private final Host host;
   private final Genesis genesis;
+  private final TableBounds tableBounds;
   private final Consumer<Map<Long, CompiledProgram>> replacing;
   private final CappedRules cappedRules;
   private final Consumer<CappedRules.Findings> forbidding;
@@ -71,6 +72,7 @@ final class Plans {
     this.replacing = replacing;
     this.host = host;
     this.genesis = genesis;
+    tableBounds = new TableBounds(genesis);
     borrowed = new BorrowedOutputs(host, plans);
     node = host.clock();
     compiler = host.threads().start("plans").clock();
@@ -121,14 +123,15 @@ final class Plans {
     helpers.forEach(helper -> helper.after(0, () -> help(helper, wanted)));
   }
 
-  /** Plans the program for another start, and calls back on the node's thread. */
+  /** Plans the program to go on from a progress, and calls back on the node's thread. */
   void compile(
-      Deployment program, StartPoint startPoint, Consumer<Optional<CompiledProgram>> done) {
+      Deployment program, long progress, Fleet fleet, Consumer<Optional<CompiledProgram>> done) {
     compiler.after(
         0,
         () -> {
           Optional<CompiledProgram> compiled =
-              CompiledProgram.compile(program, genesis, startPoint);
+              CompiledProgram.compile(
+                  program, genesis, tableBounds.startAfter(program, progress, fleet));
           node.after(0, () -> done.accept(compiled));
         });
   }

@@ -73,7 +73,8 @@ final class ProgramRestarts {
         (progress, done) ->
             plans.compile(
                 program,
-                program.startAfter(progress),
+                progress,
+                catalog.current(),
                 compiled ->
                     propose(
                         program,
@@ -118,7 +119,8 @@ final class ProgramRestarts {
     StartPoint start = program.startAfter(lost + step);
     plans.compile(
         program,
-        start,
+        lost + step,
+        catalog.current(),
         compiled -> {
           long earliest = compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER);
           boolean canMove = earliest >= -LookBack.LAST_CLOCK && start.start() >= lost + step;
@@ -159,7 +161,8 @@ final class ProgramRestarts {
     return (progress, done) ->
         plans.compile(
             program,
-            program.startAfter(progress),
+            progress,
+            catalog.current(),
             compiled -> propose(program, compiled, toChange, done));
   }
 

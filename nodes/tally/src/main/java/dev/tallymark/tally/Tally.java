@@ -286,6 +286,14 @@ public interface Tally {
     return FleetProfile.UNKNOWN;
   }
 
+  /**
+   * What "now" is for a start or a table, given the time by this node's own clock, which may be
+   * fast.
+   */
+  default long timeOfDay(long own) {
+    return own;
+  }
+
   /** The sites that need an operator, as far as this node knows without asking. */
   default List<SiteTrouble> troubles() {
     return List.of();

@@ -307,6 +307,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public long timeOfDay(long own) {
+    return Math.min(own, answers.timeOfDay());
+  }
+
+  @Override
   public boolean isKnownToBeRemoved(Deployment program) {
     return witnesses.haveSeenRemoved(program.origin());
   }

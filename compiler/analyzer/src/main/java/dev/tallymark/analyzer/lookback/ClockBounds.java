@@ -147,10 +147,17 @@ public final class ClockBounds {
    */
   public record LastWaitQuestion(Program rules, long through, long atLeast) {}
 
-  /** Empty if the candidates do not tell that either. */
-  public Optional<LastWaitQuestion> lastWaitQuestion(SortedMap<String, Stretch> stretches) {
+  /**
+   * Empty if the candidates do not tell that either. Those that facts up to {@code closed} refute
+   * are left out.
+   */
+  public Optional<LastWaitQuestion> lastWaitQuestion(
+      SortedMap<String, Stretch> stretches, long closed) {
+    var refuting =
+        new LastWaitRules.Refuting(
+            stretches.values().stream().mapToLong(Stretch::after).max().orElse(Time.NEVER), closed);
     var endless = new ArrayList<String>();
-    long through = Time.NEVER;
+    long through = closed;
     long atLeast = Time.NEVER;
     for (var entry : stretches.entrySet()) {
       String output = entry.getKey();
@@ -174,7 +181,7 @@ public final class ClockBounds {
     if (!isWhole
         || endless.isEmpty()
         || atLeast == Time.FOR_EVER
-        || !(LastWaitRules.of(StretchGuards.apply(analysis, stretches), endless, atLeast)
+        || !(LastWaitRules.of(StretchGuards.apply(analysis, stretches), endless, atLeast, refuting)
                 .orElse(null)
             instanceof Program rules)) {
       return Optional.empty();

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.lookback;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -12,6 +13,8 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
+import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,7 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Writes a program that lists the hours in which the waits of some outputs' candidates end. It has
- * their positive subgoals alone, so it waits for nothing, and may list more hours but never fewer.
+ * their positive subgoals, and of their negations only what facts have refuted already. So it waits
+ * for no later close, and may list more hours but never fewer.
  */
 public final class LastWaitRules {
   /** Each row is the first moment of a period of this length, so that the rows are few. */
@@ -40,11 +44,16 @@ public final class LastWaitRules {
   private final Program program;
   private final Needs needs;
   private final long after;
+  private final Refuting refuting;
   private final Map<String, Relation> relations;
   private final List<Rule> rules;
   private final ArrayDeque<String> pending = new ArrayDeque<>();
 
-  private LastWaitRules(Program program, long after) {
+  /** The clocks of the facts that may refute a candidate. */
+  record Refuting(long after, long through) {}
+
+  private LastWaitRules(Program program, long after, Refuting refuting) {
+    this.refuting = refuting;
     this.program = program;
     this.after = after;
     needs = Needs.of(program);
@@ -54,8 +63,9 @@ public final class LastWaitRules {
   }
 
   /** For the waits that end after a time. Empty if a candidate does not tell when its waits end. */
-  static Optional<Program> of(Program program, List<String> outputs, long after) {
-    return new LastWaitRules(program, after).written(outputs);
+  static Optional<Program> of(
+      Program program, List<String> outputs, long after, Refuting refuting) {
+    return new LastWaitRules(program, after, refuting).written(outputs);
   }
 
   private Optional<Program> written(List<String> outputs) {
@@ -98,10 +108,48 @@ public final class LastWaitRules {
       rules.add(
           new Rule(
               new Literal.Atom(OUTPUT.name(), List.of(hour), rule.span()),
-              Stream.concat(body.stream(), Stream.of(StampTests.later(times, after))).toList(),
+              Stream.of(body, notYetRefuted(rule, body), List.of(StampTests.later(times, after)))
+                  .flatMap(List::stream)
+                  .toList(),
               rule.span()));
     }
     return !waits.contains(List.<Term>of());
+  }
+
+  private List<Literal> notYetRefuted(Rule rule, List<Literal> candidates) {
+    Set<Term.Variable> bound = Variables.bound(candidates, Set.of());
+    return rule.body().stream()
+        .flatMap(
+            one ->
+                one instanceof Literal.Negation none
+                        && refuting.after < refuting.through
+                        && !needs.timeless(none)
+                        && bound.containsAll(none.outer())
+                    ? soFar(none).stream()
+                    : Stream.empty())
+        .toList();
+  }
+
+  /** Empty unless plain facts refute it, which no later one can undo. */
+  private Optional<Literal> soFar(Literal.Negation none) {
+    var body = new ArrayList<Literal>();
+    for (Literal literal : none.body()) {
+      if (needs.timeless(literal)) {
+        body.add(literal);
+      } else if (literal instanceof Literal.Atom read
+          && LateUnions.withoutLateFacts(read) instanceof Literal.Atom atom
+          && program.relation(atom.relation()).kind() instanceof Relation.Stream) {
+        Term clock =
+            atom.arguments().get(LookBackAnalysis.clockOf(program.relation(atom.relation())));
+        body.addAll(List.of(atom, ImpliedBounds.atMost(clock, refuting.through)));
+        if (refuting.after != Time.NEVER) {
+          body.add(ImpliedBounds.atLeast(clock, refuting.after + 1));
+        }
+      } else {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(Points.with(none, List.copyOf(body)));
   }
 
   /** The positive subgoals, and the tests that need no others. */

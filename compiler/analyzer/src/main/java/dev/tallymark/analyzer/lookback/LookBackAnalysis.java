@@ -41,6 +41,7 @@ final class LookBackAnalysis {
   private final Needs needs;
   private final Dependencies dependencies;
   private final long start;
+  private final List<ColumnRange> ranges;
   private final Map<String, RequestedRows> requested = new HashMap<>();
   private final Map<Rule, LowerBounds> candidates = new IdentityHashMap<>();
   private final Map<Literal.Atom, Long> inputAtoms = new LinkedHashMap<>();
@@ -51,7 +52,8 @@ final class LookBackAnalysis {
 
   private int work;
 
-  private LookBackAnalysis(Program program, Needs needs, long start) {
+  private LookBackAnalysis(Program program, Needs needs, long start, List<ColumnRange> ranges) {
+    this.ranges = ranges;
     this.program = program;
     this.needs = needs;
     this.start = start;
@@ -64,7 +66,11 @@ final class LookBackAnalysis {
 
   /** Empty if the program is too large to be analyzed. */
   static Optional<LookBackAnalysis> of(Program program, Needs needs, long start) {
-    var analysis = new LookBackAnalysis(program, needs, start);
+    return of(program, needs, StartPoint.at(start));
+  }
+
+  static Optional<LookBackAnalysis> of(Program program, Needs needs, StartPoint from) {
+    var analysis = new LookBackAnalysis(program, needs, from.start(), from.scope().ranges());
     analysis.run();
     return analysis.work <= MAX_WORK ? Optional.of(analysis) : Optional.empty();
   }
@@ -117,8 +123,12 @@ final class LookBackAnalysis {
 
   private void derive(Rule rule, Request request) {
     List<Literal> changing = rule.body().stream().filter(l -> !needs.timeless(l)).toList();
+    List<Literal> ofTables =
+        ranges.stream().flatMap(range -> rule.body().stream().flatMap(range::impliedBy)).toList();
     ImpliedBounds premises =
-        new ImpliedBounds(needs, rule.body()).and(rule.head().arguments(), request.bounds());
+        new ImpliedBounds(needs, rule.body())
+            .and(ofTables)
+            .and(rule.head().arguments(), request.bounds());
     var windows = new RuleWindows(needs, rule);
     LowerBounds before = candidates.get(rule);
     if (request.onlyNew()) {

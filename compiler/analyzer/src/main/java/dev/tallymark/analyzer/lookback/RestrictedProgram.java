@@ -34,7 +34,7 @@ public record RestrictedProgram(Program program, LookBack lookBack) {
     Optional<LookBackAnalysis> needed =
         startPoint.start() == Time.NEVER
             ? Optional.empty()
-            : LookBackAnalysis.of(analysis.program(), analysis.needs(), startPoint.start());
+            : LookBackAnalysis.of(analysis.program(), analysis.needs(), startPoint);
     return needed
         .map(found -> restrict(analysis, startPoint, found))
         .orElseGet(() -> readingEverything(analysis, startPoint));

@@ -24,13 +24,15 @@ import java.util.stream.Stream;
  *     the position of their output, so all versions of a program must have one order.
  * @param stretches the derivations that the run gives of some outputs. Of the others it gives all.
  * @param embedded present only for a stored plan that also evaluates earlier versions
+ * @param ranges of the numbers in its tables. They are given only where the look-back needs them.
  */
 public record RunScope(
     long until,
     SortedMap<String, String> tables,
     List<String> outputs,
     SortedMap<String, Stretch> stretches,
-    Optional<EmbeddedVersions> embedded) {
+    Optional<EmbeddedVersions> embedded,
+    List<ColumnRange> ranges) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
@@ -46,7 +48,7 @@ public record RunScope(
       SortedMap<String, String> tables,
       List<String> outputs,
       SortedMap<String, Stretch> stretches) {
-    this(until, tables, outputs, stretches, Optional.empty());
+    this(until, tables, outputs, stretches, Optional.empty(), List.of());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -79,13 +81,22 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, stretches, embedded);
+    return new RunScope(time, tables, outputs, stretches, embedded, ranges);
+  }
+
+  public RunScope with(List<ColumnRange> known) {
+    return new RunScope(until, tables, outputs, stretches, embedded, known);
   }
 
   /** For a run that goes on from this progress. */
   public RunScope after(long progress) {
     return new RunScope(
-        until, tables, outputs, stretches, embedded.filter(old -> progress < old.settledBy()));
+        until,
+        tables,
+        outputs,
+        stretches,
+        embedded.filter(old -> progress < old.settledBy()),
+        ranges);
   }
 
   /** The names of the later tables that the run reads. */

@@ -30,6 +30,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int EMBEDDED_TAG = 2;
   private static final int PASSED_OVER_TAG = 3;
   private static final int AFTER_WINDOWS_TAG = 4;
+  private static final int RANGES_TAG = 5;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -64,7 +65,8 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
 
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
-    boolean tagged = !scope.stretches().isEmpty() || scope.embedded().isPresent();
+    boolean tagged =
+        !scope.stretches().isEmpty() || scope.embedded().isPresent() || !scope.ranges().isEmpty();
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
@@ -79,6 +81,10 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
           .put(STRETCHES_TAG, scope.stretches(), StartPoint::writeStretches)
           .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
           .putIfPresent(PASSED_OVER_TAG, passedOver(), PassedOver::writeAll)
+          .putIfPresent(
+              RANGES_TAG,
+              Optional.of(scope.ranges()).filter(all -> !all.isEmpty()),
+              (all, o) -> o.list(all, ColumnRange::write))
           .putIfPresent(
               AFTER_WINDOWS_TAG,
               afterWindows(),
@@ -123,7 +129,10 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
             Collections.unmodifiableSortedMap(stretches),
             (parts & HAS_FORMAT_3_VERSIONS) == 0
                 ? fields.get(EMBEDDED_TAG, EmbeddedVersions::read)
-                : Optional.of(EmbeddedVersions.readFormat3(in, parts))));
+                : Optional.of(EmbeddedVersions.readFormat3(in, parts)),
+            fields
+                .get(RANGES_TAG, all -> List.copyOf(all.list(ColumnRange::read)))
+                .orElse(List.of())));
   }
 
   private Optional<SortedMap<String, PassedOver>> passedOver() {

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,17 @@ class DivisionTest {
 
     assertThat(division.clocks()).containsEntry("o", AT - 12 * HOUR);
     assertThat(division.previousUntil()).isEqualTo(AT + 12 * HOUR);
+  }
+
+  @Test
+  void theRangeOfATableBoundsTheLookBack() {
+    ClockBounds rules =
+        bounds(MISSING.formatted("h * 1h").replace("at: t},", "depot: d, at: t}, patience(d, h),"));
+    RunScope scope = RunScope.WHOLE.with(List.of(new ColumnRange("patience", 1, 2, 30)));
+    var start = new StartPoint(AT, OptionalLong.empty(), scope);
+
+    assertThat(RestrictedProgram.of(rules.analysis(), start).lookBack().earliest())
+        .isEqualTo(AT - 30 * HOUR + 1);
   }
 
   @Test

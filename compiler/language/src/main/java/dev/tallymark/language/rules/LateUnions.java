@@ -47,6 +47,14 @@ public final class LateUnions {
 
   private LateUnions() {}
 
+  /** For an atom on a union, the same on its stream alone. Any other is given back. */
+  public static Atom withoutLateFacts(Atom atom) {
+    String name = atom.relation();
+    return name.endsWith(UNION)
+        ? new Atom(name.substring(0, name.length() - UNION.length()), atom.arguments(), atom.span())
+        : atom;
+  }
+
   /** With a lateness of 0 the union is only declared, which shows that there is a lateness. */
   public static Program expand(Program program, SortedMap<String, Long> lateness) {
     if (lateness.isEmpty()) {

@@ -21,6 +21,7 @@ import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.node.fleet.Resource;
+import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -345,8 +346,11 @@ final class ProgramCalls {
               fresh -> {
                 Fleet fleet = session.ask(machines -> machines.catalog().current());
                 boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+                long present = session.ask(machines -> machines.role().timeOfDay(now));
                 then.accept(
-                    bytes, given.orElse(wall ? StartPoint.at(now) : StartPoint.BEGINNING), fresh);
+                    bytes,
+                    given.orElse(wall ? StartPoint.at(present) : StartPoint.BEGINNING),
+                    fresh);
               });
         });
   }
@@ -684,6 +688,10 @@ final class ProgramCalls {
 
   PlanRoom planRoom() {
     return planRoom;
+  }
+
+  TableBounds tableBounds() {
+    return new TableBounds(genesis);
   }
 
   /** It judges by the newest schema. */

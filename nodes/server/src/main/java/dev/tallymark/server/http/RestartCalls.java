@@ -201,7 +201,10 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
               programs.examiner().following(program),
               session.exchange(),
               new Source(program.name() + ".dl", program.source()),
-              program.startAfter(progress),
+              programs
+                  .tableBounds()
+                  .startAfter(
+                      program, progress, session.ask(machines -> machines.catalog().current())),
               Optional.of(program.options().localWork()),
               FleetProfile.UNKNOWN,
               accepted ->

@@ -66,12 +66,13 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
     StaticTable.Rows rows = rows(text, named(exchange), headerHint(exchange), new TableTimeCheck());
+    long now = session.ask(machines -> machines.role().timeOfDay(System.currentTimeMillis()));
     var request =
         new NewTable(
             rows,
             from,
             exchange.bearer().name(),
-            System.currentTimeMillis(),
+            now,
             wallClock,
             VersionCalls.flag(exchange, "handover", true));
     if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -78,10 +79,28 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         });
   }
 
-  /** The text of an earlier version is read under that version's schema. */
+  /**
+   * It takes the newest schema. Only if that refuses an earlier version's text, that version's
+   * does.
+   */
   private void replace(Session<Tally> session, Deployment program, String source) {
     Source named = ModuleCalls.link(session, new Source(program.name() + ".dl", source));
-    examine(session, program, named.text(), programs.examinerFor(session.exchange(), named));
+    examine(
+        session,
+        program,
+        named.text(),
+        programs.examiner(),
+        refused -> {
+          if (program.history().stream().noneMatch(one -> one.source().equals(named.text()))) {
+            ProgramCalls.refuse(refused);
+          }
+          examine(
+              session,
+              program,
+              named.text(),
+              programs.examinerFor(session.exchange(), named),
+              ProgramCalls::refuse);
+        });
   }
 
   /** Going back makes a new version, with the old one's source and schema, and today's tables. */
@@ -102,7 +121,11 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                               "`%s` has no such version. GET /v1/programs/%s/versions lists them."
                                   .formatted(program.name(), program.name())));
           examine(
-              session, program, old.source(), programs.examiner().atRevision(old.schemaRevision()));
+              session,
+              program,
+              old.source(),
+              programs.examiner().atRevision(old.schemaRevision()),
+              ProgramCalls::refuse);
         });
   }
 
@@ -120,7 +143,11 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   }
 
   private void examine(
-      Session<Tally> session, Deployment program, String source, Examiner examiner) {
+      Session<Tally> session,
+      Deployment program,
+      String source,
+      Examiner examiner,
+      Consumer<Examiner.Refused> otherwise) {
     Exchange exchange = session.exchange();
     ProgramCalls.requireAuthor(exchange, program);
     if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
@@ -187,7 +214,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               accepted.guesses(),
               () -> propose(session, request, accepted.analysis()));
         },
-        ProgramCalls::refuse);
+        otherwise);
   }
 
   /**

@@ -157,11 +157,10 @@ public final class Answers {
         .toList();
   }
 
-  /** The runs of earlier versions whose ends are not known. */
-  public List<Deployment> endlessRuns() {
+  /** The runs of all programs' earlier versions. */
+  public List<Deployment> earlierRuns() {
     return inTransition.values().stream()
         .flatMap(program -> program.earlierRuns().stream())
-        .filter(run -> run.tenure().until() == Time.FOR_EVER)
         .toList();
   }
 
@@ -193,6 +192,11 @@ public final class Answers {
   /** The later of this node's time of day and that of the sites. */
   public long latestTimeOfDay() {
     return clerk.latestTimeOfDay();
+  }
+
+  /** What "now" is for a start or a table, even if this node's clock is fast. */
+  public long timeOfDay() {
+    return clerk.timeOfDay();
   }
 
   /** Whether this node may have answers or progress of a program that its log has yet to get. */

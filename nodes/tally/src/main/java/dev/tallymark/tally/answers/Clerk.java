@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * came after the places that were last saved.
  */
 final class Clerk {
+  private static final long REPORT_DELAY_MILLIS = 250;
+
   /** A millisecond or two. */
   private static final int ANSWERS_A_STEP = 512;
 
@@ -129,6 +131,13 @@ final class Clerk {
   /** No node has had a later {@link #presentTime}, even if this one's clock is slow. */
   long latestPresentTime() {
     return wallClock ? latestTimeOfDay() : VersionStarts.FIRST_CLOCK;
+  }
+
+  /** By this node's clock, unless that is ahead of the sites' by more than their reports' delay. */
+  long timeOfDay() {
+    long own = clock.wallMillis();
+    long ofSites = sitesTime.get().orElse(own);
+    return own - ofSites > REPORT_DELAY_MILLIS ? ofSites : own;
   }
 
   boolean hasHeardTimeOfSites() {

@@ -277,7 +277,7 @@ final class Cutover {
     long byPace = Math.max(earliest, aheadOfSubscribers(first));
     long at =
         revision.wallClock()
-            ? Math.max(byPace, Math.max(earliest, context.host.clock().wallMillis()) + 2 * millis)
+            ? Math.max(byPace, Math.max(earliest, context.answers.timeOfDay()) + 2 * millis)
             : byPace;
     if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made
         && made.at() <= at) {

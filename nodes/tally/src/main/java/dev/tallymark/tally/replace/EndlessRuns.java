@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,8 @@ public final class EndlessRuns {
 
   /** Each node waits this much longer than the one before it, so that mostly only one asks. */
   private static final long TURN_MILLIS = 20_000;
+
+  private static final int FIRST_AGE_TO_ASK_AGAIN = 4;
 
   private static final long RETRY_MILLIS = 600_000;
 
@@ -60,6 +63,9 @@ public final class EndlessRuns {
   /** By the id of a run, when this node may next ask about it. */
   private final Map<Long, Long> dueAt = new HashMap<>();
 
+  /** By the id of a run, its {@linkplain #ageOf age} when this node last asked. */
+  private final Map<Long, Integer> askedAtAge = new HashMap<>();
+
   private boolean isAsking;
 
   public EndlessRuns(
@@ -75,25 +81,36 @@ public final class EndlessRuns {
 
   /** To be called when the answers follow a new version of the catalog. */
   public void follow() {
-    if (!answers.endlessRuns().isEmpty()) {
+    if (answers.earlierRuns().stream().anyMatch(this::isWorthAsking)) {
       looking.within(TURN_MILLIS);
     }
   }
 
   private void look() {
-    List<Deployment> runs = answers.endlessRuns();
+    List<Deployment> runs = answers.earlierRuns();
     dueAt.keySet().retainAll(runs.stream().map(Deployment::id).collect(Collectors.toSet()));
+    askedAtAge.keySet().retainAll(dueAt.keySet());
     long now = host.clock().steadyMillis();
     long turn = now + TURN_MILLIS * catalog.current().tallies().indexOf(host.name());
     for (Deployment run : runs) {
       if (answers.progress(run) >= lastClock(run)
+          && isWorthAsking(run)
           && dueAt.computeIfAbsent(run.id(), _ -> turn) <= now
           && !isAsking) {
         isAsking = true;
-        Fleet fleet = catalog.current();
+        Fleet fleet =
+            catalog.current(); // Refutations make the question costlier, and matter only once old
+        // versions pile up.
+        long closed = ageOf(run) < FIRST_AGE_TO_ASK_AGAIN ? Time.NEVER : answers.progress(run);
+        askedAtAge.put(run.id(), ageOf(run));
         workers.map(
             List.of(new RunPlanner(genesis)),
-            planner -> planner.probeOfLastWait(run, fleet),
+            planner ->
+                LongStream.of(closed, Time.NEVER)
+                    .distinct()
+                    .boxed()
+                    .flatMap(time -> planner.probeOfLastWait(run, time, fleet).stream())
+                    .findFirst(),
             probes ->
                 probes
                     .getFirst()
@@ -102,6 +119,18 @@ public final class EndlessRuns {
       }
     }
     follow();
+  }
+
+  /** Later facts refute candidates, so it asks again each time that the run's age has doubled. */
+  private boolean isWorthAsking(Deployment run) {
+    return run.tenure().until() == Time.FOR_EVER
+        || ageOf(run) >= Math.max(FIRST_AGE_TO_ASK_AGAIN, 2 * askedAtAge.getOrDefault(run.id(), 0));
+  }
+
+  /** How many versions have followed it. */
+  private int ageOf(Deployment run) {
+    return catalog.current().programs().getOrDefault(run.name(), run).tenure().version()
+        - run.tenure().version();
   }
 
   private static long lastClock(Deployment run) {

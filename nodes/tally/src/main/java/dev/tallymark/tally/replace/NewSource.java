@@ -68,6 +68,7 @@ public record NewSource(
     long since = program.sourceInForceFrom();
     boolean same =
         program.source().equals(source)
+            && program.schemaRevision() == schemaRevision
             && program.options().localWork() == localWork
             && at.orElse(since) == since
             && (handover || hasNothingToGiveUp(program));

@@ -1,8 +1,10 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
@@ -58,9 +60,17 @@ public record NewTable(
     return fleet.programs().values().stream().filter(one -> one.mayRead(relation())).toList();
   }
 
-  /** A version that has finished counts too, if it gave answers after the table's time. */
+  /**
+   * A version that has finished counts too, if it gave answers after the table's time. A stranded
+   * program can give none until it is replaced.
+   */
   @Override
   public boolean concerns(Deployment program, RunPlanner planner) {
+    if (program.isStranded()
+        && program.tenure().from() <= at.orElse(Time.FOR_EVER)
+        && program.earlierRuns().stream().allMatch(Deployment::isStranded)) {
+      return false;
+    }
     return new Timeline(program.history())
         .periods().stream()
             .filter(period -> period.replacedAt() > at.orElse(Time.NEVER))
@@ -86,14 +96,57 @@ public record NewTable(
     return Optional.of(new StaticTable(version, time, author, madeAt, rows));
   }
 
+  /**
+   * No reader may bar a table. One that needs all facts, of which some are gone, is suspended. One
+   * whose old versions cannot go on gives their rows up, if the caller accepts that.
+   */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
+    RunPlanner.Verdict whole = plan(subject, time, fleet, planner, Division.NONE);
+    if (whole instanceof RunPlanner.Draft) {
+      return whole;
+    }
+    Division givingUp = Division.givingUp(Math.min(subject.covered(), time));
+    if (!handover
+        && plan(subject, time, fleet, planner, givingUp) instanceof RunPlanner.Draft draft) {
+      return warned(
+          draft, "has given up the rows that its earlier versions were waiting on", whole);
+    }
+    if (plan(subject, time, fleet, planner.stranding(), Division.NONE)
+            instanceof RunPlanner.Draft draft
+        && draft.program().isStranded()
+        && (!handover || maySuspendUnasked(draft.program()))) {
+      return warned(draft, "is suspended", whole);
+    }
+    return whole;
+  }
+
+  /** A bounded look-back leaves the missing facts behind in time, so a later table would do. */
+  private static boolean maySuspendUnasked(Deployment run) {
+    return run.priority() != Lane.CRITICAL
+        && run.options().lookBack().orElseThrow().earliest()
+            <= Math.max(0, run.requestedStart().firstFact());
+  }
+
+  private static RunPlanner.Draft warned(
+      RunPlanner.Draft draft, String what, RunPlanner.Verdict why) {
+    return new RunPlanner.Draft(
+        draft.program(),
+        List.of(
+            "`%s` %s, because %s"
+                .formatted(draft.program().name(), what, ((RunPlanner.Failure) why).reason())));
+  }
+
+  private RunPlanner.Verdict plan(
+      Subject subject, long time, Fleet fleet, RunPlanner planner, Division division) {
     StaticTable table = table(time, fleet).orElseThrow();
     Deployment program = subject.program();
     Fleet with = fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table));
     var timeline = new Timeline(program.history());
     List<ProgramVersion> made =
-        timeline.versionsFor(table, version -> planner.reads(version).contains(relation()));
+        timeline.versionsFor(table, version -> planner.reads(version).contains(relation())).stream()
+            .map(version -> version.from() == time ? version.withDivision(division) : version)
+            .toList();
     return planner.plan(
         program,
         divider ->

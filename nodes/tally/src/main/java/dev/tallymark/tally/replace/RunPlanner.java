@@ -81,7 +81,7 @@ final class RunPlanner {
   private static final long STEPS = 3L * CompileBudget.STEPS;
 
   private static final String HOW_TO_GIVE_UP =
-      ". To give those rows up, replace the program with `handover=false`, even by the same text";
+      ". To give those rows up, make this call with `handover=false`";
 
   private static final String HOW_TO_BEGIN =
       ". Give a `start` after the last of those waits, or a `since` after the latest table's time";
@@ -98,9 +98,21 @@ final class RunPlanner {
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
   private final TableBounds tableBounds;
 
+  private final boolean strands;
+
   RunPlanner(Genesis genesis) {
+    this(genesis, new TableBounds(genesis), false);
+  }
+
+  private RunPlanner(Genesis genesis, TableBounds tableBounds, boolean strands) {
     this.genesis = genesis;
-    tableBounds = new TableBounds(genesis);
+    this.tableBounds = tableBounds;
+    this.strands = strands;
+  }
+
+  /** One that makes a {@linkplain Deployment#isStranded stranded} run where facts are missing. */
+  RunPlanner stranding() {
+    return new RunPlanner(genesis, tableBounds, true);
   }
 
   /** Plans one program on a worker's thread, and calls back on the node's. */
@@ -380,7 +392,7 @@ final class RunPlanner {
   }
 
   /** The question that tells when a replaced run's last wait ends, if its facts are all kept. */
-  Optional<EndlessRuns.Probe> probeOfLastWait(Deployment run, Fleet fleet) {
+  Optional<EndlessRuns.Probe> probeOfLastWait(Deployment run, long progress, Fleet fleet) {
     RunScope scope = run.startPoint().scope();
     var source = new Source(run.name(), run.source());
     Supplier<Result<EndlessRuns.Probe>> passes =
@@ -392,7 +404,8 @@ final class RunPlanner {
                         new Result<>(
                             new ClockBounds(
                                     rules, tableBounds.in(fleet.revisions(), scope.tables()))
-                                .lastWaitQuestion(scope.stretches()),
+                                .lastWaitQuestion(
+                                    scope.stretches(), Math.min(progress, LookBack.LAST_CLOCK)),
                             List.of()))
                 .then(
                     question ->
@@ -493,11 +506,22 @@ final class RunPlanner {
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
-    Result<CompiledProgram> result =
-        bounded(
-            source,
-            Math.max(STEPS, CompiledProgram.stepsFor(startPoint)),
-            () -> CompiledProgram.compile(schemaOf(version), layout, source, startPoint));
+    Function<StartPoint, Result<CompiledProgram>> compile =
+        start ->
+            bounded(
+                source,
+                Math.max(STEPS, CompiledProgram.stepsFor(start)),
+                () -> CompiledProgram.compile(schemaOf(version), layout, source, start));
+    Result<CompiledProgram> result = compile.apply(startPoint);
+    if (result
+        .value()
+        .flatMap(it -> MissingFacts.ofRun(fleet, program.origin(), it.lookBack().earliest()))
+        .isPresent()) {
+      StartPoint bounded =
+          tableBounds.withRanges(
+              startPoint, version.source(), version.schemaRevision(), fleet.revisions());
+      result = bounded.equals(startPoint) ? result : compile.apply(bounded);
+    }
     long until = period.tenure().until();
     boolean outlasts = period.replacedAt() < until;
     String wayOut = outlasts ? wayOut(program) : "";
@@ -524,9 +548,12 @@ final class RunPlanner {
     long since = compiled.lookBack().earliest();
     if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
         instanceof MissingFacts missing) {
-      return new Failure(
-          "%s, which reads the facts from %s on, but those %s%s"
-              .formatted(subject, timeText(since), missing.describe(), wayOut));
+      if (!strands) {
+        return new Failure(
+            "%s, which reads the facts from %s on, but those %s%s"
+                .formatted(subject, timeText(since), missing.describe(), wayOut));
+      }
+      since = Deployment.STRANDED;
     }
     ProgramOptions options =
         ProgramOptions.DEFAULT

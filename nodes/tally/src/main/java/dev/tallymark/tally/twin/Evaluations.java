@@ -640,6 +640,14 @@ final class Evaluations {
       suspended.put(id, new Suspended(id, unusable.reason()));
       return;
     }
+    if (program.isStranded()) {
+      suspended.put(
+          id,
+          new Suspended(
+              id,
+              "under its new table it would need facts that are gone. Add it again, with a `since` or with rules that look back less"));
+      return;
+    }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
     Planned planned = plans.apply(program);
     var ticks = new TickLimit(planned, leash, clock, closesByClock);

@@ -40,12 +40,24 @@ public record Deployment(
   /** The id of a run that the catalog has yet to number. */
   public static final long NO_ID = 0;
 
+  /** The {@code since} of a run that {@linkplain #isStranded is stranded}. */
+  public static final long STRANDED = LookBack.LAST_CLOCK;
+
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
   }
 
   public Lane priority() {
     return options.priority();
+  }
+
+  /**
+   * A new table began this run, though facts that it needs were gone. It reads none, and is
+   * suspended.
+   */
+  public boolean isStranded() {
+    return since == STRANDED
+        && options.lookBack().filter(needed -> needed.earliest() < since).isPresent();
   }
 
   public Optional<Outline> outline() {

@@ -1,8 +1,13 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -26,6 +31,38 @@ public final class TableBounds {
         known.computeIfAbsent(
             new Place(tables.getOrDefault(relation, relation), column),
             place -> rowsOf(place.table, revisions).flatMap(rows -> rangeOf(rows, column)));
+  }
+
+  /**
+   * {@link Deployment#startAfter}, with what its tables say if the run reads all facts, and some
+   * are gone.
+   */
+  public StartPoint startAfter(Deployment run, long progress, Fleet fleet) {
+    StartPoint start = run.startAfter(progress);
+    return run.since() <= start.firstFact() && MissingFacts.ofRun(fleet, run).isPresent()
+        ? withRanges(start, run.source(), run.schemaRevision(), fleet.revisions())
+        : start;
+  }
+
+  /** So a window that the source takes from a table has a bound, and with it the look-back. */
+  public StartPoint withRanges(
+      StartPoint start, String source, int schemaRevision, Revisions revisions) {
+    RunScope scope = start.scope();
+    var ranges = new ArrayList<ColumnRange>();
+    for (Relation relation : genesis.atRevision(schemaRevision).schema().statics()) {
+      String name = relation.name();
+      for (int column = 0; source.contains(name) && column < relation.columns().size(); column++) {
+        Type type = relation.columns().get(column).type();
+        if ((type == Type.NUMBER || type == Type.TIME)
+            && in(revisions, scope.tables()).of(name, column).orElse(null)
+                instanceof LongSummaryStatistics range) {
+          ranges.add(
+              new ColumnRange(
+                  scope.tables().getOrDefault(name, name), column, range.getMin(), range.getMax()));
+        }
+      }
+    }
+    return new StartPoint(start.start(), start.since(), scope.with(List.copyOf(ranges)));
   }
 
   /** Of a later table, or of the founding one by its relation. Empty if it has expired. */

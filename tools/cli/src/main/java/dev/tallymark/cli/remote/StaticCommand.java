@@ -49,7 +49,7 @@ public final class StaticCommand extends RemoteCommand {
   @Option(
       names = "--no-handover",
       description =
-          "Accept that a reader may lose the open rows of which it is unclear what the new table does to them.")
+          "Take the table although some readers may lose rows that are open. The reply names them.")
   private boolean noHandover;
 
   private String query(String file) {

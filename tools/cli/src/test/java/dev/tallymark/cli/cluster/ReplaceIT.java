@@ -154,6 +154,18 @@ class ReplaceIT {
               "+ scans {\"region\":\"south\",\"n\":2}",
               "2 added, 2 removed, 0 the same");
       tally.insist("POST", "/v1/ask?schema_of=nobody", count).is(422);
+
+      for (int again = 0; again < 2; again++) {
+        assertThat(
+                tally
+                    .insist("PUT", "/v1/programs/scans?replace=true", count)
+                    .is(200)
+                    .json()
+                    .get("version")
+                    .intValue())
+            .as("its own text brings what the comparison showed, once")
+            .isEqualTo(3);
+      }
     }
   }
 
