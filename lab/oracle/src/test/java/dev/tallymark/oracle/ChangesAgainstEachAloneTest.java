@@ -232,6 +232,16 @@ class ChangesAgainstEachAloneTest {
     assertThat(calledOff).hasPositiveValue();
   }
 
+  /**
+   * An edge that followed a clock repeated alerts, and a timetable left one tick to the old rules.
+   */
+  @Test
+  void soDoTheChainsThatALongerRunFound() {
+    LongStream.of(1400, 1403, 3290, 3324).forEach(this::check);
+
+    assertThat(failures).isEmpty();
+  }
+
   private void check(long seed) {
     var random = new SplittableRandom(seed);
     Family family = FAMILIES.get((int) (seed % FAMILIES.size()));

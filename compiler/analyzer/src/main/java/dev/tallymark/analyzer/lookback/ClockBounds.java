@@ -259,8 +259,13 @@ public final class ClockBounds {
     var fixed = new FixedRules(analysis, tables.before());
     for (TickWindow window :
         ticksOnlyTimeDeadlines(output, windows, tables) ? List.<TickWindow>of() : windows) {
-      lastTick =
-          Math.max(lastTick, window.lastTickBefore(next.tickWindows(output, clock), clock, fixed));
+      List<TickWindow> following = next.tickWindows(output, clock);
+      // Picked ticks that a timetable replaces are paired with its deadlines.
+      if (!following.isEmpty()
+          || window.filters().isEmpty()
+          || !new Candidates(next.analysis, tables.after(), 0, 0).areAllFromTables(output)) {
+        lastTick = Math.max(lastTick, window.lastTickBefore(following, clock, fixed));
+      }
     }
     var cut = new MovedDeadlines.Cut(at, clock, lastTick, hasFacts);
     return new MovedDeadlines(analysis, next.analysis, tables, output, cut).find(windows);

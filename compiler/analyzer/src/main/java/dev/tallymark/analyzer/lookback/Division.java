@@ -84,7 +84,7 @@ public record Division(
       try {
         kept =
             new WindowCut(evaluated, next.evaluating(tables.after()), output, at, clock)
-                .edge(before.windowOf(output))
+                .edge(before)
                 .map(PassedOver::windowsUpTo)
                 .orElse(kept);
       } catch (Unproved unproved) {

@@ -14,10 +14,10 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
   /**
    * Empty if the output is no report on like windows in both versions, or the clock will do.
    *
-   * @param earlier the edge with which the old version began
+   * @param earlier the division with which the old version began
    * @throws Unproved if a window can span the clock, and nothing tells when the last one ends
    */
-  Optional<WindowEdge> edge(Optional<WindowEdge> earlier) {
+  Optional<WindowEdge> edge(Division earlier) {
     var before = new WindowColumns(old.analysis(), output);
     var after = new WindowColumns(next.analysis(), output);
     if (!both(version -> !KeptDeadlines.mayLackFacts(output, version.analysis()))) {
@@ -36,16 +36,26 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
       var following = new WindowEdge(column, next.lastWindowFinalBy(output, column, at));
       if ((had.stream().allMatch(before::isAwaited) || endsBy(old, own, at))
           && (has.stream().allMatch(after::isAwaited) || endsBy(next, following, at))) {
-        long least =
-            earlier
-                .filter(one -> one.column() == column)
-                .map(WindowEdge::last)
-                .orElse(Candidates.NO_TIME);
+        long least = lastOfEarlierVersions(earlier, column);
         return unlessTheClockWillDo(
             new WindowEdge(column, Math.max(least, Math.max(own.last(), following.last()))));
       }
     }
     return Optional.empty();
+  }
+
+  /** The next version has no clock to keep it from the windows that those have begun. */
+  private long lastOfEarlierVersions(Division earlier, int column) {
+    long after = earlier.clockOf(output);
+    return earlier
+        .windowOf(output)
+        .filter(one -> one.column() == column)
+        .map(WindowEdge::last)
+        .orElseGet(
+            () ->
+                after == Time.NEVER
+                    ? Candidates.NO_TIME
+                    : next.lastWindowWithAFactUpTo(output, column, after));
   }
 
   private Optional<WindowEdge> unlessTheClockWillDo(WindowEdge edge) {
