@@ -20,4 +20,8 @@ The new check also found the reverse of the added condition: an edit from a wait
 **Tests.** `ChangesAgainstEachAloneTest` takes nothing from a division: it runs each text and table alone. `PassedOverTest` had the faulty rule of subjects as its model. Its new model also names every row exactly: a parcel keeps as many open deadlines as it has gained in the past and lost while open.
 The oracle `Tenure` now lets a listed deadline that a tick times be kept, and the simulator lets an output lack a clock if the old version derives it from no fact. The fix needs both, and the new check judges both without them.
 
+The simulator accepts the two refusals of rows with no fact without judging them.
+
+With `-Dtallymark.cases=5200` the check passes 10,195 changes. Of those, 237 were refused, all because a timetable or a daily tick could be paired in two ways. `OrdinaryChangesTest` has no example or recipe refused.
+
 **Cost.** Each change of such a program evaluates both versions' tables, as does a question for each table that it spans. We did not measure that. A division stores up to 1,000 entries for each output.

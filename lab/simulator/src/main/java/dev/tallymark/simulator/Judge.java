@@ -113,9 +113,23 @@ final class Judge {
         && idleSince.isEmpty()) {
       return;
     }
+    if (reason.contains("under its new table") && wasStrandedByATable()) {
+      return;
+    }
     boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();
     Violation.check(maySuspend, "no ordinary program is suspended", reason, program);
     suspensions++;
+  }
+
+  private boolean wasStrandedByATable() {
+    return cluster.fleets().values().stream()
+        .flatMap(Fleet::restartable)
+        .filter(run -> run.origin() == program.origin() && run.isStranded())
+        .mapToLong(run -> run.options().lookBack().orElseThrow().earliest())
+        .anyMatch(
+            since ->
+                !cluster.newestFleet().retention().hasAllSince(since)
+                    || cluster.readsWrittenOffFacts(program.origin(), since));
   }
 
   long suspensions() {

@@ -190,8 +190,9 @@ final class NewVersions {
   }
 
   private boolean mayKeepFromStarting(String name, String reason, long askedUnder) {
-    // Random tables can move deadlines ambiguously. The oracle's own tests judge such refusals.
-    if (reason.contains("nothing tells which were moved")) {
+    // A random change may leave a row with no fact in doubt. Other tests judge ordinary changes.
+    if (reason.contains("nothing tells which were moved")
+        || reason.contains("a wait whose end the tables do not tell")) {
       return true;
     }
     Matcher lost = WRITTEN_OFF.matcher(reason);
