@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,7 +52,6 @@ class WhatWhySendsTest {
             Map.of()),
         Arguments.of(hourly.replace("n = count", "n = 1, 0 = count"), 1_000, Map.of()),
         Arguments.of(hourly, 0, Map.of("at", 0L)),
-        Arguments.of("o(h, 1) :- " + once + "t < u, u <= t + 2d }.", 1_000, Map.of("at", 0L)),
         Arguments.of("o(h, 1) :- " + once + "t <= u, u <= t + 1h }.", 1_000, Map.of("at", 0L)),
         Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of("n", 5L)),
         Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of()),
@@ -103,6 +103,15 @@ class WhatWhySendsTest {
     assertThat(bytesLeft / (2 * NOTE_BYTES) - shown)
         .as("facts that left, and are not shown")
         .isLessThan(VISITS / 10);
+  }
+
+  @Test
+  void norDoTheKeysOfALocalNegationLeave() {
+    aboutAsManyFactsLeaveAsAreShown(
+        "o(h, 1) :- visit{depot: d, at: t, note: x}, h = bucket(t, 1h),"
+            + " !{ visit{depot: d, at: u, note: x}, t < u, u <= t + 2d }.",
+        1_000,
+        Map.of("at", 0L));
   }
 
   private void visitsEvery(long step) {
