@@ -107,6 +107,18 @@ class LedgerTest {
     assertThat(valuesInAllLedgers()).as("two depots count each").isGreaterThanOrEqualTo(4_000);
   }
 
+  /** The tally nodes' copies stay within reach, and must not stand in for the partner's. */
+  private Runnable partTheMembersLedgers() {
+    return fleet
+        .world
+        .network()
+        .lose(
+            message ->
+                message.topic() == Topic.LEDGER
+                    && message.from().startsWith("d")
+                    && message.to().startsWith("d"));
+  }
+
   private long valuesInAllLedgers() {
     return DEPOTS.stream()
         .flatMap(depot -> ledger(depot + "-a").values().stream())
@@ -139,7 +151,7 @@ class LedgerTest {
   @Test
   void aMemberWithANewDiskSaysWhileItLacksTheLedger() {
     lose(5);
-    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
+    Runnable mend = partTheMembersLedgers();
     fleet.member("d000-b").wipe();
     fleet.member("d000-b").start();
     fleet.settle();
@@ -170,7 +182,7 @@ class LedgerTest {
 
   @Test
   void aValueIsOnBothDisksBeforeItLeaves() {
-    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
+    Runnable mend = partTheMembersLedgers();
     lose(5);
     assertThat(fleet.answers("t0", missing)).isEmpty();
 
