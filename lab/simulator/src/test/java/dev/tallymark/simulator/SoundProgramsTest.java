@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,34 @@ class SoundProgramsTest {
     assertThat(fleet.answers("t0", twice))
         .containsExactlyInAnyOrder(
             List.of("a long first parcel", 0L, 3L), List.of("a long second parcel", 0L, 2L));
+  }
+
+  @Test
+  @KnownBug("pairs of scans")
+  void theNextScanOfABusyLabelKeepsLittle() {
+    assertKeepsLittle(
+        "o(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }.");
+  }
+
+  @Test
+  @KnownBug("pairs of scans")
+  void soDoesASlidingCount() {
+    assertKeepsLittle(
+        "o(r, t) :- scan{route: r, at: t}, count : { scan{route: r, at: u}, t - 1h < u, u <= t } >= 400.");
+  }
+
+  private void assertKeepsLittle(String rule) {
+    Deployment program = fleet.deploy("busy", ".decl o(p: symbol, t: time) .output o " + rule);
+    for (int at = 1; at <= 600; at++) {
+      fleet.scan("NOREAD", "d000", at, "arrive");
+    }
+    fleet.settle();
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    assertThat(usage.getFirst().meters().map(Meters::stateBytes).orElse(Long.MAX_VALUE))
+        .as("pairs of scans")
+        .isLessThan(600 * 2_048);
   }
 
   private void arrive(int parcels) {

@@ -16,6 +16,7 @@ import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -127,6 +128,31 @@ class TwinFilesTest {
 
     assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 55_000)).isFalse();
     assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 10_000)).isTrue();
+  }
+
+  @Test
+  void twinsThatAreBothDamagedSayWhatToDo() {
+    damageBothTwins();
+    assertThat(fleet.tally("t0").node().warning()).get().asString().contains("resume or remove");
+  }
+
+  @Test
+  @KnownBug("a new program beside the damage")
+  void andAProgramThatNeedsNoExpiredFactRunsMeanwhile() {
+    damageBothTwins();
+    long since = 1_000 * 24 * ScriptedFleet.HOUR;
+    fleet.catalog.apply(
+        new Change.AddProgram("constant", ".decl o(n: number) .output o o(1).", since, true));
+    Deployment constant = fleet.catalog.fleet().programs().get("constant");
+    fleet.world.run(120_000);
+    assertThat(fleet.answers("t0", Objects.requireNonNull(constant)))
+        .as("a new program beside the damage")
+        .hasSize(1);
+  }
+
+  private void damageBothTwins() {
+    List.of("t0", "t1").forEach(twin -> files(twin).damage(largest(twin), 0));
+    fleet.world.run(120_000);
   }
 
   @Test

@@ -109,6 +109,7 @@ final class Berth {
   private long startedAt;
   private volatile boolean wasGood;
   private volatile boolean wasOutOfRoom;
+  private volatile Optional<String> awaitedCopy = Optional.empty();
 
   /** {@code maySettle} is told of a placement whose first two twins are good in this lane. */
   Berth(
@@ -151,6 +152,11 @@ final class Berth {
   /** Likewise. */
   boolean wasOutOfRoom() {
     return wasOutOfRoom;
+  }
+
+  /** What to do, while its checkpoint is of no use and no other has come. Any thread may ask. */
+  Optional<String> awaitedCopy() {
+    return awaitedCopy;
   }
 
   void follow(Fleet newer) {
@@ -249,6 +255,9 @@ final class Berth {
       mend(twin);
     }
     wasGood = isGood();
+    if (!damaged && !unreadable) {
+      awaitedCopy = Optional.empty();
+    }
     wasOutOfRoom = twin != null && twin.isOutOfRoom();
     greet();
     if (placed || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
@@ -506,12 +515,12 @@ final class Berth {
   }
 
   private void awaitCopy(String advice) {
+    String warning =
+        "%s waits for a copy that it can read. %s, or resume or remove the programs whose facts are gone: %s"
+            .formatted(shard, advice, irreplaceable());
+    awaitedCopy = Optional.of(warning);
     if (warnings++ % (LOOKS_A_WARNING * LOOK_MILLIS / EAGER_MILLIS) == 0) {
-      LOG.error(
-          "{} waits for a copy that it can read. {}, or resume or remove the programs whose facts are gone: {}",
-          shard,
-          advice,
-          irreplaceable());
+      LOG.error("{}", warning);
     }
     search.ask(fleet.tallies());
   }

@@ -164,6 +164,10 @@ final class ShardThread {
     return berth instanceof Berth place && place.wasOutOfRoom();
   }
 
+  Optional<String> awaitedCopy() {
+    return Optional.ofNullable(berth).flatMap(Berth::awaitedCopy);
+  }
+
   private Optional<Twin> twin() {
     return Optional.ofNullable(berth).flatMap(Berth::twin);
   }

@@ -405,7 +405,10 @@ public final class TallyNode implements Tally {
     return shards.values().stream().anyMatch(ShardThread::isOutOfRoom)
         ? Optional.of(
             "its disk has no room for more rows, so its programs wait; add room, or remove programs")
-        : isolation.warning();
+        : shards.values().stream()
+            .flatMap(shard -> shard.awaitedCopy().stream())
+            .findFirst()
+            .or(isolation::warning);
   }
 
   private void tellMissedShards() {
