@@ -14,6 +14,27 @@ import org.junit.jupiter.api.Test;
 /** One depot is shut for long, and the only open one has ended a stream. */
 class TwoSponsorsTest {
   @Test
+  @KnownBug("the newcomer's admission")
+  void aNewcomerJoinsThoughTheDepotThatIsShutHasEndedAStreamToo() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.world.setWallMillis(2 * HOUR);
+    fleet.close(HOUR, "d000", "d001");
+    fleet.closeOneStream("dispatch", Time.FOR_EVER, "d000");
+    fleet.closeOneStream("dispatch", Time.FOR_EVER, "d001");
+    fleet.closeOneStream("packed", Time.FOR_EVER, "d001");
+    fleet.closeAhead(2000 * HOUR, "d000");
+    fleet.settle();
+
+    fleet.catalog.apply(new Change.AddSite("d002", site("d002"), "a hash"));
+    fleet.startDepot("d002");
+    fleet.world.run(30_000);
+
+    assertThat(requireNonNull(fleet.catalog.fleet().sites().get("d002")).joinedAt())
+        .as("the newcomer's admission")
+        .hasValue(HOUR);
+  }
+
+  @Test
   void aNewcomerTakesOnNeitherTheShutdownNorTheEnd() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));

@@ -83,6 +83,38 @@ class WrongTimeTest {
   }
 
   @Test
+  @KnownBug("the only depot's wrong close")
+  void norInAFleetOfOneDepot() {
+    fleet = new ScriptedFleet(1, 2, 1);
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.scan("P", "d000", HOUR, "arrive");
+    fleet.close(YEAR, "d000");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough())
+        .as("the only depot's wrong close")
+        .isNegative();
+  }
+
+  @Test
+  @KnownBug("the retry of a late fact")
+  void aLateFactCanBeSentAgainForAsLongAsItIsKept() {
+    retain(7 * DAY);
+    fleet.scan("first", "d001", HOUR, "arrive");
+    fleet.close(6 * DAY, "d000", "d001", "d002");
+    var late = List.of(Values.encode(List.of("P", "d001", HOUR, "r", "arrive", 0L, "a signer")));
+    assertThat(reply((node, done) -> node.append(0, late, true, done)))
+        .isInstanceOf(Depot.Acked.class);
+    fleet.close(9 * DAY, "d000", "d001", "d002");
+    fleet.world.run(60_000);
+
+    assertThat(reply((node, done) -> node.append(0, late, true, done)))
+        .as("the retry of a late fact")
+        .isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
   void theAgreementOfTheDepotsTakesNoFurtherTicks() {
     retain(7 * DAY);
     for (int round = 1; round <= 8; round++) {

@@ -69,6 +69,18 @@ class NewSiteTest {
   }
 
   @Test
+  @KnownBug("the log of a site that was installed afresh")
+  void norIfBothAre() {
+    loseEveryTraceOfTheLog();
+    List.of(rig.a, rig.b).forEach(member -> member.disk().grant(Permit.FOUNDING));
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log())
+        .as("the log of a site that was installed afresh")
+        .isEmpty();
+  }
+
+  @Test
   void norIfThatSpareIsDown() {
     loseEveryTraceOfTheLog();
 
