@@ -3,6 +3,8 @@ package dev.tallymark.cli.cluster;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.cli.KnownBug;
+import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What a caller with a valid token must not be able to do. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -99,6 +102,25 @@ class AbuseIT {
     ann.insist("POST", "/v1/ask", letters).is(403);
     ann.insist("PUT", "/v1/programs/letters", letters).is(403);
     ann.insist("POST", "/v1/ask", HEAD + "o(t, p) :- scan{parcel: p, at: t}.").is(200);
+  }
+
+  @Test
+  @KnownBug("guesses that were answered")
+  void aScannersGuessesAtAPrivateValueAreBounded() throws Exception {
+    Node depot = cluster.node("d002-a");
+    Node scanner = depot.as(token("guesser", "\"scanner\", \"depot\": \"d002\""));
+    var fact = (ObjectNode) Json.MAPPER.readTree(Cluster.scan("P", "d002", 1));
+    depot.insist("POST", "/v1/close", "{\"through\": 1}").is(200);
+    String guesses =
+        IntStream.range(0, 2_000)
+            .mapToObj(pin -> fact.put("signer", "" + pin) + "\n")
+            .collect(joining());
+
+    var reply = scanner.insist("POST", "/v1/facts/scan?late=refuse", guesses);
+
+    assertThat(reply.json().path("late").size())
+        .as("guesses that were answered")
+        .isLessThanOrEqualTo(1_000);
   }
 
   @Test
