@@ -60,6 +60,63 @@ class NeedlessWaitsTest {
         .containsExactly(List.of("P", HOUR));
   }
 
+  @Test
+  @KnownBug("before the route's bound is closed")
+  void soDoesOneOverAWholeRoute() {
+    Deployment program =
+        fleet.deploy(
+            "next",
+            """
+            .decl next(at: time) .output next
+            next(m) :- scan{route: r, at: t}, m = min u : { scan{route: r, at: u}, t < u, u <= t + 30d }.
+            """);
+    fleet.scan("P", "d000", 1, "arrive");
+    fleet.scan("Q", "d001", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("before the route's bound is closed")
+        .containsExactly(List.of(HOUR));
+  }
+
+  @Test
+  @KnownBug("before the day is closed")
+  void soDoesARoutesFirstScanOfADay() {
+    Deployment program =
+        fleet.deploy(
+            "first",
+            """
+            .decl first(at: time) .output first
+            first(m) :- scan{route: r, at: t}, w = bucket(t, 1d),
+                        m = min u : { scan{route: r, at: u}, bucket(u, 1d) = w }.
+            """);
+    fleet.scan("P", "d000", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("before the day is closed")
+        .containsExactly(List.of(HOUR));
+  }
+
+  @Test
+  @KnownBug("while only d001 is silent")
+  void aListedDepotThatHasNotJoinedDoesNotMakeItsGroupWaitForAll() {
+    Deployment program =
+        fleet.deploy(
+            "unseen",
+            """
+            .decl hub(depot: symbol, doors: number)
+            hub("d000", 3). hub("planned", 3).
+            """
+                + UNSEEN_ELSEWHERE.replace("d != \"d001\"", "hub(d, _)"));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", program))
+        .as("while only d001 is silent")
+        .containsExactly(List.of("lost"));
+  }
+
   /** Why an excluded depot is awaited: no other depot need ever hear of the newcomer. */
   @Test
   void anExcludedDepotMayLetANewcomerJoinBelowTheClosesOfAllOthers() {
