@@ -59,7 +59,7 @@ class SlidingWindowStampsTest {
 
     fleet.close(9 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", ann.now("busy")))
-        .containsExactlyInAnyOrder(List.of(0L, 1L), List.of(HOUR, 1L));
+        .containsExactlyInAnyOrder(List.of(0L, 2L), List.of(HOUR, 2L));
   }
 
   @Test
@@ -69,7 +69,7 @@ class SlidingWindowStampsTest {
     assertThat(ann.putRegion("north", BETWEEN)).isEqualTo(Reviser.done(BETWEEN, "busy"));
 
     fleet.close(9 * HOUR, "d000", "d001");
-    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v1", HOUR + " v1");
+    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v2", HOUR + " v2");
   }
 
   @Test
