@@ -219,3 +219,78 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Three divisions between versions that the analysis alone got wrong](three-divisions-that-the-analysis-alone-got-wrong.md)
 - [The last checks from outside found no lost fact and no wrong answer, and left a part undone](the-last-checks-from-outside.md)
 - [A threshold waited because its copy did](a-threshold-waited-because-its-copy-did.md)
+- [A window was divided in its middle](a-day-written-with-a-remainder-was-divided.md)
+- [A tally node's fast clock began programs and tables too late](a-fast-tally-clock-began-programs-too-late.md)
+- [A late scan lost its alert after a change](a-late-scan-lost-its-alert-after-a-change.md)
+- [A replacement by the same text kept its schema](a-replacement-by-the-same-text-kept-its-schema.md)
+- [A row with no time falls between two versions](a-row-with-no-time-falls-between-versions.md)
+- [D19: the Kafka source forgot epochs](d19-the-kafka-source-forgot-epochs.md)
+- [D20: one Kafka source closed over another, and a standby stored records twice](d20-one-kafka-source-closed-over-another.md)
+- [D20: the claims had holes](d20-the-claims-had-holes.md)
+- [D21: punctual scans were refused as late](d21-punctual-scans-were-refused-as-late.md)
+- [D22: a node opened another fleet's store](d22-a-node-opened-another-fleets-store.md)
+- [Emptied twins were whole without the answers](d23-emptied-twins-were-whole-without-the-answers.md)
+- [The guard against a late answer only sampled](d24-the-guard-sampled-answers.md)
+- [D25: a new depot took on another's shutdown](d25-a-new-depot-took-on-anothers-shutdown.md)
+- [D26: intact facts could not be had back](d26-intact-facts-could-not-be-had-back.md)
+- [D27: a lone depot's wrong close expired the fleet's facts](d27-a-lone-depots-wrong-close-expired-facts.md)
+- [D28: a site and the catalog that both go back](d28-a-site-and-the-catalog-that-both-go-back.md)
+- [D29: a holiday expired fresh answers](d29-a-holiday-expired-fresh-answers.md)
+- [Loosely filled pages counted as room, so a silent depot cost a program](loose-pages-counted-as-room.md)
+- [M10: sinks stood still, and looked well](m10-sinks-stood-still-and-looked-well.md)
+- [M11: pages never ended, and Python repeated answers](m11-pages-never-ended-and-python-repeated-answers.md)
+- [M12: operators were told that all was well, and of damage that was none](m12-operators-were-told-the-wrong-thing.md)
+- [M13: grants, guesses and caps locked out those who had done nothing wrong](m13-guards-locked-out-the-innocent.md)
+- [M14: sound questions were refused](m14-sound-questions-were-refused.md)
+- [M15: reports were out of date](m15-reports-were-out-of-date.md)
+- [M16: the console lost drafts, and said that all was well](m16-the-console-lost-drafts-and-said-all-was-well.md)
+- [M18: Python's `subscribe` gave no `Caveat`](m18-pythons-subscribe-gave-no-caveat.md)
+- [M19: the PostgreSQL sink hid suspensions under repeatable read](m19-the-postgres-sink-hid-suspensions.md)
+- [N28: two large uploads halted a site's owner at every start](n28-two-large-uploads-halted-the-owner.md)
+- [A silent depot stopped the ticks of every region](n29-a-silent-depot-stopped-all-ticks.md)
+- [N30: a program that filled the disk was never suspended, and stopped a higher lane](n30-a-program-that-filled-the-disk-was-never-suspended.md)
+- [N31: slow was taken for dead, while every health was 200](n31-slow-was-taken-for-dead.md)
+- [N32: a small call deposed each owner in turn](n32-a-small-call-deposed-each-owner.md)
+- [N33: wide rows, or a burst for many subscribers, ran tally nodes out of heap](n33-batches-of-wide-rows-and-of-answers-ended-tally-nodes.md)
+- [N34: no spare stood in for an owner without its uplink](n34-no-spare-stood-in.md)
+- [N35: sound programs were suspended](n35-sound-programs-were-suspended.md)
+- [N36: one bit in a list of moves retired another node](n36-one-bit-in-a-list-of-moves-retired-a-node.md)
+- [N36: two damaged twins stopped their lane, and told only the log](n36-two-damaged-twins-told-nobody.md)
+- [N37: a large catalog, or a fleet with many shards, never started](n37-a-large-catalog-or-many-shards-never-started.md)
+- [A program that reads no stream made no progress](n39-a-program-of-tables-made-no-progress.md)
+- [A bounded `min` waited for its whole bound](n40-a-bounded-min-waited-for-its-bound.md)
+- [A depot that has not joined makes its group wait for all](n41-a-planned-depot-makes-its-group-wait.md)
+- [N43: a site stayed fenced while the catalog could not commit](n43-a-site-stayed-fenced.md)
+- [N44: a move with a dead twin never ended](n44-a-move-with-a-dead-twin-never-ended.md)
+- [N44: a site waited after a move before its first start](n44-a-site-waited-after-a-move-before-its-first-start.md)
+- [N45: nodes ran the compiler pass that the tests avoid](n45-nodes-ran-the-compiler-pass-that-the-tests-avoid.md)
+- [N47: the write-off of a retired site barred changes of programs](n47-a-retired-sites-write-off-barred-changes.md)
+- [One reader barred a table for everybody](one-reader-barred-a-table.md)
+- [Rows with no fact were lost, or false, after a change](rows-with-no-fact-were-lost-or-false-after-a-change.md)
+- [The Kafka source trusted epochs that repeat](the-kafka-source-trusted-epochs-that-repeat.md)
+- [The Kafka source waited for its group](the-kafka-source-waited-for-its-group.md)
+- [W35: damaged scratch pages became final answers](w35-damaged-scratch-pages-became-answers.md)
+- [W36: two stray quotes swallowed the scans between them](w36-two-stray-quotes-swallowed-scans.md)
+- [W37: files were misread in silence](w37-files-were-misread-in-silence.md)
+- [W37 and W36 again: more spellings, and tables of one column](w37-more-spellings-and-tables-of-one-column.md)
+- [W37 again: stray dates vouched for seconds](w37-stray-dates-vouched-for-seconds.md)
+- [W37: the Kafka source took seconds for milliseconds](w37-the-kafka-source-took-seconds-for-milliseconds.md)
+- [A flat fee was added once](w38-a-flat-fee-was-added-once.md)
+- [W38 again: any variable passed for a key](w38-any-variable-passed-for-a-key.md)
+- [A neighbour took answers away where a sum wraps around](w39-a-neighbour-took-answers-away.md)
+- [The rules of an input were taken for its whole definition](w40-rules-were-taken-for-all-of-an-input.md)
+- [W41: `held` listed wrong counts, and rows that would never be answers](w41-held-listed-rows-that-would-never-come.md)
+- [W42: `why` refuted an alert that was given, and left out a scan that came too late](w42-why-refuted-an-alert-that-was-given.md)
+- [W44: a date in a question counted as consent to a write-off](w44-a-date-counted-as-consent-to-a-write-off.md)
+- [W46: a question with a tick began in 1970](w46-a-question-with-a-tick-began-in-1970.md)
+- [W47: the judge misread runs that were cut short](w47-the-judge-misread-runs-that-were-cut-short.md)
+- [W48: new twins accepted a stale backup](w48-new-twins-accepted-a-stale-backup.md)
+- [X13: a replacement, or its dry run, forgot `local_work=depots`](x13-a-replacement-forgot-local-work.md)
+- [X14: one `why` sent most of a depot's facts off site](x14-why-sent-whole-facts-off-site.md)
+- [X15: `move-node` revoked nothing, or the live node](x15-move-node-revoked-nothing-or-the-live-node.md)
+- [X16: `held` passed a program's cap](x16-held-passed-a-programs-cap.md)
+- [X17: the console showed or opened restricted programs](x17-the-console-opened-restricted-programs.md)
+- [X18: rows, or their times, outstayed `offsite`](x18-rows-and-times-outstayed-offsite.md)
+- [X19: the audit log held parcel numbers, and missed refused calls](x19-the-audit-log-held-values-and-missed-refusals.md)
+- [X20: a ledger went back with its site's disks](x20-a-ledger-went-back-with-old-disks.md)
+- [X20: some guards let a call through if they failed](x20-guards-that-failed-let-a-call-through.md)
