@@ -19,3 +19,5 @@ Earlier stamps would make a resumed run lose the rows that its stored plan was s
 - A route's or a depot's first scan of a fixed period. Each depot sends one minimum, and the rewrite would send every scan's time. `soDoesARoutesFirstScanOfADay` shows it.
 - The minimum of a rule that must wait for its tick, and one in a recursive rule.
 - A computed target under a computed bound. We first rewrote that too, and a small program of `LookBackTest` passed the compiler's budget.
+
+**This fix was undone, and the bug is open.** An independent, model-written test found that it loses the open rows of a minimum up to `due` at a new table, since the join that it makes has no constant span. It also got a route's next scan suspended, at 204 MiB for 23,760 scans. Both are worse than a wait. The code is in commit 91203c375.

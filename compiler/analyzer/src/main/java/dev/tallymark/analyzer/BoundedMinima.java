@@ -2,11 +2,9 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
@@ -17,31 +15,20 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Applies {@link EarliestByNegation} to each minimum with a bound that it settles sooner. A parcel
  * that turns up on day 3 is then found on day 3, and not when its 30 days are over.
  */
 final class BoundedMinima {
-  /** Each try analyzes the whole program again. */
-  private static final int MOST_SINGLE_TRIES = 16;
-
   private final Analysis analysis;
   private final Program program;
-  private final Set<Aggregate> candidates = new LinkedHashSet<>();
-
-  /** Those of {@link MinWaits#FOR_PLAIN_FIRST_FACT}. */
-  private final Set<Aggregate> plain = new HashSet<>();
+  private final Set<Aggregate> chosen = new HashSet<>();
 
   private BoundedMinima(Analysis analysis, Predicate<String> feedsAnOutput) {
     this.analysis = analysis;
@@ -51,79 +38,35 @@ final class BoundedMinima {
           && least.fold() == Literal.Fold.MIN
           && Linear.isInteger(least.result().type())
           && rule.body().contains(least)
-          && !isOnACycle(rule)) {
-        boolean isPlain = isPlain(least);
-        if ((isPlain
-                || (takesMore()
-                    && isCheapToBound(least, need)
-                    && (isOfOneSubject(least) || looksAheadOfItsRow(rule, least))))
-            && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
-            && !isAwaitedAnyway(rule, need)
-            && settlesSooner(least)) {
-          candidates.add(least);
-          if (isPlain) {
-            plain.add(least);
-          }
-        }
+          && isPlainSum(least.target().orElseThrow())
+          && isOfOneSubject(least)
+          && !isOnACycle(rule)
+          && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
+          && !looksOnlyBack(least)
+          && !isAwaitedAnyway(rule, need)
+          && settlesSooner(least)) {
+        chosen.add(least);
       }
     }
   }
 
-  /** Empty if it has no such minimum, or {@code analyze} accepts the rewrite of none. */
-  static Optional<Analysis> rewrite(
-      Analysis analysis,
-      Predicate<String> feedsAnOutput,
-      Function<Program, Optional<Analysis>> analyze) {
-    return new BoundedMinima(analysis, feedsAnOutput).choose(analyze);
+  /** Empty if it has no such minimum. */
+  static Optional<Program> rewrite(Analysis analysis, Predicate<String> feedsAnOutput) {
+    var minima = new BoundedMinima(analysis, feedsAnOutput);
+    return minima.chosen.isEmpty() ? Optional.empty() : Optional.of(minima.rewritten());
   }
 
-  /** A rule may need its whole bound to wait for its tick. That holds no other minimum back. */
-  private Optional<Analysis> choose(Function<Program, Optional<Analysis>> analyze) {
-    var tried = new HashMap<Set<Aggregate>, Optional<Analysis>>();
-    tried.put(Set.of(), Optional.empty());
-    Function<Set<Aggregate>, Optional<Analysis>> with =
-        some -> tried.computeIfAbsent(some, _ -> analyze.apply(rewritten(some)));
-    Set<Aggregate> chosen = candidates;
-    if (with.apply(chosen).isEmpty() && takesMore()) {
-      chosen = with.apply(plain).isPresent() ? plain : Set.of();
-      for (Aggregate least : candidates.stream().limit(MOST_SINGLE_TRIES).toList()) {
-        var more = new HashSet<>(chosen);
-        more.add(least);
-        chosen = with.apply(more).isPresent() ? more : chosen;
-      }
-    }
-    boolean isMore = !chosen.equals(plain);
-    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(isMore));
-  }
-
-  private static boolean takesMore() {
-    return MinWaits.current() == MinWaits.FOR_FIRST_FACT;
-  }
-
-  private boolean isPlain(Aggregate least) {
-    return isPlainSum(least.target().orElseThrow())
-        && least.outer().stream().anyMatch(one -> isSubject(one, least))
-        && !endsAtAnOuterTime(least);
-  }
-
-  private Program rewritten(Set<Aggregate> chosen) {
+  private Program rewritten() {
     List<Rule> rules =
         program.rules().stream()
-            .map(rule -> withRefutations(rule, chosen))
+            .map(this::withRefutations)
             .map(rule -> EarliestByNegation.rewrite(rule, chosen))
             .toList();
     return new Program(
         program.schema(), program.relations(), rules, program.outputs(), program.directives());
   }
 
-  /** The lesser of two computed times can use up the compiler's budget. */
-  private static boolean isCheapToBound(Aggregate least, List<Wait> need) {
-    return isPlainSum(least.target().orElseThrow())
-        || need.stream()
-            .flatMap(wait -> wait.through().stream())
-            .allMatch(BoundedMinima::isPlainSum);
-  }
-
+  /** All the members of the least bucket would be candidates. */
   private static boolean isPlainSum(Term target) {
     return Linear.of(target).parts().keySet().stream()
         .allMatch(unit -> unit instanceof Linear.Leaf(Variable _));
@@ -153,7 +96,8 @@ final class BoundedMinima {
     return all.recursive(all.components().get(all.componentOf(rule.head().relation())));
   }
 
-  private boolean endsAtAnOuterTime(Aggregate least) {
+  /** "The first scan up to this one" is final with its row, and would pair it with all its past. */
+  private boolean looksOnlyBack(Aggregate least) {
     Term target = least.target().orElseThrow();
     return least.outer().stream()
         .anyMatch(
@@ -167,7 +111,7 @@ final class BoundedMinima {
   }
 
   /** If the rule wants a late minimum, one early member refutes it, before any pair is formed. */
-  private Rule withRefutations(Rule rule, Set<Aggregate> chosen) {
+  private Rule withRefutations(Rule rule) {
     List<Literal> tests =
         rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
     var body = new ArrayList<Literal>();
@@ -192,48 +136,17 @@ final class BoundedMinima {
 
   /** The many members of a depot or a route are folded, and would be too costly to pair (I1). */
   private boolean isOfOneSubject(Aggregate least) {
-    Stream<Term> constants =
-        Literals.atoms(least.body()).stream()
-            .flatMap(atom -> atom.arguments().stream())
-            .filter(Term.Symbol.class::isInstance);
-    return Stream.concat(least.outer().stream(), constants).anyMatch(one -> isSubject(one, least));
+    return least.outer().stream().anyMatch(one -> isSubject(one, least.body(), new HashSet<>()));
   }
 
-  /** Such a window differs from row to row, so a fold would read all of it for each row too. */
-  private boolean looksAheadOfItsRow(Rule rule, Aggregate least) {
-    List<Variable> clocks =
-        least.outer().stream()
-            .filter(one -> comesFrom(BoundedMinima::isClock, one, rule.body(), new HashSet<>()))
-            .toList();
-    Term target = least.target().orElseThrow();
-    return !clocks.isEmpty()
-        && clocks.stream().noneMatch(one -> analysis.needs().proves(least.body(), target, one));
-  }
-
-  private static boolean isClock(Relation stream, int column) {
-    return stream.columns().get(column).role() == Column.Role.CLOCK;
-  }
-
-  /** Whether it takes the term from the first ordinary symbol of a stream, such as a parcel. */
-  private boolean isSubject(Term term, Aggregate least) {
-    return comesFrom(
-        (stream, column) -> Subjects.columnOf(stream) == column,
-        term,
-        least.body(),
-        new HashSet<>());
-  }
-
-  private boolean comesFrom(
-      BiPredicate<Relation, Integer> source,
-      Term term,
-      List<Literal> body,
-      Set<List<Object>> visited) {
+  /** Whether the body takes it from the first ordinary symbol of a stream, such as a parcel. */
+  private boolean isSubject(Term term, List<Literal> body, Set<List<Object>> visited) {
     for (Literal literal : body) {
       if (literal instanceof Atom atom && atom.arguments().contains(term)) {
         Relation relation = program.relation(atom.relation());
         int column = atom.arguments().indexOf(term);
         if (visited.add(List.of(relation.name(), column))
-            && holds(source, relation, column, visited)) {
+            && holdsSubjects(relation, column, visited)) {
           return true;
         }
       }
@@ -241,16 +154,11 @@ final class BoundedMinima {
     return false;
   }
 
-  private boolean holds(
-      BiPredicate<Relation, Integer> source,
-      Relation relation,
-      int column,
-      Set<List<Object>> visited) {
+  private boolean holdsSubjects(Relation relation, int column, Set<List<Object>> visited) {
     if (relation.kind() instanceof Relation.Stream) {
-      return source.test(relation, column);
+      return Subjects.columnOf(relation) == column;
     }
     return analysis.needs().dependencies().rules(relation.name()).stream()
-        .anyMatch(
-            rule -> comesFrom(source, rule.head().arguments().get(column), rule.body(), visited));
+        .anyMatch(rule -> isSubject(rule.head().arguments().get(column), rule.body(), visited));
   }
 }

@@ -130,9 +130,7 @@ public final class Compiler {
                     new Compiled(
                         made.analysis,
                         made.plan.stating(
-                            RangeEnds.mustBeStated(run.analysis.program()),
-                            run.own.earlyMinima(),
-                            run.own.moreEarlyMinima()),
+                            RangeEnds.mustBeStated(run.analysis.program()), run.own.earlyMinima()),
                         made.lookBack,
                         made.mayWaitLonger),
                     List.of()));

@@ -199,7 +199,6 @@ public final class Planner {
         ticks,
         dependsOnEmptyGroups(stages, ticks),
         false,
-        false,
         false);
   }
 

@@ -61,6 +61,7 @@ class NeedlessWaitsTest {
   }
 
   @Test
+  @KnownBug("before the route's bound is closed")
   void soDoesOneOverAWholeRoute() {
     Deployment program =
         fleet.deploy(

@@ -20,21 +20,6 @@ class BoundedMinTest {
         "out(t + g) :- scan(p, _, t), t < 2, g = min u - t : { scan(p, _, u), t < u, u <= t + 30d }.",
         "out(m) :- scan(p, _, _), m = min u : { scan(p, _, u), 1 < u, u < 30d }.",
         "out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }, m - t > 48.",
-        "out(m) :- scan(\"P\", _, t), t < 2, m = min u : { scan(\"P\", _, u), t < u, u <= t + 30d }.",
-        "out(m) :- scan(p, _, t), t < 2, m = min bucket(u, 25) : { scan(p, _, u), t < u, u <= t + 30d }.",
-        "out(m) :- scan(p, _, t), t > 80, m = min u : { scan(p, _, u), t - 80 < u, u <= t }.",
-        """
-        .decl due(p: symbol, t: time, e: time)
-        due(p, t, t + 30d) :- scan(p, _, t), t < 2.
-        out(m) :- due(p, t, e), m = min u : { scan(p, _, u), t < u, u <= e }.
-        """,
-        """
-        out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }.
-        .decl one(p: symbol)
-        one("Q").
-        out(m) :- one(p), tick(1000d, w), m = min u : { scan(p, _, u), w <= u, u < w + 1d }.
-        """,
-        "out(m) :- scan(_, d, t), t < 2, m = min u : { scan(_, d, u), t < u, u <= t + 30d }.",
         FIRST_OF_DAY
       })
   void itWaitsForNoMoreAndNoLess(String rule) {

@@ -99,8 +99,7 @@ final class MarkTokens {
         plan.ticks(),
         plan.emptyGroups(),
         plan.lastValues(),
-        plan.earlyMinima(),
-        plan.moreEarlyMinima());
+        plan.earlyMinima());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

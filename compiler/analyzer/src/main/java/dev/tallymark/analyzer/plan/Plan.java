@@ -19,7 +19,6 @@ import java.util.stream.Stream;
  * @param lastValues whether its program's waits go by the last value of each range with a step.
  *     Earlier builds do not run such a plan either, since their next run would have later stamps.
  * @param earlyMinima whether a bounded minimum of its rules waits only for the fact that it found
- * @param moreEarlyMinima whether one does that would not in a plan of format 7
  */
 public record Plan(
     Schema schema,
@@ -29,8 +28,7 @@ public record Plan(
     boolean ticks,
     boolean emptyGroups,
     boolean lastValues,
-    boolean earlyMinima,
-    boolean moreEarlyMinima) {
+    boolean earlyMinima) {
 
   public Plan(
       Schema schema,
@@ -38,21 +36,13 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false, false, false, false);
+    this(schema, stages, outputs, streams, ticks, false, false, false);
   }
 
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
     return new Plan(
-        schema,
-        otherStages,
-        outputs,
-        streams,
-        ticks,
-        emptyGroups,
-        lastValues,
-        earlyMinima,
-        moreEarlyMinima);
+        schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues, earlyMinima);
   }
 
   /**
@@ -74,17 +64,9 @@ public record Plan(
   }
 
   /** With what the later runs of its program must know of its waits. */
-  public Plan stating(boolean byLastValues, boolean withEarlyMinima, boolean withMore) {
+  public Plan stating(boolean byLastValues, boolean withEarlyMinima) {
     return new Plan(
-        schema,
-        stages,
-        outputs,
-        streams,
-        ticks,
-        emptyGroups,
-        byLastValues,
-        withEarlyMinima,
-        withMore);
+        schema, stages, outputs, streams, ticks, emptyGroups, byLastValues, withEarlyMinima);
   }
 
   /**
