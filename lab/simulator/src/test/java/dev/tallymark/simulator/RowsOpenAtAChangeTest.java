@@ -1,0 +1,200 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Rows that are not yet final when their program is edited, or gets a new table. */
+class RowsOpenAtAChangeTest {
+  private static final long DAY = 24 * HOUR;
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)
+      .static promise(parcel: symbol, by: time)
+      .static cut_off(route: symbol, hour: number)
+      .static holiday(route: symbol, day: time)
+      .static workday(day: time)
+      """;
+
+  private final QuestionFleet fleet =
+      new QuestionFleet(
+          1,
+          SCHEMA,
+          Map.of(
+              "promise", List.of(List.of("P1", 5 * DAY), List.of("P9", 19 * DAY)),
+              "cut_off", List.of(List.of("early", 9L), List.of("evening", 20L)),
+              "holiday", List.of(List.of("evening", 59 * DAY)),
+              "workday", List.of(List.of(4 * DAY), List.of(5 * DAY), List.of(6 * DAY))),
+          1);
+
+  @Test
+  @KnownBug("the alert that either table gives")
+  void aParcelThatIsTakenOffAListGetsTheAlertOfTheOtherRule() {
+    deploy(
+        """
+        .decl overdue(parcel: symbol, by: time) .output overdue
+        overdue(p, x) :- promise(p, x), !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+        overdue(p, x) :- scan{parcel: p, status: "pickup", due: x}, !promise(p, _),
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+        """);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(3 * DAY);
+    put("promise", List.of(List.of("P9", 19 * DAY)));
+    close(12 * DAY);
+
+    assertThat(rows())
+        .as("the alert that either table gives")
+        .containsExactly(List.of("P1", 5 * DAY));
+  }
+
+  @Test
+  @KnownBug("the alert that either version gives")
+  void anEditToAnEarlierScanKeepsTheAlertOfAParcelBetweenTheTwo() {
+    String old =
+        """
+        .decl out(parcel: symbol, due: time) .output out
+        out(p, due) :- scan{parcel: p, status: "arrive", due: due},
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= due }.
+        """;
+    deploy(old);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+    edit(old.replace("arrive", "pickup"));
+    scanDueOnDay5("P1", 3 * DAY, "arrive");
+    close(10 * DAY);
+
+    assertThat(rows())
+        .as("the alert that either version gives")
+        .containsExactly(List.of("P1", 5 * DAY));
+  }
+
+  @Test
+  @KnownBug("no alert on the holiday")
+  void aNewHolidayCountsAfterAnotherRoutesDeadlineOfThatDay() {
+    deploy(
+        """
+        .decl missed(route: symbol, day: time) .output missed
+        missed(r, w) :- cut_off(r, h), tick(1d, w), x = w + h * 1h, w <= x, !holiday(r, w),
+            !{ scan{status: r, at: u}, w <= u, u <= x }.
+        """);
+    close(5 * DAY + 12 * HOUR);
+    put("holiday", List.of(List.of("evening", 5 * DAY), List.of("evening", 59 * DAY)));
+    close(9 * DAY);
+
+    assertThat(rows()).contains(List.of("early", 5 * DAY), List.of("evening", 6 * DAY));
+    assertThat(rows()).as("no alert on the holiday").doesNotContain(List.of("evening", 5 * DAY));
+  }
+
+  @Test
+  @KnownBug("the day of the edit")
+  void anEditFromTicksToACalendarLosesNoDay() {
+    String text =
+        """
+        .decl missed(day: time) .output missed
+        missed(w) :- %s, !{ scan{status: "depart", at: u}, w <= u, u <= w + %s }.
+        """;
+    deploy(text.formatted("tick(1d, w)", "18h"));
+    close(5 * DAY + 12 * HOUR);
+    edit(text.formatted("workday(w)", "9h"));
+    close(10 * DAY);
+
+    assertThat(rows()).contains(List.of(4 * DAY), List.of(6 * DAY));
+    assertThat(rows()).as("the day of the edit").contains(List.of(5 * DAY));
+  }
+
+  @Test
+  @KnownBug("one count for each window")
+  void aSlidingCountWithARuleForZerosIsDividedByItsWindows() {
+    String old =
+        """
+        .decl out(start: time, scans: number) .output out
+        out(w, n) :- scan{at: t}, w = hop(t, 3h, 1h),
+            n = count : { scan{at: u, status: s}, s != "void", w <= u, u < w + 3h }.
+        out(w, 0) :- tick(1h, w), !{ scan{at: u}, w <= u, u < w + 3h }.
+        """;
+    deploy(old);
+    for (int hour = 4; hour < 20; hour++) {
+      scanDueOnDay5("P" + hour, hour * HOUR + 1, "pickup");
+      scanDueOnDay5("P" + hour, hour * HOUR + 2, "arrive");
+    }
+    close(12 * HOUR + 5);
+    edit(old.replace("void", "pickup"));
+    close(DAY);
+
+    List<Object> starts = rows().stream().map(List::getFirst).toList();
+    assertThat(starts).contains(10 * HOUR, 11 * HOUR, 12 * HOUR, 13 * HOUR);
+    assertThat(starts).as("one count for each window").doesNotHaveDuplicates();
+  }
+
+  private void deploy(String source) {
+    fleet.deploy("p", source, StartPoint.at(0));
+    fleet.world.run(5_000);
+  }
+
+  private Deployment program() {
+    return requireNonNull(fleet.catalog.fleet().programs().get("p"));
+  }
+
+  private void scanDueOnDay5(String parcel, long at, String status) {
+    fleet.play(new Fact("scan", "d000", at, List.of(parcel, "d000", at, status, 5 * DAY)));
+  }
+
+  private void close(long through) {
+    fleet.closeAll(through, "d000", "d001", "d002");
+    fleet.world.run(20_000);
+  }
+
+  private void edit(String source) {
+    var next =
+        new NewSource(
+            "p",
+            program().origin(),
+            source,
+            0,
+            LocalWork.AT_DEPOTS,
+            OptionalLong.empty(),
+            "ann",
+            0);
+    ReplaceOutcome outcome =
+        fleet.await(
+            (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
+    assertThat(outcome).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private void put(String table, List<List<Object>> rows) {
+    var encoded = StaticTable.Rows.of(table, rows.stream().map(Values::encode).toList());
+    var next = new NewTable(encoded, OptionalLong.empty(), "admin", 0, false);
+    ReplaceOutcome outcome =
+        fleet.await(
+            (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
+    assertThat(outcome).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private List<List<Object>> rows() {
+    Tally.Subscription subscription =
+        fleet.tally("t0").node().subscribe(program(), Optional.empty(), () -> {});
+    var events = new ArrayList<Tally.Event>();
+    while (events.addAll(subscription.poll(Integer.MAX_VALUE))) {
+      // One poll reads a bounded number of bytes.
+    }
+    subscription.cancel();
+    return ScriptedFleet.rowsOf(events);
+  }
+}
