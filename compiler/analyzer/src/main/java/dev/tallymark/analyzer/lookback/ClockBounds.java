@@ -390,7 +390,7 @@ public final class ClockBounds {
         output);
   }
 
-  private boolean hasBoundedSpan(String output, long clock) {
+  boolean hasBoundedSpan(String output, long clock) {
     return isStream(output)
         || withAFactUpTo(output, clock, true, PassedOver.NONE)
             .filter(rules -> latestFact(rules, output, Time.FOR_EVER, false) != Time.FOR_EVER)

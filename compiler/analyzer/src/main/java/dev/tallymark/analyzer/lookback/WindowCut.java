@@ -67,11 +67,23 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
     }
     if (edge.last() == Time.FOR_EVER
         || old.lastStamp(output, clock, PassedOver.windowsUpTo(edge)) == Time.FOR_EVER) {
+      if (windowsFeedEachOther(edge)) {
+        return Optional.empty();
+      }
       throw new Unproved(
           "nothing bounds the windows of `%s`, so one could get a row from both versions, or from neither"
               .formatted(output));
     }
     return Optional.of(edge);
+  }
+
+  /** A recursion through rows of any time is an unbounded join, and is divided as those are. */
+  private boolean windowsFeedEachOther(WindowEdge edge) {
+    var order = old.analysis().needs().dependencies();
+    return edge.last() != Time.FOR_EVER
+        && order.recursive(order.components().get(order.componentOf(output)))
+        && old.latestFactUpTo(output, edge) == Time.FOR_EVER
+        && !old.hasBoundedSpan(output, clock);
   }
 
   private boolean endsBy(ClockBounds version, WindowEdge edge, long time) {

@@ -179,6 +179,22 @@ class DivisionTest {
   }
 
   @Test
+  void aRecursionThroughAllWindowsIsAnUnboundedJoin() {
+    String rules =
+        """
+        .decl seen(parcel: symbol, hour: time)
+        seen(p, bucket(t, 1h)) :- scan{parcel: p, at: t}.
+        o(p, w) :- seen(p, w), !{ scan{parcel: p, at: u}, w + 1h <= u, u <= w + %s }.
+        o(p, w) :- o(p, _), seen(_, w).
+        """;
+    ClockBounds old = bounds(rules.formatted("2h"));
+    Division division = between(old, bounds(rules.formatted("3h")));
+
+    assertThat(division.previousUntil()).isLessThan(Time.FOR_EVER);
+    assertThat(old.unboundedJoins(division)).containsExactly("o");
+  }
+
+  @Test
   void aReadOfAStateIsNoPositiveFact() {
     ClockBounds rules =
         bounds(
