@@ -11,6 +11,7 @@ import dev.tallymark.depot.lookup.DepotLookups;
 import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.depot.lookup.LogView;
 import dev.tallymark.depot.lookup.LookupLimits;
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -176,7 +177,7 @@ final class LookupThread implements EntryFinder {
 
     Worker(Host host) {
       this.host = host;
-      LookupLimits limits = LookupLimits.forHeap(Runtime.getRuntime().maxMemory());
+      LookupLimits limits = LookupLimits.forHeap(HeapSize.BYTES);
       lookups = new DepotLookups(host, genesis, site.depot, site.cipher, limits);
       indexing = new Alarm(host.clock(), this::indexSome);
     }

@@ -2,6 +2,7 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.estimate.StreamProfile;
@@ -85,7 +86,7 @@ final class TrafficSampler {
       long closed = Mark.of(committed.marks(), stream).count() - log.base().facts(stream);
       samples.get(stream).profile(closed).ifPresent(profiles::add);
     }
-    long room = Runtime.getRuntime().maxMemory() / 100 * genesis.quotas().heapPercent();
+    long room = HeapSize.BYTES / 100 * genesis.quotas().heapPercent();
     return new DepotProfile(room, profiles);
   }
 }

@@ -23,6 +23,7 @@ class LostPairChangeTest {
 
     near.forEach(node -> rig.catalog.setCutOff(node, true));
     rig.catalog.loseChangesSince(before);
+    rig.world.run(1000); // or news of the lost change could still be on its way to the others
     far.forEach(node -> rig.catalog.setCutOff(node, false));
     rig.world.run(30_000);
     assertThat(rig.append(rig.b, scan("P2", 6))).isInstanceOf(Depot.Unavailable.class);

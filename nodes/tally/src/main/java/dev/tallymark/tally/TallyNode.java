@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
@@ -113,7 +114,7 @@ public final class TallyNode implements Tally {
   private final Set<String> charging = new HashSet<>();
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
-    this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
+    this(host, genesis, catalog, HeapSize.BYTES);
   }
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {

@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;
@@ -166,7 +167,7 @@ public final class Kennel {
   }
 
   public Kennel(Quotas quotas) {
-    this(quotas, Runtime.getRuntime().maxMemory());
+    this(quotas, HeapSize.BYTES);
   }
 
   public Kennel(Quotas quotas, long heapBytes) {

@@ -8,6 +8,7 @@ import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.lookup.EntryFinder;
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
@@ -96,11 +97,7 @@ public final class LaneFeeds {
     this.committed = committed;
     hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
     Map<Lane, Kennel> pools =
-        Kennel.forLanes(
-            genesis.quotas().atDepot(),
-            Runtime.getRuntime().maxMemory(),
-            Scratch.NONE,
-            host.watchdog());
+        Kennel.forLanes(genesis.quotas().atDepot(), HeapSize.BYTES, Scratch.NONE, host.watchdog());
     for (Lane lane : Lane.BY_PRIORITY) {
       var setup =
           new Feed.Setup(

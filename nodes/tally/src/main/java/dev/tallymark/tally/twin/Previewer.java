@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Alarm;
@@ -340,7 +341,7 @@ final class Previewer {
       this.real = real;
       awaited = new LaggingDepots(real);
       int shards = planned.genesis().fleet().shards().size();
-      long share = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SENT_BYTE / shards;
+      long share = HeapSize.BYTES / HEAP_BYTES_PER_SENT_BYTE / shards;
       roomBytes = Math.clamp(share, LEAST_SENT_LIMIT, MOST_SENT_LIMIT);
     }
 

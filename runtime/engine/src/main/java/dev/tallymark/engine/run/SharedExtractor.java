@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Extractor;
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Machine;
@@ -70,7 +71,7 @@ public final class SharedExtractor implements Extractor {
   private long engineUndefined;
 
   public SharedExtractor(Schema schema) {
-    this(schema, Runtime.getRuntime().maxMemory());
+    this(schema, HeapSize.BYTES);
   }
 
   public SharedExtractor(Schema schema, long heapBytes) {

@@ -102,7 +102,7 @@ public final class RestoreCommand extends FleetCommand {
       }
       new RocksPlace(data, RocksSettings.DEPOT)
           .ownedBy(owner.adoptingAny())
-          .amend(_ -> owner.stamp(new Batch()));
+          .amend(_ -> owner.wholeFleet().stamp(new Batch()));
     } catch (Disk.Failure | Store.Foreign failure) {
       throw new BadConfig("Nothing was adopted: " + failure.getMessage());
     }
