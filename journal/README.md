@@ -299,3 +299,5 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
 - [The manual is grouped by reader, and states each thing once](the-manual-is-grouped-by-reader.md)
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
+- [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
+- [What the fixes of formats 8 cost](what-the-fixes-of-formats-8-cost.md)

@@ -294,3 +294,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X19: the audit log held parcel numbers, and missed refused calls](x19-the-audit-log-held-values-and-missed-refusals.md)
 - [X20: a ledger went back with its site's disks](x20-a-ledger-went-back-with-old-disks.md)
 - [X20: some guards let a call through if they failed](x20-guards-that-failed-let-a-call-through.md)
+- [A recursion was taken for a report on windows](a-recursion-was-taken-for-a-report-on-windows.md)
+- [A seed's replay depended on the collector](a-seed-depended-on-the-collector.md)
+- [What the fixes of formats 8 left open](what-the-fixes-of-formats-8-left-open.md)
