@@ -40,6 +40,24 @@ class WhereQuestionsBeginTest {
     assertThat(ask(QUIET, StartPoint.at(IN_2024 - 2 * DAY))).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"w >= " + IN_2024, "w / 1d >= 20000"})
+  void aDateInTheRulesKeepsTicksBeforeTheFirstFact(String bound) {
+    scan("d000", IN_2024 + 2 * DAY + HOUR);
+    fleet.closeAll(IN_2024 + 3 * DAY - 1, ALL);
+    assertThat(ask(QUIET.replace("!{", bound + ", !{")))
+        .containsExactlyInAnyOrder(List.of("o", IN_2024), List.of("o", IN_2024 + DAY));
+  }
+
+  @Test
+  void aRuleWithNoTickKeepsItsRows() {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + DAY - 1, ALL);
+    String rare = QUIET.replace("tick(1d", "tick(5000d");
+    assertThat(ask(rare + " .decl due(b: time) due(5). o(b) :- due(b), !{ scan{at: t}, t <= b }."))
+        .contains(List.of("o", 5L));
+  }
+
   @Test
   void aSilentDepotMayHaveTheFirstFact() {
     scan("d000", IN_2024 + 2 * DAY);

@@ -11,14 +11,17 @@ import dev.tallymark.seal.Time;
 /** Where a question with a {@code tick} begins, if its caller has not said: at the first fact. */
 final class FirstTick {
   /** March 1973. A clock that is earlier began in 1970, so its ticks do too. */
-  private static final long REAL_TIMES_FROM = 100_000_000_000L;
+  static final long REAL_TIMES_FROM = 100_000_000_000L;
 
   private static final int POLLS = 3;
 
   private FirstTick() {}
 
   static StartPoint startOf(Caller caller, Analysis question, long through) {
-    if (through < REAL_TIMES_FROM || !hasTick(question) || lacksFacts(caller.fleet())) {
+    if (through < REAL_TIMES_FROM
+        || !hasTick(question)
+        || !UndatedTicks.giveEveryAnswer(question)
+        || lacksFacts(caller.fleet())) {
       return StartPoint.BEGINNING;
     }
     for (int poll = 1; ; poll++) {
