@@ -11,6 +11,10 @@ Those guards are complements, so only "no later window was final" needs a proof,
 
 We first rewrote only the remainder, which passed the two scripts and left the rest. A column that is a deadline must not divide anything, as [a shorter window](w3-a-shorter-window-lost-alerts.md) showed. So both versions must compute the column by the same formula, and wait for its window.
 
+An independent, model-written test then showed deadlines passing for windows: a shorter service level lost alerts, and `t + (due - t) / 2` barred ordinary changes.
+Now the sets of formulas must be equal and take no value from a table that differs, only an aggregate may have several, and a quotient that follows the clock is no window (`aDeadlineDoesNotPassForAWindow`).
+All else is divided by its facts. So a report whose table of zones changes can again get two rows for a day, or none.
+
 **What stays.** A row that does not wait for its window, or that shows it only by `part_of`, is still divided by its facts. So is one whose window the edit changes.
 
 **Tests.** `DivisionTest.aWindowOfADayIsDividedAtItsEnd`, the families of windows in `ChangesAgainstEachAloneTest`, and `WindowsAcrossVersionsTest`.

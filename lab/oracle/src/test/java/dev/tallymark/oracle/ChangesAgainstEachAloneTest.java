@@ -242,9 +242,34 @@ class ChangesAgainstEachAloneTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void aDeadlineDoesNotPassForAWindow() {
+    String rule =
+        "o(p, x) :- scan{parcel: p, depot: d, status: \"new\", at: t}, %s, "
+            + UNMET.formatted("x")
+            + " ";
+    String slow = rule.formatted("d = \"d0\", x = bucket(t, 4) + 36");
+    String fast = rule.formatted("d != \"d0\", x = bucket(t, 4) + 8");
+    for (List<String> texts :
+        List.of(
+            List.of(rule.formatted("shift(d, h), x = bucket(t, 4) + 4 + h * 4")),
+            List.of(
+                rule.formatted("x = bucket(t, 4) + 36"),
+                slow + fast,
+                (slow + fast).replace("d0", "d1")))) {
+      var family = new Family("rounded deadlines", List::getFirst, false, texts);
+      LongStream.range(0, 15).forEach(seed -> check(seed, family));
+    }
+
+    assertThat(failures).isEmpty();
+  }
+
   private void check(long seed) {
+    check(seed, FAMILIES.get((int) (seed % FAMILIES.size())));
+  }
+
+  private void check(long seed, Family family) {
     var random = new SplittableRandom(seed);
-    Family family = FAMILIES.get((int) (seed % FAMILIES.size()));
     String schema = random.nextBoolean() ? SCHEMA : SCHEMA.replaceFirst("symbol", "symbol blinded");
     List<Event> history = history(random);
     var first =

@@ -83,7 +83,7 @@ public record Division(
       PassedOver kept = found.kept();
       try {
         kept =
-            new WindowCut(evaluated, next.evaluating(tables.after()), output, at, clock)
+            new WindowCut(evaluated, next.evaluating(tables.after()), tables, output, at, clock)
                 .edge(before)
                 .map(PassedOver::windowsUpTo)
                 .orElse(kept);

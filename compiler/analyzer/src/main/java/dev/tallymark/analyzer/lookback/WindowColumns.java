@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,21 +31,23 @@ import java.util.stream.Stream;
 /** Finds the columns of an output that show a window: a tick, or a fact's clock that is rounded. */
 final class WindowColumns {
   private static final String CLOCK = "<clock>";
+  private static final String FIELD = "<field>";
   private static final String ROUNDED = "<rounded>";
   private static final String UNKNOWN = "<unknown>";
   private static final Pattern ALTERNATIVES = Pattern.compile("[|]");
   private static final int MAX_FORMULA = 2_000;
-  private static final Set<Functor> ROUNDING =
-      Set.of(Functor.BUCKET, Functor.DIVIDE, Functor.MODULO, Functor.START_OF, Functor.END_OF);
 
   private final Analysis analysis;
   private final String output;
+  private final Predicate<String> isAlike;
   private final Map<String, String> ofColumns = new HashMap<>();
   private final Map<List<Object>, String> ofVariables = new HashMap<>();
 
-  WindowColumns(Analysis analysis, String output) {
+  /** A value from a table is unknown, unless the table {@code isAlike} in both versions. */
+  WindowColumns(Analysis analysis, String output, Predicate<String> isAlike) {
     this.analysis = analysis;
     this.output = output;
+    this.isAlike = isAlike;
   }
 
   /** The column's value, or the time that it is the text of. */
@@ -102,19 +106,43 @@ final class WindowColumns {
                     .anyMatch(end -> formula(end, rule).contains(window)));
   }
 
+  /** Whether the output rests on an aggregate of facts, as a report does. */
+  boolean foldsFacts() {
+    Dependencies order = analysis.needs().dependencies();
+    return order.beneath(List.of(output), order::timeless).stream()
+        .flatMap(relation -> order.rules(relation).stream())
+        .flatMap(rule -> rule.body().stream())
+        .anyMatch(one -> one instanceof Literal.Aggregate && !order.timeless(one));
+  }
+
   private String formula(Term term, Rule rule) {
     return switch (term) {
       case Term.Variable variable ->
           once(ofVariables, List.of(rule, variable), () -> source(variable, rule));
-      case Term.Call call -> {
-        String operands = operands(call.arguments().stream(), rule);
-        yield (ROUNDING.contains(call.functor()) && operands.contains(CLOCK) ? ROUNDED : "")
-            + call.functor()
-            + operands;
-      }
+      case Term.Call call -> ofCall(call, rule);
       case Term.Symbol symbol -> HexFormat.of().formatHex(symbol.value().getBytes(UTF_8));
       case Term.Numeric number -> "#" + number.bits();
     };
+  }
+
+  private String ofCall(Term.Call call, Rule rule) {
+    List<String> each = call.arguments().stream().map(one -> formula(one, rule)).toList();
+    String text = call.functor() + "(" + String.join(",", each) + ")";
+    boolean rounds =
+        switch (call.functor()) {
+          case BUCKET, START_OF, END_OF -> text.contains(CLOCK);
+          case DIVIDE, MODULO ->
+              each.getFirst().contains(CLOCK) && !each.getFirst().contains(FIELD);
+          default -> false;
+        };
+    if (rounds) {
+      return ROUNDED + text;
+    }
+    // Only its remainder makes a window of a clock that is not rounded.
+    boolean followsClock =
+        each.stream().anyMatch(one -> one.contains(CLOCK) && !one.contains(ROUNDED))
+            && !text.contains(ROUNDED + Functor.MODULO);
+    return followsClock ? text.replace(ROUNDED, "") : text;
   }
 
   private String operands(Stream<Term> terms, Rule rule) {
@@ -132,7 +160,9 @@ final class WindowColumns {
       } else if (literal instanceof Literal.Aggregate fold
           && fold.result().equals(variable)
           && analysis.needs().timeless(fold)) {
-        sources.add(fold.fold().toString());
+        boolean alike =
+            Literals.atoms(List.of(literal)).stream().allMatch(one -> isAlike.test(one.relation()));
+        sources.add(alike ? fold.fold().toString() : UNKNOWN);
       }
     }
     definitions(variable, rule).forEachOrdered(one -> sources.add(formula(one, rule)));
@@ -157,6 +187,9 @@ final class WindowColumns {
 
   private String ofColumn(Literal.Atom atom, int column) {
     Relation relation = analysis.program().relation(atom.relation());
+    if (analysis.needs().timeless(atom) && !isAlike.test(relation.name())) {
+      return UNKNOWN;
+    }
     String name = relation.name() + "." + column;
     return switch (relation.kind()) {
       case Relation.Tick tick -> ROUNDED + tick.period();
@@ -164,7 +197,7 @@ final class WindowColumns {
           StretchGuards.clockOf(atom, analysis.program())
                   .equals(Optional.of(atom.arguments().get(column)))
               ? CLOCK
-              : relation.columns().get(column).name();
+              : FIELD + relation.columns().get(column).name();
       case Relation.Derived _ ->
           once(
               ofColumns,

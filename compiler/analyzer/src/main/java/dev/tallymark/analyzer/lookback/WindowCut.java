@@ -10,7 +10,8 @@ import java.util.function.Predicate;
  * Finds where to divide a report on windows that no clock keeps apart, such as those that overlap,
  * or that begin at another time in each zone.
  */
-record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long clock) {
+record WindowCut(
+    ClockBounds old, ClockBounds next, TableChange tables, String output, long at, long clock) {
   /**
    * Empty if the output is no report on like windows in both versions, or the clock will do.
    *
@@ -18,8 +19,8 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
    * @throws Unproved if a window can span the clock, and nothing tells when the last one ends
    */
   Optional<WindowEdge> edge(Division earlier) {
-    var before = new WindowColumns(old.analysis(), output);
-    var after = new WindowColumns(next.analysis(), output);
+    var before = new WindowColumns(old.analysis(), output, this::isAlike);
+    var after = new WindowColumns(next.analysis(), output, this::isAlike);
     if (!both(version -> !KeptDeadlines.mayLackFacts(output, version.analysis()))) {
       return Optional.empty();
     }
@@ -28,8 +29,8 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
       int column = window.getKey();
       Set<String> had = window.getValue();
       Set<String> has = later.getOrDefault(column, Set.of());
-      // A rule for another zone may have come or gone.
-      if (has.isEmpty() || !(has.containsAll(had) || had.containsAll(has))) {
+      // An alert with several formulas has deadlines, and a change may move a fact between them.
+      if (!has.equals(had) || (has.size() > 1 && !(before.foldsFacts() && after.foldsFacts()))) {
         continue;
       }
       var own = new WindowEdge(column, old.lastWindowFinalBy(output, column, at));
@@ -88,6 +89,11 @@ record WindowCut(ClockBounds old, ClockBounds next, String output, long at, long
 
   private boolean endsBy(ClockBounds version, WindowEdge edge, long time) {
     return edge.last() != Time.FOR_EVER && version.latestFactUpTo(output, edge) <= time;
+  }
+
+  private boolean isAlike(String table) {
+    return both(version -> version.analysis().program().relations().containsKey(table))
+        && tables.leavesAlone(table, old.analysis(), next.analysis());
   }
 
   private boolean both(Predicate<ClockBounds> test) {

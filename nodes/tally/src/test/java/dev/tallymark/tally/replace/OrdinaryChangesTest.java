@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -73,6 +74,23 @@ class OrdinaryChangesTest {
       divide(schema, text, edit.apply(text), same);
       divide(schema, edit.apply(text), text, same);
     }
+  }
+
+  @Test
+  void norIsADeadlineWithADivision() {
+    String scan =
+        ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)";
+    String text =
+        """
+        .decl slow(parcel: symbol, by: time) .output slow
+        slow(p, x) :- scan{parcel: p, status: "pickup", at: t, due: y}, x = t + (y - t) / 2,
+            !{ scan{parcel: p, status: "depart", at: u}, u <= x }.
+        """;
+    divide(
+        Language.schema(new Source("schema", scan)).orElseThrow(),
+        text,
+        text.replace("depart", "load"),
+        TableChange.NONE);
   }
 
   private static void divide(Schema schema, String old, String next, TableChange tables) {
