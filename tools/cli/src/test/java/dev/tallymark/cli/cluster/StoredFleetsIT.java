@@ -36,7 +36,9 @@ class StoredFleetsIT {
         "6/all-facts",
         "6/expired-facts",
         "7/all-facts",
-        "7/expired-facts"
+        "7/expired-facts",
+        "8/all-facts",
+        "8/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
