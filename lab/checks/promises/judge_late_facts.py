@@ -4,26 +4,26 @@ from math import inf
 
 from history import UNKNOWN, time_or
 from judge import Judge
-from late_facts import WAIT_MS, WINDOW_MS
+from late_facts import WAIT_MS, WINDOW_MS, source_of
 from model import ALL, LATENESS_MS, bucket
 
 
 def answers_of(shape, facts, lateness):
-    """`facts` has each fact's time for `progress`. Gives each row's least `progress`, and how far it needs the stream to be closed."""
+    """`facts` has each fact's time for `progress`. Gives the `progress` of each row's first and last derivation, and how far it needs the stream to be closed."""
     if shape == "counted":
         groups = defaultdict(int)
         for _, depot, at, _ in facts:
             groups[depot, bucket(at, WINDOW_MS)] += 1
-        return {(depot, window, count): (window + WINDOW_MS - 1 + lateness, window + WINDOW_MS - 1) for (depot, window), count in groups.items()}
+        return {(depot, window, count): (*[window + WINDOW_MS - 1 + lateness] * 2, window + WINDOW_MS - 1) for (depot, window), count in groups.items()}
     outs, rows = defaultdict(list), {}
     for (tag, _, at, kind), time in facts.items():
         outs[tag] += [(at, time)] * (kind == "out")
     for (tag, _, at, kind), time in facts.items():
         partners = [other for then, other in outs[tag] if at < then <= at + WAIT_MS]
         if kind == "in" and shape == "seen":
-            rows[tag, at] = (time, None)
+            rows[tag, at] = (time, time, None)
         elif kind == "in" and shape == ("paired" if partners else "unpaired"):
-            rows[tag, at] = (max(time, min(partners)), None) if partners else (at + WAIT_MS + lateness, at + WAIT_MS)
+            rows[tag, at] = (max(time, min(partners)), max(time, *partners), None) if partners else (*[at + WAIT_MS + lateness] * 2, at + WAIT_MS)
     return rows
 
 
@@ -62,24 +62,36 @@ class LateFactJudge(Judge):
         times = {fact: self.recorded.get(fact, fact[2]) for fact in self.stored if fact[2] >= deploy["query"].get("since", -inf)}
         return answers_of(deploy["shape"], {fact: time for fact, time in times.items() if time <= fact[2] + lateness}, lateness)
 
+    def stretches(self, deploy):
+        """Each version's lateness, and the times between which it may decide a row. Those of two versions overlap by the longest wait."""
+        sent = [deploy["lateness"], *(call["lateness"] for call in self.of["lateness changed"] if call["name"] == deploy["name"] and call["status"] in (200, *UNKNOWN))]
+        of_source = {source_of(deploy["shape"], lateness): time_or(lateness, LATENESS_MS) for lateness in sent}
+        listings = [call["reply"]["versions"] for call in self.of["late versions"] if call["name"] == deploy["name"] and call["status"] == 200]
+        if len(of_source) == 1 or not listings:
+            return [(lateness, -inf, inf) for lateness in of_source.values()]
+        starts = [time_or(version["from"], -inf) for version in listings[0][1:]]
+        wait = max(WAIT_MS, WINDOW_MS) + max(of_source.values())
+        return [(of_source[version["source"].split("//")[0]], start - wait, end) for version, start, end in zip(listings[0], [-inf, *starts], [*starts, inf])]
+
     def program(self, deploy, reads):
-        """If its lateness was changed, it may give what is true with any of them, and owes what is true with all."""
-        changes = [call["lateness"] for call in self.of["lateness changed"] if call["name"] == deploy["name"] and call["status"] in (200, *UNKNOWN)]
-        latenesses, start, true = {time_or(deploy["lateness"], LATENESS_MS), *changes}, time_or(deploy["reply"]["start"], -inf), defaultdict(list)
-        for lateness in latenesses:
-            for row, (stamp, through) in self.true_answers(deploy, lateness).items():
-                true[row].append((stamp, {} if through is None else {"weighed": through, **({"weighed_late": through + lateness} if lateness else {})}))
-        latest = {row: max(stamp for stamp, _ in ways) for row, ways in true.items()}
-        owed = sorted((row for row, ways in true.items() if sum(stamp > start for stamp, _ in ways) == len(latenesses)), key=latest.get, reverse=True)
+        """It may give a row that is true for any version that may decide it, and owes one that is true for all of those."""
+        stretches, start, true = self.stretches(deploy), time_or(deploy["reply"]["start"], -inf), defaultdict(list)
+        for lateness, first, last in stretches:
+            for row, (stamp, again, through) in self.true_answers(deploy, lateness).items():
+                if first <= row[1] <= last:
+                    true[row].append((stamp, again, {} if through is None else {"weighed": through, **({"weighed_late": through + lateness} if lateness else {})}))
+        latest = {row: max(stamp for stamp, _, _ in ways) for row, ways in true.items()}
+        owed = sorted((row for row, ways in true.items() if sum(stamp > start for stamp, _, _ in ways) == sum(first <= row[1] <= last for _, first, last in stretches)),
+                      key=latest.get, reverse=True)
         have, furthest = set(), -inf
         for read in reads:
-            where = (self.at(read), deploy["name"], "with", [deploy["lateness"], *changes], deploy["query"], "at", read["node"])
+            where = (self.at(read), deploy["name"], "with", stretches, deploy["query"], "at", read["node"])
             for event, moment, data in read["events"]:
                 if event == "answer":
                     have.add(row := tuple(data["row"].values()))
                     if self.expect(row in latest, "B2 D2", "a false answer about late facts", *where, row):
-                        self.expect(latest[row] > start, "A13 D3", "an answer about late facts was final before the start", *where, row, true[row])
-                        self.needs(data["seal"]["needs"], [needs for _, needs in true[row]], moment, (*where, row))
+                        self.expect(any(again > start for _, again, _ in true[row]), "A13 D3", "an answer about late facts was final before the start", *where, row, true[row])
+                        self.needs(data["seal"]["needs"], [needs for _, _, needs in true[row]], moment, (*where, row))
                 elif event in ("progress", "expired"):
                     lacking = []
                     while owed and latest[owed[-1]] <= data["through"]:

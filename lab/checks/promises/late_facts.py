@@ -115,4 +115,5 @@ class LateFacts:
         for thread in self.readers:
             thread.join()
         for name in self.sources:
+            self.run.insist("late versions", self.fleet.tallies, "GET", f"/v1/programs/{name}/versions", name=name)
             self.run.insist("late delete", self.fleet.tallies, "DELETE", f"/v1/programs/{name}")
