@@ -9,7 +9,7 @@ from model import ALL, LATENESS_MS, bucket
 
 
 def answers_of(shape, facts, lateness):
-    """`facts` has each fact's time for `progress`. Gives the `progress` of each row's first and last derivation, and how far it needs the stream to be closed."""
+    """`facts` has each fact's time for `progress`. Gives that of each row's first and last derivation, and how far it needs the stream to be closed."""
     if shape == "counted":
         groups = defaultdict(int)
         for _, depot, at, _ in facts:
@@ -64,14 +64,15 @@ class LateFactJudge(Judge):
 
     def stretches(self, deploy):
         """Each version's lateness, and the times between which it may decide a row. Those of two versions overlap by the longest wait."""
-        sent = [deploy["lateness"], *(call["lateness"] for call in self.of["lateness changed"] if call["name"] == deploy["name"] and call["status"] in (200, *UNKNOWN))]
-        of_source = {source_of(deploy["shape"], lateness): time_or(lateness, LATENESS_MS) for lateness in sent}
+        sent = [call["lateness"] for call in self.of["lateness changed"] if call["name"] == deploy["name"] and call["status"] in (200, *UNKNOWN)]
+        of_source = {source_of(deploy["shape"], lateness): time_or(lateness, LATENESS_MS) for lateness in (deploy["lateness"], *sent)}
         listings = [call["reply"]["versions"] for call in self.of["late versions"] if call["name"] == deploy["name"] and call["status"] == 200]
         if len(of_source) == 1 or not listings:
             return [(lateness, -inf, inf) for lateness in of_source.values()]
         starts = [time_or(version["from"], -inf) for version in listings[0][1:]]
         wait = max(WAIT_MS, WINDOW_MS) + max(of_source.values())
-        return [(of_source[version["source"].split("//")[0]], start - wait, end) for version, start, end in zip(listings[0], [-inf, *starts], [*starts, inf])]
+        latenesses = [of_source[version["source"].split("//")[0]] for version in listings[0]]
+        return [(lateness, start - wait, end) for lateness, start, end in zip(latenesses, [-inf, *starts], [*starts, inf])]
 
     def program(self, deploy, reads):
         """It may give a row that is true for any version that may decide it, and owes one that is true for all of those."""
@@ -79,10 +80,11 @@ class LateFactJudge(Judge):
         for lateness, first, last in stretches:
             for row, (stamp, again, through) in self.true_answers(deploy, lateness).items():
                 if first <= row[1] <= last:
-                    true[row].append((stamp, again, {} if through is None else {"weighed": through, **({"weighed_late": through + lateness} if lateness else {})}))
+                    needs = {} if through is None else {"weighed": through, **({"weighed_late": through + lateness} if lateness else {})}
+                    true[row].append((stamp, again, needs))
         latest = {row: max(stamp for stamp, _, _ in ways) for row, ways in true.items()}
-        owed = sorted((row for row, ways in true.items() if sum(stamp > start for stamp, _, _ in ways) == sum(first <= row[1] <= last for _, first, last in stretches)),
-                      key=latest.get, reverse=True)
+        deciders = {row: sum(first <= row[1] <= last for _, first, last in stretches) for row in true}
+        owed = sorted((row for row, ways in true.items() if sum(stamp > start for stamp, _, _ in ways) == deciders[row]), key=latest.get, reverse=True)
         have, furthest = set(), -inf
         for read in reads:
             where = (self.at(read), deploy["name"], "with", stretches, deploy["query"], "at", read["node"])
@@ -90,7 +92,8 @@ class LateFactJudge(Judge):
                 if event == "answer":
                     have.add(row := tuple(data["row"].values()))
                     if self.expect(row in latest, "B2 D2", "a false answer about late facts", *where, row):
-                        self.expect(any(again > start for _, again, _ in true[row]), "A13 D3", "an answer about late facts was final before the start", *where, row, true[row])
+                        is_due = any(again > start for _, again, _ in true[row])
+                        self.expect(is_due, "A13 D3", "an answer about late facts was final before the start", *where, row, true[row])
                         self.needs(data["seal"]["needs"], [needs for _, _, needs in true[row]], moment, (*where, row))
                 elif event in ("progress", "expired"):
                     lacking = []
