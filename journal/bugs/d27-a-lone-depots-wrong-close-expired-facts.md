@@ -11,6 +11,6 @@
 **What failed.** The first try was taken back, because all four tests of `LastCopyTest` began by expiring a scan with just such a lone close. Their setup now has one later scan, and their checks are as they were.
 Counting the empty depots against the lone one would stop expiry for good in a fleet with depots that are never used.
 
-**What is left.** In a fleet of one depot, its closes are the fleet's time.
+**What is left.** In a fleet of one depot, its closes were the fleet's time, [until formats 9](d29-retention-inferred-what-time-it-was.md).
 
 **Test.** `WrongTimeTest.norDoesAWrongCloseWhileTheOthersHaveNothingYet`.

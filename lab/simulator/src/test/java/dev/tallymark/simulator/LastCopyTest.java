@@ -89,6 +89,7 @@ class LastCopyTest {
   }
 
   private static void expireAScan(ScriptedFleet fleet) {
+    fleet.world.setWallMillis(1_000 * ScriptedFleet.HOUR);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.scan("lost", "d000", HOUR, "arrive");
     fleet.scan("bears the close out", "d000", 5 * HOUR, "delivered");

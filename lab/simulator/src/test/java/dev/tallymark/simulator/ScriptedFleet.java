@@ -87,6 +87,8 @@ final class ScriptedFleet {
   private final Map<String, Optional<TokenCipher>> keys = new TreeMap<>();
   private final Map<String, Network> networks = new TreeMap<>();
 
+  private long wallOffset;
+
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
     this(depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30);
@@ -360,12 +362,29 @@ final class ScriptedFleet {
     return real;
   }
 
+  /**
+   * The only depot's closes age nothing past the time of day. So that keeps up with them, unless
+   * the test has set it.
+   */
+  private void keepUpWithTheOnlyDepot(Fleet fleet) {
+    long closed = fleet.sites().firstEntry().getValue().status().closes().plain();
+    if (fleet.sites().size() == 1
+        && fleet.retention().spans().findAny().isPresent()
+        && world.wallMillis() - world.now() == wallOffset
+        && closed > world.wallMillis()) {
+      world.setWallMillis(closed);
+      wallOffset = closed - world.now();
+    }
+  }
+
   private TallyNode bootTally(Host host) {
+    Catalog own = catalogAt(host);
+    own.watch(this::keepUpWithTheOnlyDepot);
     networks.put(host.name(), host.network());
     return new TallyNode(
         busyThreads.in(host),
         genesis.atRevision(0),
-        catalogAt(host),
+        own,
         tallyHeapBytes.applyAsLong(host.name()),
         other -> onOneMachine.containsAll(List.of(host.name(), other)),
         moved.contains(host.name()));

@@ -83,7 +83,6 @@ class WrongTimeTest {
   }
 
   @Test
-  @KnownBug("the only depot's wrong close")
   void norInAFleetOfOneDepot() {
     fleet = new ScriptedFleet(1, 2, 1);
     fleet.world.setWallMillis(50 * YEAR);

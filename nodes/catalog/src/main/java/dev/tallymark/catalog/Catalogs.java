@@ -10,7 +10,7 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
-import dev.tallymark.node.fleet.SiteCloses;
+import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.seal.In;
 import java.util.List;
 import java.util.Optional;
@@ -83,7 +83,7 @@ public final class Catalogs {
     }
     long now = host.clock().wallMillis();
     boolean byWall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-    if (!byWall && expire.through() >= SiteCloses.agreedThrough(fleet, now)) {
+    if (expire.through() >= RetentionTime.of(fleet, byWall, now)) {
       return false;
     }
     return genesis.closeAllowanceMillis().isPresent() || byWall

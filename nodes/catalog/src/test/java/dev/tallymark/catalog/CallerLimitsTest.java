@@ -77,9 +77,12 @@ class CallerLimitsTest {
 
   @Test
   void aCloseInMicrosecondsDoesNotRaiseTheRetentionsFloor() {
-    var cluster = new Cluster(4, 3, 1);
+    var cluster = new Cluster(4, 3, 2);
     cluster.world.setWallMillis(NOW);
     cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
+    var closes = new SiteCloses(1_000 * NOW, List.of(), true, 1_000 * NOW, NOW);
+    List.of("d000", "d001")
+        .forEach(depot -> cluster.commit(new Change.ReportCloses(depot, closes)));
     cluster.propose(cluster.depots.getFirst(), new Change.Expire(1_000 * NOW - WEEK, WEEK));
     assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
     // Under a manual clock, traffic may be played years ahead.
@@ -94,7 +97,9 @@ class CallerLimitsTest {
     List<Long> closes = List.of(NOW + 500 * WEEK, NOW, NOW - WEEK);
     for (int i = 0; i < closes.size(); i++) {
       cluster.commit(
-          new Change.ReportCloses("d00" + i, new SiteCloses(closes.get(i), List.of(), true)));
+          new Change.ReportCloses(
+              "d00" + i,
+              new SiteCloses(closes.get(i), List.of(), true, closes.get(i), closes.get(i))));
     }
     cluster.propose(cluster.depots.getFirst(), new Change.Expire(NOW + 499 * WEEK, WEEK));
     assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);

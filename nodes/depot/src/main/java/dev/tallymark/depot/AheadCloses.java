@@ -115,11 +115,6 @@ final class AheadCloses {
                 }));
   }
 
-  /** Whether it has just closed ahead for a while, which the catalog may not know yet. */
-  boolean isBeginningARest() {
-    return unconfirmed != null && unconfirmed.through != Time.FOR_EVER;
-  }
-
   private void forgetUnlessRepeated(long call) {
     unconfirmed = call == calls ? null : unconfirmed;
   }

@@ -10,18 +10,27 @@ import dev.tallymark.node.fleet.EndedFacts;
 import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Tells the catalog of the depot's committed closes, where the other depots must go by them. */
 final class ClosesReporter {
   private static final long RETRY_MILLIS = 2_000;
 
+  /** Closes that are this near the time of day keep pace with it, so it bears them out. */
+  private static final long IN_PACE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private final String depot;
   private final Catalog catalog;
   private final Log log;
   private final Lead lead;
   private boolean reportingEnds;
+
+  /** By stream, the last close of this session that a caller made without saying `ahead`. */
+  private final Map<Integer, Long> plainCloses = new HashMap<>();
 
   ClosesReporter(String depot, Catalog catalog, Log log, Lead lead) {
     this.depot = depot;
@@ -35,13 +44,41 @@ final class ClosesReporter {
     return requireNonNull(catalog.current().sites().get(depot)).status().closes();
   }
 
+  /** To be called before these marks are in the log. */
+  void notePlainClose(List<Mark> marks) {
+    List<Mark> before = log.marks();
+    for (int stream = 0; stream < marks.size(); stream++) {
+      long through = marks.get(stream).through();
+      if (through > Mark.of(before, stream).through() && through != Time.FOR_EVER) {
+        plainCloses.put(stream, through);
+      }
+    }
+  }
+
   Change.ReportCloses report() {
     List<Mark> marks = log.prefix(log.committed()).marks();
     List<Integer> ended = endedStreams(marks);
     boolean hasLeft = !marks.isEmpty() && ended.size() == marks.size();
     long least = log.index().newestClock() == Time.NEVER ? Time.NEVER : SiteCloses.ONLY_FACTS;
     long through = hasLeft ? Time.FOR_EVER : Math.max(least, leastFinite(marks));
-    return new Change.ReportCloses(depot, new SiteCloses(through, ended, true));
+    long plain =
+        finiteStreams(marks)
+            .mapToLong(
+                stream ->
+                    Math.min(
+                        marks.get(stream).through(), plainCloses.getOrDefault(stream, Time.NEVER)))
+            .min()
+            .orElse(Time.NEVER);
+    SiteCloses closes = known().and(new SiteCloses(through, ended, true, plain, Time.NEVER));
+    return new Change.ReportCloses(
+        depot, new SiteCloses(through, ended, true, plain, witnessed(closes)));
+  }
+
+  private long witnessed(SiteCloses closes) {
+    long now = lead.now();
+    long reached = closes.reached(now);
+    boolean inPace = now - IN_PACE_MILLIS <= reached && reached <= now + IN_PACE_MILLIS;
+    return Math.max(log.index().newestClock(), inPace ? Math.min(reached, now) : Time.NEVER);
   }
 
   static List<Integer> endedStreams(List<Mark> marks) {
@@ -53,11 +90,16 @@ final class ClosesReporter {
 
   /** Of the streams that have been closed, and not for ever. */
   static long leastFinite(List<Mark> marks) {
-    return marks.stream()
-        .mapToLong(Mark::through)
-        .filter(time -> time != Time.FOR_EVER && time > Time.NEVER / 2)
+    return finiteStreams(marks)
+        .mapToLong(stream -> marks.get(stream).through())
         .min()
         .orElse(Time.NEVER);
+  }
+
+  private static IntStream finiteStreams(List<Mark> marks) {
+    return IntStream.range(0, marks.size())
+        .filter(stream -> marks.get(stream).through() != Time.FOR_EVER)
+        .filter(stream -> marks.get(stream).through() > Time.NEVER / 2);
   }
 
   /** Reports until the catalog knows each stream that is closed for ever, or this session ends. */

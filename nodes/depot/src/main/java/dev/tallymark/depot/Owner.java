@@ -111,15 +111,7 @@ final class Owner {
     sponsor = new Sponsor(depot, catalog, log, lead, limits);
     reaper =
         new Reaper(
-            host,
-            catalog,
-            log,
-            streams,
-            lead,
-            readers,
-            limits,
-            closesReporter,
-            () -> pause.isResting() || aheadCloses.isBeginningARest());
+            host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -280,7 +272,7 @@ final class Owner {
       case Request.FromSource(_, Request.Close(long through, _)) when inTheFuture(through) ->
           refuseFuture(through, done);
       case Request.Close(long through, List<Integer> closing) ->
-          replyWhenCommitted(intake.close(through, closing), done);
+          replyWhenCommitted(plain(intake.close(through, closing)), done);
       case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
@@ -375,7 +367,7 @@ final class Owner {
     return switch (call.request()) {
       case Request.Close(long through, List<Integer> closing) ->
           intake.fromSource(
-              call.step(), () -> intake.closeFromSource(call.step(), through, closing));
+              call.step(), () -> plain(intake.closeFromSource(call.step(), through, closing)));
       case Request.Append append -> {
         boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
         yield intake.fromSource(
@@ -397,6 +389,15 @@ final class Owner {
           () -> rows.stream().mapToLong(row -> streams.clock(stream, row)).min().orElseThrow());
     }
     return decision;
+  }
+
+  private Intake.Decision plain(Intake.Decision close) {
+    for (Entry entry : close.entries()) {
+      if (entry instanceof Entry.Close(List<Mark> marks)) {
+        closesReporter.notePlainClose(marks);
+      }
+    }
+    return close;
   }
 
   /** No clock shows the end of time by mistake, so a close for ever is always meant. */

@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.seal.Mark;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,11 +124,11 @@ final class Reaper {
   }
 
   private long agreedDue(Fleet fleet, long millis) {
-    return dueAt(SiteCloses.agreedThrough(fleet, lead.now()), millis);
+    return dueAt(RetentionTime.of(fleet, limits.fleetIsOnWallClock(), lead.now()), millis);
   }
 
   private void keepTicking() {
-    if (!ticking && catalog.current().retention().factsMillis().isPresent()) {
+    if (!ticking && catalog.current().retention().spans().findAny().isPresent()) {
       ticking = true;
       lead.later(TICK_MILLIS / 2 + host.random().nextLong(TICK_MILLIS), this::tick);
     }
@@ -139,6 +142,7 @@ final class Reaper {
 
   private void step() {
     Fleet fleet = catalog.current();
+    reportCloses(fleet);
     if (fleet.retention().factsMillis().isEmpty() || writing) {
       return;
     }
@@ -146,22 +150,7 @@ final class Reaper {
     long due = due(millis, fleet.retention().expiredThrough());
     // The catalog hears first, so that it takes no program that would need what goes.
     long wanted = limits.closesByClock() ? due : Math.min(due, pastAllFacts(millis));
-    if (!limits.fleetIsOnWallClock()) {
-      // No clock checks these closes, so most of the depots must agree that the time has come.
-      wanted = Math.min(wanted, agreedDue(fleet, millis));
-      if (!limits.closesByClock() && SiteCloses.isDecidedByOne(fleet)) {
-        // Only its facts can bear its closes out.
-        wanted = Math.min(wanted, dueAt(log.index().newestClock(), millis));
-      }
-      Change.ReportCloses report = closes.report();
-      if (fleet.sites().size() > 1
-          && (!closes.known().reported()
-              || (closes.known().through() == Time.NEVER && report.closes().through() != Time.NEVER)
-              || dueAt(report.closes().through(), millis)
-                  > dueAt(closes.known().through(), millis))) {
-        propose(report, fleet.sites().size());
-      }
-    }
+    wanted = Math.min(wanted, agreedDue(fleet, millis));
     if (wanted > fleet.retention().expiredThrough() && hasUseFor(wanted, fleet)) {
       propose(new Change.Expire(wanted, millis), fleet.sites().size());
     }
@@ -173,6 +162,31 @@ final class Reaper {
       look(through);
     } else if (aged.isDone()) {
       reap(aged, fleet);
+    }
+  }
+
+  /** Tells the catalog whatever could move the {@link RetentionTime} by a step. */
+  private void reportCloses(Fleet fleet) {
+    if (limits.fleetIsOnWallClock()) {
+      return;
+    }
+    Change.ReportCloses report = closes.report();
+    SiteCloses now = report.closes();
+    SiteCloses known = closes.known();
+    Predicate<ToLongFunction<SiteCloses>> hasStepped =
+        time ->
+            fleet
+                .retention()
+                .spans()
+                .anyMatch(
+                    span ->
+                        dueAt(time.applyAsLong(now), span) > dueAt(time.applyAsLong(known), span));
+    if (!known.reported()
+        || (known.through() == Time.NEVER && now.through() != Time.NEVER)
+        || hasStepped.test(SiteCloses::through)
+        || hasStepped.test(SiteCloses::plain)
+        || (hasStepped.test(SiteCloses::witnessed) && RetentionTime.isDecidedByOne(fleet))) {
+      propose(report, fleet.sites().size());
     }
   }
 
@@ -227,9 +241,7 @@ final class Reaper {
       return elsewhere; // its time stands still, so it goes by the fleet's
     }
     long closed = ClosesReporter.leastFinite(marks);
-    // A close ahead of the clock makes no fact older.
-    boolean mayBeAhead = limits.followsTimeOfDay() || isResting.getAsBoolean();
-    return dueAt(mayBeAhead ? Math.min(closed, lead.now()) : closed, millis);
+    return dueAt(limits.followsTimeOfDay() ? Math.min(closed, lead.now()) : closed, millis);
   }
 
   private static long dueAt(long closed, long millis) {

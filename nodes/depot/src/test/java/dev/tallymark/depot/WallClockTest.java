@@ -221,12 +221,13 @@ class WallClockTest {
   @Test
   void underAManualClockAWrongCloseRaisesTheExpiryNoFurtherThanTheFacts() {
     Rig manual = Rig.manual(0);
+    manual.world.setWallMillis(2_000 * HOUR);
     manual.catalog.apply(new Change.AddTally("t1"));
     manual.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t1")));
     manual.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     manual.world.run(3000);
     assertThat(manual.append(manual.a, scan("P1", 5 * HOUR + 1))).isInstanceOf(Depot.Acked.class);
-    assertThat(manual.close(manual.a, 100_000 * HOUR)).isInstanceOf(Depot.Closed.class);
+    assertThat(manual.close(manual.a, 1_000 * HOUR)).isInstanceOf(Depot.Closed.class);
     manual.world.run(10_000);
     assertThat(manual.catalog.fleet().retention().expiredThrough())
         .isBetween(5 * HOUR + 1, 6 * HOUR);

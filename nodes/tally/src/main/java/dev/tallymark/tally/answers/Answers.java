@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -292,23 +293,16 @@ public final class Answers {
     long here =
         byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
     OptionalLong kept = keptMillis();
-    return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
+    long time =
+        Math.min(progress, RetentionTime.of(fleet, clerk.isOnWallClock(), clerk.latestTimeOfDay()));
+    return kept.isEmpty() || time <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
         ? here
-        : Math.max(here, timeAt(progress, clerk.latestTimeOfDay()) - kept.getAsLong());
+        : Math.max(here, time - kept.getAsLong());
   }
 
-  /** The time by which the answers of a program with this progress age. */
-  long timeAt(long progress) {
-    return timeAt(progress, clerk.earliestTimeOfDay());
-  }
-
-  private long timeAt(long progress, long timeOfDay) {
-    return clerk.isOnWallClock() || progress <= timeOfDay
-        ? Math.min(progress, timeOfDay)
-        : fleet.sites().values().stream()
-            .mapToLong(site -> site.status().timeAt(progress, timeOfDay))
-            .min()
-            .orElse(progress);
+  /** No answer ages beyond this time, whatever its program's progress. */
+  long retentionTime() {
+    return RetentionTime.of(fleet, clerk.isOnWallClock(), clerk.earliestTimeOfDay());
   }
 
   public long count(Deployment program) {

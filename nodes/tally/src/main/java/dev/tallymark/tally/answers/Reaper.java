@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,8 +14,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Expires answers and thins out evidence, if the operator has asked for that. An answer expires
- * when its program's progress has passed its stamp by the time asked for. Progress that comes of
- * closes ahead counts only up to the time of day.
+ * when its program's progress has passed its stamp by the time asked for. Progress counts only up
+ * to the {@link RetentionTime}.
  */
 final class Reaper {
   /** It goes by the progress of its previous look, so a subscriber has this long after any leap. */
@@ -59,6 +60,7 @@ final class Reaper {
   private void expire(long keep) {
     var seen = new HashMap<Long, Long>();
     long latest = Time.NEVER;
+    long fleetTime = answers.retentionTime();
     Set<Long> questions = answers.questions();
     for (AnswerLog log : answers.byOrigin().values()) {
       if (questions.contains(log.program())) {
@@ -68,7 +70,7 @@ final class Reaper {
       long progress = progressSeen.getOrDefault(log.program(), Time.NEVER);
       // When every depot has left, time stands still.
       seen.put(log.program(), log.progress() == Time.FOR_EVER ? progress : log.progress());
-      long now = answers.timeAt(progress);
+      long now = Math.min(progress, fleetTime);
       long through = now < Time.NEVER + keep ? Time.NEVER : now - keep;
       latest = Math.max(latest, through);
       long done =

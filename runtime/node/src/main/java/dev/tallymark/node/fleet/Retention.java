@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * How long things are kept, in event time. Nothing expires unless the operator asks.
@@ -23,6 +24,11 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
   /** Whether a close is so far ahead of the time of day that it is no time at all. */
   public static boolean isFarAhead(long close, long now) {
     return close > now + FAR_AHEAD_MILLIS;
+  }
+
+  /** Those of the two that are set. */
+  public LongStream spans() {
+    return LongStream.concat(factsMillis.stream(), answersMillis.stream());
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {

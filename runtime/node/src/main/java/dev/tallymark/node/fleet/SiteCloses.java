@@ -4,7 +4,6 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -13,54 +12,31 @@ import java.util.stream.Stream;
  * @param through it has closed every stream at least so far, which is for ever once it has left
  * @param endedStreams those that it has closed for ever, in ascending order
  * @param reported false if the depot itself has said nothing yet
+ * @param plain how far it has closed every stream by calls that did not say `ahead`
+ * @param witnessed a time that something besides its closes bears out: a fact, or its own clock
  */
-public record SiteCloses(long through, List<Integer> endedStreams, boolean reported) {
-  public static final SiteCloses UNKNOWN = new SiteCloses(Time.NEVER, List.of(), false);
+public record SiteCloses(
+    long through, List<Integer> endedStreams, boolean reported, long plain, long witnessed) {
+  public static final SiteCloses UNKNOWN = unreported(List.of());
 
   /** The {@code through} of a depot that has facts to lose, but has not closed yet. */
   public static final long ONLY_FACTS = Time.NEVER + 1;
 
-  /** How far ahead of the time of day the first depot to close is believed. */
-  private static final long FIRST_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final int REPORTED = 1;
 
-  /**
-   * The fleet's time under a manual clock: how far more than half of the open depots have closed.
-   * So no single depot can move it for the others. Those that are known to have neither closes nor
-   * facts have no say. One that is left alone is held to the time of day, since nobody can
-   * contradict it.
-   */
-  public static long agreedThrough(Fleet fleet, long wallMillis) {
-    List<SiteStatus> all = of(fleet);
-    long[] open =
-        all.stream()
-            .filter(one -> one.closes().hasSay())
-            .mapToLong(one -> one.timeAt(one.closes().through, wallMillis))
-            .sorted()
-            .toArray();
-    if (all.size() == 1) {
-      return Time.FOR_EVER;
-    }
-    if (open.length == 1) {
-      boolean someHaveLeft = all.stream().anyMatch(one -> one.closes().through == Time.FOR_EVER);
-      return Math.min(open[0], wallMillis + (someHaveLeft ? 0 : FIRST_AHEAD_MILLIS));
-    }
-    return open.length == 0 ? Time.NEVER : open[(open.length - 1) / 2];
+  /** Formats up to 8 lack the last two times. */
+  private static final int HAS_TIMES = 2;
+
+  static SiteCloses unreported(List<Integer> endedStreams) {
+    return new SiteCloses(Time.NEVER, endedStreams, false, Time.NEVER, Time.NEVER);
   }
 
-  /** Whether one of several depots decides {@link #agreedThrough} with nobody to check it. */
-  public static boolean isDecidedByOne(Fleet fleet) {
-    List<SiteStatus> all = of(fleet);
-    return all.size() > 1 && all.stream().filter(one -> one.closes().hasSay()).count() == 1;
+  /** Closes pass the time of day only if they are known to be plain, as in played traffic. */
+  public long reached(long timeOfDay) {
+    return Math.min(through, Math.max(plain, timeOfDay));
   }
 
-  private static List<SiteStatus> of(Fleet fleet) {
-    return fleet.sites().values().stream()
-        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
-        .map(Site::status)
-        .toList();
-  }
-
-  private boolean hasSay() {
+  boolean hasSay() {
     return through != Time.FOR_EVER && (through != Time.NEVER || !reported);
   }
 
@@ -72,14 +48,23 @@ public record SiteCloses(long through, List<Integer> endedStreams, boolean repor
             .distinct()
             .sorted()
             .toList(),
-        reported || other.reported);
+        reported || other.reported,
+        Math.max(plain, other.plain),
+        Math.max(witnessed, other.witnessed));
   }
 
   public void write(Out out) {
-    out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream)).flag(reported);
+    out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream));
+    out.octet(HAS_TIMES | (reported ? REPORTED : 0)).signed(plain).signed(witnessed);
   }
 
   public static SiteCloses read(In in) {
-    return new SiteCloses(in.signed(), List.copyOf(in.list(In::index)), in.flag());
+    long through = in.signed();
+    List<Integer> ended = List.copyOf(in.list(In::index));
+    int flags = in.octet();
+    boolean reported = (flags & REPORTED) != 0;
+    return (flags & HAS_TIMES) == 0
+        ? new SiteCloses(through, ended, reported, Time.NEVER, Time.NEVER)
+        : new SiteCloses(through, ended, reported, in.signed(), in.signed());
   }
 }

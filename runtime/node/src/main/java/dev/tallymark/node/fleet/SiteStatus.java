@@ -4,7 +4,6 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
-import dev.tallymark.seal.Time;
 import java.util.Optional;
 
 /**
@@ -59,12 +58,6 @@ public record SiteStatus(
   /** Its last close ahead, if the depot stands by its {@link SitePause}. */
   public Optional<ClosedAhead> promisedPause() {
     return closedAhead.filter(_ -> pauseStage().equals(Optional.of(SitePause.Stage.PROMISED)));
-  }
-
-  /** The time that has come, if the depot has closed so far. A close ahead makes nothing older. */
-  public long timeAt(long closed, long wallMillis) {
-    long ahead = closedAhead.map(ClosedAhead::through).orElse(Time.NEVER);
-    return ahead != Time.FOR_EVER && closed <= ahead ? Math.min(closed, wallMillis) : closed;
   }
 
   SiteStatus lacking(Optional<LogPoint> point) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
-import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -359,7 +358,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (fleet.sites().get(admit.sponsor()) instanceof Site sponsor && sponsor.isWrittenOff()) {
       return unchanged(fleet, false);
     }
-    SiteStatus status = site.status().with(new SiteCloses(Time.NEVER, admit.endedStreams(), false));
+    SiteStatus status = site.status().with(SiteCloses.unreported(admit.endedStreams()));
     if (site.standingOffer(fleet).orElse(null)
         instanceof JoinOffer(String carrier, long through, _)) {
       var taken = new JoinOffer(carrier, through, admit.endedStreams());

@@ -1,0 +1,54 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time by which facts and answers age. It rests only on what depots have reported, and never on
+ * the absence of a report. So one that is lost or late puts an expiry off, and cannot hasten it.
+ */
+public final class RetentionTime {
+  /** How far past its last fact the history of a fleet's only depot may plausibly be closed. */
+  private static final long QUIET_MILLIS = TimeUnit.DAYS.toMillis(180);
+
+  private RetentionTime() {}
+
+  /**
+   * On the wall clock, it is the time of day. Under a manual clock, it is the time that more than
+   * half of the open depots have {@link SiteCloses#reached}. Those that are known to have neither
+   * closes nor facts have no say. Nobody can contradict one that is left alone, so its closes never
+   * count past the time of day, and need a witness.
+   */
+  public static long of(Fleet fleet, boolean onWallClock, long timeOfDay) {
+    if (onWallClock) {
+      return timeOfDay;
+    }
+    List<SiteCloses> voters = voters(fleet);
+    long[] times = voters.stream().mapToLong(one -> one.reached(timeOfDay)).sorted().toArray();
+    return switch (times.length) {
+      case 0 -> Time.NEVER;
+      case 1 -> Math.min(timeOfDay, borneOut(fleet, times[0], voters.getFirst().witnessed()));
+      default -> times[(times.length - 1) / 2];
+    };
+  }
+
+  /** Whether {@link SiteCloses#witnessed} counts. */
+  public static boolean isDecidedByOne(Fleet fleet) {
+    return voters(fleet).size() == 1;
+  }
+
+  private static long borneOut(Fleet fleet, long reached, long witnessed) {
+    long quiet = fleet.sites().size() == 1 ? QUIET_MILLIS : 0;
+    return reached <= Saturating.add(witnessed, quiet) ? reached : witnessed;
+  }
+
+  private static List<SiteCloses> voters(Fleet fleet) {
+    return fleet.sites().values().stream()
+        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+        .map(site -> site.status().closes())
+        .filter(SiteCloses::hasSay)
+        .toList();
+  }
+}
