@@ -14,6 +14,6 @@
 
 **A second find,** by an independent, model-written test of this fix. The only open depot had ended one stream, so it waited for the one that was shut, and that passed its 90 days on.
 Either sponsor alone does lasting harm: one passes on its shutdown, and the other its end. Now both carry the news. The one that is shut records a `JoinOffer`, and the open one admits the newcomer, which begins with only the ended streams closed to the offer's time (`TwoSponsorsTest`).
-If the depot that is shut has ended streams too, but fewer, the newcomer waits for the shutdown's end.
+If the depot that is shut had ended streams too, but fewer, it made no offer, and the newcomer waited for the shutdown's end. Its offer now names those streams, and the newcomer takes on only the ends that both have.
 
 **Left.** If every depot has closed even one stream far ahead, the newcomer has all streams closed that far. Answers may have relied on that stream, and a join has one time for all.

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** One depot is shut for long, and the only open one has ended a stream. */
 class TwoSponsorsTest {
   @Test
-  @KnownBug("the newcomer's admission")
   void aNewcomerJoinsThoughTheDepotThatIsShutHasEndedAStreamToo() {
     var fleet = new ScriptedFleet(2, 2, 1);
     fleet.world.setWallMillis(2 * HOUR);
@@ -32,6 +31,11 @@ class TwoSponsorsTest {
     assertThat(requireNonNull(fleet.catalog.fleet().sites().get("d002")).joinedAt())
         .as("the newcomer's admission")
         .hasValue(HOUR);
+    var log = fleet.member("d002-a").node().log();
+    var marks = log.prefix(log.length()).marks();
+    assertThat(List.of("scan", "packed", "dispatch"))
+        .map(stream -> marks.get(ScriptedFleet.SCHEMA.streamNumber(stream)).through())
+        .containsExactly(HOUR, 2000 * HOUR, Time.FOR_EVER);
   }
 
   @Test

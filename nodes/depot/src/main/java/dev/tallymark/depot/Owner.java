@@ -14,7 +14,6 @@ import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.node.fleet.SiteHistory;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -226,8 +225,9 @@ final class Owner {
     if (!open.isEmpty() && !genesis.fleet().sites().containsKey(depot)) {
       record(intake.close(Time.FOR_EVER, open));
     }
-    SiteHistory history = requireNonNull(catalog.current().sites().get(depot)).status().history();
-    if (history.offer().orElse(null) instanceof JoinOffer(_, long through, List<Integer> covered)) {
+    Site site = requireNonNull(catalog.current().sites().get(depot));
+    if (site.takenOffer().orElse(null)
+        instanceof JoinOffer(_, long through, List<Integer> covered)) {
       List<Integer> behind =
           covered.stream()
               .filter(stream -> stream < streams.count())

@@ -94,8 +94,8 @@ final class Sponsor {
       }
       boolean mayPassOnItsEnds =
           othersHaveEnded(ended) || listed.standingOffer(catalog.current()).isPresent();
-      // With no stream ended, it can at least make an offer for a depot that has ended some.
-      if (!mayPassOnItsEnds || anotherOpensSooner(all.horizon(), ended == 0 ? 0 : ANY_NUMBER)) {
+      // It can at least make an offer for a depot that has ended more streams.
+      if (!mayPassOnItsEnds || anotherOpensSooner(all.horizon(), ended)) {
         lead.later(TURN_MILLIS, () -> sponsor(newcomer));
         return;
       }
@@ -161,18 +161,14 @@ final class Sponsor {
     long at = newsIn(told, newcomer).orElseThrow().at();
     Runnable again = () -> lead.later(TURN_MILLIS, () -> sponsor(newcomer));
     Fleet fleet = catalog.current();
-    boolean leavesItToAnother =
-        ClosesReporter.endedStreams(told.marks()).isEmpty()
-            && at > lead.now()
-            && anotherOpensSooner(at, ANY_NUMBER);
+    List<Integer> ended = ClosesReporter.endedStreams(told.marks());
+    boolean leavesItToAnother = at > lead.now() && anotherOpensSooner(at, ANY_NUMBER);
     if (!leavesItToAnother) {
-      catalog.propose(
-          new Change.Admit(newcomer, at, depot, ClosesReporter.endedStreams(told.marks())),
-          _ -> again.run());
+      catalog.propose(new Change.Admit(newcomer, at, depot, ended), _ -> again.run());
     } else if (fleet.sites().get(newcomer) instanceof Site site
         && site.standingOffer(fleet).isEmpty()) {
       catalog.propose(
-          new Change.OfferJoin(newcomer, new JoinOffer(depot, at, List.of())), _ -> again.run());
+          new Change.OfferJoin(newcomer, new JoinOffer(depot, at, ended)), _ -> again.run());
     } else {
       again.run();
     }

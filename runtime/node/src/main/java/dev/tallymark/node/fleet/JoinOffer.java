@@ -5,10 +5,11 @@ import dev.tallymark.seal.Out;
 import java.util.List;
 
 /**
- * A depot that has ended no stream carries a newcomer's news at this time, but has closed too far
- * ahead to admit it. No answer that knows nothing of the newcomer relies on a later close (I7).
+ * A depot carries a newcomer's news at this time, but has closed too far ahead to admit it. No
+ * answer that knows nothing of the newcomer relies on a later close (I7).
  *
- * @param streams those that the newcomer begins closed so far, because its sponsor has ended them
+ * @param streams until the newcomer is admitted, those that the carrier has ended. From then on,
+ *     those that the newcomer begins closed so far, because only its sponsor has ended them
  */
 public record JoinOffer(String carrier, long at, List<Integer> streams) {
   public void write(Out out) {

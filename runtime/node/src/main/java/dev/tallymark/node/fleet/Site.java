@@ -75,12 +75,15 @@ public record Site(
         ? Time.FOR_EVER
         : Math.max(
             joinedAt.orElse(Time.NEVER),
-            status
-                .history()
-                .offer()
+            takenOffer()
                 .filter(offer -> offer.streams().contains(stream))
                 .map(JoinOffer::at)
                 .orElse(Time.NEVER));
+  }
+
+  /** The offer on which it was admitted. */
+  public Optional<JoinOffer> takenOffer() {
+    return status.history().offer().filter(_ -> joinedAt.isPresent());
   }
 
   /** Twins may pass an offer's time without its news, once its carrier is written off (I7). */

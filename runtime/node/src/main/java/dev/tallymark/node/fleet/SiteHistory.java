@@ -18,6 +18,10 @@ public record SiteHistory(
     return new SiteHistory(Optional.of(made), ended, restoredBefore);
   }
 
+  SiteHistory withoutOffer() {
+    return new SiteHistory(Optional.empty(), ended, restoredBefore);
+  }
+
   /** Reports may come in any order, and the first about some streams is the most exact. */
   SiteHistory with(EndedFacts told) {
     return knowsEndOf(told.streams())

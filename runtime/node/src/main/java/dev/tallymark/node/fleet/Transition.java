@@ -360,9 +360,14 @@ public record Transition(Fleet fleet, Outcome outcome) {
     }
     SiteStatus status = site.status().with(SiteCloses.unreported(admit.endedStreams()));
     if (site.standingOffer(fleet).orElse(null)
-        instanceof JoinOffer(String carrier, long through, _)) {
-      var taken = new JoinOffer(carrier, through, admit.endedStreams());
-      status = site.status().with(site.status().history().with(taken));
+        instanceof JoinOffer(String carrier, long through, List<Integer> endedThere)) {
+      List<Integer> byBoth = admit.endedStreams().stream().filter(endedThere::contains).toList();
+      List<Integer> bySponsorAlone =
+          admit.endedStreams().stream().filter(stream -> !byBoth.contains(stream)).toList();
+      var taken = new JoinOffer(carrier, through, bySponsorAlone);
+      status = status.with(SiteCloses.unreported(byBoth)).with(status.history().with(taken));
+    } else {
+      status = status.with(status.history().withoutOffer());
     }
     return withSite(fleet, site.with(site.log(), at).with(status), fleet.tokens());
   }
