@@ -6,6 +6,13 @@
 
 **Cause.** A damaged checkpoint may be the last copy of a program's state, so `Berth` keeps it and waits for a copy. If both do, none comes.
 
-**Fix, of the silence alone.** The node's warning now names the shard, and the programs to resume or remove. `TwinFilesTest#twinsThatAreBothDamagedSayWhatToDo` shows it.
+**Fix.** A damaged twin used to be silent, like a node that is down. It now replies that its copy is damaged, so each can tell that no copy will come. It then resumes every program that nobody can lend, which loses nothing if the look-back is stored, and rebuilds the shard.
+If some program cannot be resumed, the checkpoint is kept until its files have failed every check for 3 minutes. Then it is erased, that program is suspended, and the lane goes on. While any tally node is silent, it is kept for good. The node's warning names the shard and the programs meanwhile.
 
-**Open.** The lane still waits for the operator (`andAProgramThatNeedsNoExpiredFactRunsMeanwhile`). Erasing the checkpoint after a time would lose state that a mended disk brings back, so it must be set aside instead.
+**What was tried first.** A warning alone, which left the lane waiting for the operator. Lending each other the good files cannot work, since the twins write different files.
+
+**Tests.** `TwinFilesTest#aProgramWhoseLookBackIsStoredGoesOnByItself` and `#andAProgramThatNeedsNoExpiredFactRunsMeanwhile` failed before the fix. The reproduction on real processes holds, with and without its trigger.
+`anEmptyTwinGivesNothingUpWhileTheLastCopyIsDamaged` could no longer mend its file, because the program had gone on without it. It keeps that case, and has a second one in which expired scans are still pending.
+
+**Cost.** A new message between tally nodes. State that a disk would have brought back after over 3 minutes is lost, and its program must be added again.
+Seed 900000253 still fails: the simulator allows 60 s for healing, and two tests demand that damaged files are kept for longer than that. It passed in one try with 260 s. The limit was left as it is.

@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The facts have expired, so the files of the twins t0 and t1 are all that is left of them (I8).
@@ -137,7 +139,6 @@ class TwinFilesTest {
   }
 
   @Test
-  @KnownBug("a new program beside the damage")
   void andAProgramThatNeedsNoExpiredFactRunsMeanwhile() {
     damageBothTwins();
     long since = 1_000 * 24 * ScriptedFleet.HOUR;
@@ -148,6 +149,32 @@ class TwinFilesTest {
     assertThat(fleet.answers("t0", Objects.requireNonNull(constant)))
         .as("a new program beside the damage")
         .hasSize(1);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isPresent();
+  }
+
+  @Test
+  void aProgramWhoseLookBackIsStoredGoesOnByItself() {
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(48 * HOUR), OptionalLong.empty()));
+    scan(2_000, now + 25 * HOUR);
+    now += 30 * HOUR;
+    fleet.close(now, "d000");
+    fleet.world.run(45_000);
+    List.of("t0", "t1").forEach(twin -> files(twin).damage(largest(twin), 0));
+    fleet.world.run(40_000);
+    fleet.close(now + 30 * HOUR, "d000");
+    fleet.world.run(20_000);
+
+    Deployment resumed = Objects.requireNonNull(fleet.catalog.fleet().programs().get("missing"));
+    assertThat(fleet.answers("t0", resumed)).hasSameSizeAs(lost).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void lastingDamageIsKeptWhileTheOtherTwinIsDown() {
+    fleet.tally("t1").crash();
+    files("t0").damage(largest("t0"), 0);
+    fleet.world.run(400_000);
+
+    assertThat(TwinStore.hasCheckpoint(fleet.tally("t0").disk().durableView(), SHARD)).isTrue();
   }
 
   private void damageBothTwins() {
@@ -229,17 +256,21 @@ class TwinFilesTest {
     assertAnsweredBy("t1");
   }
 
-  @Test
-  void anEmptyTwinGivesNothingUpWhileTheLastCopyIsDamaged() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void anEmptyTwinGivesNothingUpWhileTheLastCopyIsDamaged(int closedHours) {
     fleet.wipeAndStart("t1");
     files("t0").damage(largest("t0"), 0);
     fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), now, true));
     fleet.scan("later", "d000", now + 1, "arrive");
-    fleet.close(now + 30 * HOUR, "d000");
+    fleet.close(now + closedHours * HOUR, "d000");
     fleet.world.run(60_000);
 
     assertThat(fleet.tally("t1").node().suspended(missing)).isEmpty();
-    IntStream.range(1, 256).forEach(_ -> files("t0").damage(largest("t0"), 0));
+    boolean hasPendingExpiredScans = closedHours < 20;
+    if (hasPendingExpiredScans) {
+      IntStream.range(1, 256).forEach(_ -> files("t0").damage(largest("t0"), 0));
+    }
     fleet.world.run(60_000);
     lost.add("later");
     assertAnsweredBy("t1");

@@ -94,7 +94,7 @@ final class AnswerMender {
         Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
       }
       case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
-      case Note.AboutFiles _ -> {}
+      case Note.Damaged _, Note.AboutFiles _ -> {}
     }
   }
 

@@ -53,6 +53,9 @@ final class Berth {
   /** By then a sender within reach has refused a twin that is too far behind. */
   private static final long REFUSAL_MILLIS = 15_000;
 
+  /** A file that has failed every check for so long is taken to be lost. */
+  private static final long LASTING_DAMAGE_MILLIS = 180_000;
+
   private static final long EAGER_MILLIS = 200;
   private static final long LOOK_MILLIS = 1_000;
   private static final int LOOKS_A_WARNING = 30;
@@ -101,6 +104,8 @@ final class Berth {
   /** Its twin has stopped for a file that may be damaged. */
   private boolean damaged;
 
+  private long lastUndamagedAt;
+
   private long noRoomMillis = FIRST_NO_ROOM_MILLIS;
   private long noRoomUntil = Long.MIN_VALUE;
   private long tooLittleFreeBytes;
@@ -137,6 +142,7 @@ final class Berth {
     election = new TwinElection(host, shard, propose);
     repair = new TwinRepair(copying, this::startFromStaged);
     look = new Alarm(host.clock(), this::look);
+    lastUndamagedAt = host.clock().steadyMillis();
     store.dropUnusable();
   }
 
@@ -181,8 +187,9 @@ final class Berth {
 
   void receive(String from, Note note) {
     switch (note) {
-      // Like a node that is down, it cannot be copied, and yet may have the last copy.
-      case Note.Ask _ when store.isDamaged() -> {}
+      case Note.Ask(long name) when store.isDamaged() ->
+          new Note.Damaged(name).send(host, from, shard);
+      case Note.Damaged reply -> search.heard(from, reply);
       case Note.Ask(long name) ->
           new Note.Offer(
                   name,
@@ -276,7 +283,9 @@ final class Berth {
             || (store.files().hasDamage() && store.files().hasDamageIn(twin.filesInUse())))) {
       stopForDamage();
     }
-    if (!placed && store.isDamaged() && irreplaceable().isEmpty()) {
+    if (!store.isDamaged()) {
+      lastUndamagedAt = host.clock().steadyMillis();
+    } else if (!placed && (irreplaceable().isEmpty() || hasDamageLasted())) {
       store.erase();
     }
     // An empty berth keeps its files, since the next copy may have the same ones.
@@ -294,7 +303,7 @@ final class Berth {
 
   /**
    * The twin starts again from its checkpoint if that is whole after all. Otherwise the checkpoint
-   * is kept only while it may be the last copy of something.
+   * is kept only while it may be the last copy of something, and may yet be read again.
    */
   private void recoverFromDamage() {
     if (store.files().isChecking() || repair.isFillingALack()) {
@@ -303,13 +312,32 @@ final class Berth {
     if (store.holdings().isPresent() && !store.isDamaged()) {
       damaged = false;
       start();
-    } else if (store.holdings().isEmpty() || irreplaceable().isEmpty()) {
+    } else if (store.holdings().isEmpty()
+        || irreplaceable().isEmpty()
+        || (hasDamageLasted() && search.haveReplied(fleet.tallies()))) {
       damaged = false;
       store.erase();
       search.restart();
     } else {
+      resumeWhatNobodyCanLend();
       awaitCopy("Bring back the other twin or the damaged file");
     }
+  }
+
+  private boolean hasDamageLasted() {
+    return host.clock().steadyMillis() - lastUndamagedAt >= LASTING_DAMAGE_MILLIS;
+  }
+
+  /** The catalog refuses that for a program whose look-back is gone. */
+  private void resumeWhatNobodyCanLend() {
+    if (!search.haveReplied(fleet.tallies())) {
+      return;
+    }
+    var onlyHere = new HashSet<>(Holdings.decode(store.holdings().orElseThrow()).programs());
+    search.offers().values().stream()
+        .filter(Berth::hasPrograms)
+        .forEach(offer -> onlyHere.removeAll(holdingsOf(offer).programs()));
+    Losses.withMissingFacts(fleet, onlyHere).forEach(resume);
   }
 
   private void startIfDue() {

@@ -140,7 +140,7 @@ final class PeerAnswers {
         Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
       }
       case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
-      case Note.Ask _, Note.Pull _, Note.AboutFiles _ -> {}
+      case Note.Ask _, Note.Pull _, Note.Damaged _, Note.AboutFiles _ -> {}
     }
   }
 

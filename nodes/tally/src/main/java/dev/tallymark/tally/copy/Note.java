@@ -33,6 +33,9 @@ public sealed interface Note {
       boolean lacksNothing)
       implements Note {}
 
+  /** In place of an offer: what it has cannot be copied now, but may be the last copy. */
+  record Damaged(long name) implements Note {}
+
   /** Asks for the piece at a cursor. The first is at the cursor of no bytes. */
   record Pull(long name, byte[] cursor) implements Note {}
 
@@ -93,6 +96,7 @@ public sealed interface Note {
           out.octet(7).fixed(name).list(ranges, FileRange::write).flag(freezes);
       case Bytes(long name, byte[] body) -> out.octet(8).fixed(name).bytes(body);
       case Doubt(StoredFile file) -> file.write(out.octet(9));
+      case Damaged(long name) -> out.octet(10).fixed(name);
     }
     host.network().send(to, Topic.COPY, out.toBytes());
   }
@@ -112,6 +116,7 @@ public sealed interface Note {
       case 7 -> new PullBytes(in.fixed(), in.list(FileRange::read), in.flag());
       case 8 -> new Bytes(in.fixed(), in.bytes());
       case 9 -> new Doubt(StoredFile.read(in));
+      case 10 -> new Damaged(in.fixed());
       default -> throw new In.Malformed("not about a copy");
     };
   }

@@ -6,7 +6,9 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.tally.exchange.Verdict;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Asks the other tally nodes what they have of one shard, or of the answers. */
 public final class Search {
@@ -15,6 +17,7 @@ public final class Search {
   private final Host host;
   private final LaneShard part;
   private final Map<String, Note.Offer> offers = new TreeMap<>();
+  private final Set<String> damaged = new TreeSet<>();
   private long name;
   private long since;
   private long reason = -1;
@@ -28,6 +31,7 @@ public final class Search {
   /** Only what nodes say from now on counts. */
   public void restart() {
     offers.clear();
+    damaged.clear();
     name = host.random().nextLong();
     since = host.clock().steadyMillis();
   }
@@ -52,6 +56,19 @@ public final class Search {
       offers.put(from, offer);
     }
     return offer.name() == name;
+  }
+
+  /** That counts for no verdict, since the damage may pass. */
+  public void heard(String from, Note.Damaged note) {
+    if (note.name() == name) {
+      offers.remove(from);
+      damaged.add(from);
+    }
+  }
+
+  /** Whether each has made an offer, or said that its copy is damaged. */
+  public boolean haveReplied(List<String> nodes) {
+    return hasHeard(nodes.stream().filter(node -> !damaged.contains(node)).toList());
   }
 
   public Map<String, Note.Offer> offers() {
