@@ -11,11 +11,19 @@ A `since` would have hidden the tick of the first fact's own hour, and counted a
 A clock that is before 1973 keeps its ticks from 0, so questions about a simulation still agree with `eval`.
 
 **The first fix dropped answers**, as an independent, model-written test of the fixes found. A start cuts the whole question, so it overrode a date in the rules (1 of 6 idle days came), and dropped the rows of rules with no tick.
-Now it is given only if every output rests on a tick, and no rule or table that is read may name a date. `UndatedTicks` judges that by the form of the rules, so it misses a date that is computed from small numbers through further variables.
-Any other question ticks from 0 unless its rules or a `start` say otherwise, even if its date is only an upper bound.
 
-**Test.** `WhereQuestionsBeginTest`.
+**The second fix guessed from the text** whether a rule might name a date. It missed `a = 200, b = 100, w / 1d >= a * b`, and took any number in a table, or an upper bound, for a reason to tick from 1970. It did nothing for deployed programs.
 
-**Cost.** One more round trip to the depots. With a silent depot, `through` no longer lets such a question wait unless it has a `start` too.
+**The third looks at what the rules do.** `FactlessRun` runs the question over the first 400 days, with its tables and no facts, at the node that is asked.
+If no tick gives an answer, the question gets no start, so no date can be passed over. If every rule that needs no fact fires, it begins at the first fact. If only some do, it is refused, and the reply gives the first fact's time.
+Behind that, a twin stops any run with no start at its first answer from before 1973, if the fleet's closes are all after 1998 (`TicksFrom1970`). That covers deployed programs, which have no first fact to go by, and a fact with a broken clock.
+A deploy or a table with no time waits up to 7 s for a site's report of the time of day, and then gets 503.
 
-**Left.** A program that is deployed before anything is closed has no first fact to go by, and ticks from 0 unless it is given a `start`.
+**Rejected.** To refuse every tick with no start would break each simulation. To drop early answers at the twins needs a first fact on which they agree. To begin the ticks later, and not the answers, loses sliding windows that open before the first fact.
+
+**Tests.** `WhereQuestionsBeginTest`, `TicksFrom1970Test` and `TableInForceTest.norBeforeItHasHeardASite`.
+
+**Cost.** One more round trip to the depots, and up to 10 million steps of the engine. With a silent depot, `through` no longer lets such a question wait unless it has a `start` too.
+A simulation of 1970 whose depots all leap to a real date needs `since=0`.
+
+**Left.** Until some site has served, a tally node goes by its own clock. One rule that ticks from 1970 for some rows of a table, and from a date for others, begins at the first fact for all.

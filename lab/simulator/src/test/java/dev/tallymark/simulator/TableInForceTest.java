@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
@@ -100,9 +101,23 @@ class TableInForceTest {
     fleet.tally("t2").jumpClock(ScriptedFleet.HOUR);
     long now = fleet.world.wallMillis();
 
-    assertThat(fleet.tally("t2").node().timeOfDay(now + ScriptedFleet.HOUR))
+    assertThat(fleet.tally("t2").node().timeOfDay(now + ScriptedFleet.HOUR).orElseThrow())
         .isBetween(now - 250, now);
-    assertThat(fleet.tally("t0").node().timeOfDay(now)).isEqualTo(now);
+    assertThat(fleet.tally("t0").node().timeOfDay(now)).hasValue(now);
+  }
+
+  @Test
+  void norBeforeItHasHeardASite() {
+    fleet.world.run(15_000);
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.SITE);
+    fleet.tally("t2").crash();
+    fleet.tally("t2").start();
+    fleet.world.run(15_000);
+    assertThat(fleet.tally("t2").node().timeOfDay(fleet.world.wallMillis())).isEmpty();
+
+    mend.run();
+    fleet.world.run(6_000);
+    assertThat(fleet.tally("t2").node().timeOfDay(fleet.world.wallMillis())).isPresent();
   }
 
   /** Seeds 70160, 303758, 1300958 and 1307472. */

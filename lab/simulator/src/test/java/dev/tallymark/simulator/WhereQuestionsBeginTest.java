@@ -41,7 +41,8 @@ class WhereQuestionsBeginTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"w >= " + IN_2024, "w / 1d >= 20000"})
+  @ValueSource(
+      strings = {"w >= " + IN_2024, "w / 1d >= 20000", "a = 200, b = 100, w / 1d >= a * b"})
   void aDateInTheRulesKeepsTicksBeforeTheFirstFact(String bound) {
     scan("d000", IN_2024 + 2 * DAY + HOUR);
     fleet.closeAll(IN_2024 + 3 * DAY - 1, ALL);
@@ -49,13 +50,35 @@ class WhereQuestionsBeginTest {
         .containsExactlyInAnyOrder(List.of("o", IN_2024), List.of("o", IN_2024 + DAY));
   }
 
-  @Test
-  void aRuleWithNoTickKeepsItsRows() {
+  @ParameterizedTest
+  @ValueSource(strings = {"w < 30000 * 1d", "w % (2 * 12h) = 0", "a = 30000, w / 1d != a"})
+  void aDateThatLeavesTicksFrom1970DoesNotKeepThem(String test) {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 2 * DAY - 1, ALL);
+
+    assertThat(ask(QUIET.replace("!{", test + ", !{")))
+        .containsExactly(List.of("o", IN_2024 + DAY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b = 19999d", "tick(1d, b), a = 19999, b / 1d = a"})
+  void noStartIsChosenIfItCouldDropTheRowsOfAnotherRule(String deadline) {
     scan("d000", IN_2024 + HOUR);
     fleet.closeAll(IN_2024 + DAY - 1, ALL);
-    String rare = QUIET.replace("tick(1d", "tick(5000d");
-    assertThat(ask(rare + " .decl due(b: time) due(5). o(b) :- due(b), !{ scan{at: t}, t <= b }."))
-        .contains(List.of("o", 5L));
+    String other = " o(b) :- %s, !{ scan{at: t}, t <= b }.".formatted(deadline);
+
+    assertThatThrownBy(() -> ask(QUIET + other)).hasMessageContainingAll("1970", "`start`");
+    assertThat(ask(QUIET.replace("!{", "w >= 20000d, !{") + other))
+        .containsExactly(List.of("o", IN_2024 - DAY));
+  }
+
+  @Test
+  void oneFactWithABrokenClockDoesNotBringTicksFrom1970() {
+    scan("d000", 5);
+    scan("d000", IN_2024);
+    fleet.closeAll(IN_2024 + DAY, ALL);
+
+    assertThatThrownBy(() -> ask(QUIET)).hasMessageContainingAll("1970", "`start`");
   }
 
   @Test

@@ -288,10 +288,10 @@ public interface Tally {
 
   /**
    * What "now" is for a start or a table, given the time by this node's own clock, which may be
-   * fast.
+   * fast. It is empty while sites have served, and none has told this node its time.
    */
-  default long timeOfDay(long own) {
-    return own;
+  default OptionalLong timeOfDay(long own) {
+    return OptionalLong.of(own);
   }
 
   /** The sites that need an operator, as far as this node knows without asking. */

@@ -308,8 +308,10 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public long timeOfDay(long own) {
-    return Math.min(own, answers.timeOfDay());
+  public OptionalLong timeOfDay(long own) {
+    return sites.mayYetTellTime()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.min(own, answers.timeOfDay()));
   }
 
   @Override

@@ -335,7 +335,7 @@ final class ProgramCalls {
 
   /** The schema, and the depots' clocks that the default start goes by, may have just changed. */
   private void withSourceAndStart(Exchange exchange, Optional<StartPoint> given, WithSource then) {
-    long now = System.currentTimeMillis();
+    long began = System.nanoTime();
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
@@ -346,11 +346,18 @@ final class ProgramCalls {
               fresh -> {
                 Fleet fleet = session.ask(machines -> machines.catalog().current());
                 boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-                long present = session.ask(machines -> machines.role().timeOfDay(now));
-                then.accept(
-                    bytes,
-                    given.orElse(wall ? StartPoint.at(present) : StartPoint.BEGINNING),
-                    fresh);
+                if (wall && given.isEmpty()) {
+                  PresentTime.await(
+                      session,
+                      "start",
+                      now ->
+                          then.accept(
+                              bytes,
+                              StartPoint.at(now - (System.nanoTime() - began) / 1_000_000),
+                              fresh));
+                } else {
+                  then.accept(bytes, given.orElse(StartPoint.BEGINNING), fresh);
+                }
               });
         });
   }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -66,7 +67,22 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
     StaticTable.Rows rows = rows(text, named(exchange), headerHint(exchange), new TableTimeCheck());
-    long now = session.ask(machines -> machines.role().timeOfDay(System.currentTimeMillis()));
+    LongConsumer put = now -> put(session, fleet, rows, from, wallClock, now);
+    if (wallClock && from.isEmpty()) {
+      PresentTime.await(session, "from", put);
+    } else {
+      put.accept(PresentTime.known(session).orElseGet(System::currentTimeMillis));
+    }
+  }
+
+  private static void put(
+      Session<Tally> session,
+      Fleet fleet,
+      StaticTable.Rows rows,
+      OptionalLong from,
+      boolean wallClock,
+      long now) {
+    Exchange exchange = session.exchange();
     var request =
         new NewTable(
             rows,

@@ -27,6 +27,7 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -180,7 +181,7 @@ public final class Ask {
     StartPoint wanted =
         start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
     boolean wantsAll = wanted.equals(StartPoint.BEGINNING);
-    StartPoint from = wantsAll ? FirstTick.startOf(caller, analysis, through) : wanted;
+    StartPoint from = wantsAll ? firstTick(versions.getFirst().version()) : wanted;
     versions.stream().filter(one -> divider.owesAfter(one, from.start())).forEach(later::add);
     period = tenureOf(later.element());
     run = run(startOf(later.remove(), from), ahead);
@@ -211,6 +212,17 @@ public final class Ask {
               return RunningLookup.fetch(caller, kept, lookup, 0)
                   .map(got -> new Fetched(lookup.plan(), got));
             });
+  }
+
+  private StartPoint firstTick(ProgramVersion oldest) {
+    var tables = new TableBounds(caller.genesis());
+    return FirstTick.startOf(
+        caller,
+        source,
+        analysis,
+        name ->
+            tables.rowsOf(oldest.tables().getOrDefault(name, name), revisions).orElse(List.of()),
+        through);
   }
 
   private void chargeFor(LookBack lookBack) {

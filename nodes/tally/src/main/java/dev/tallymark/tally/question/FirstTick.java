@@ -3,27 +3,53 @@ package dev.tallymark.tally.question;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.twin.TicksFrom1970;
+import java.util.List;
+import java.util.function.Function;
 
-/** Where a question with a {@code tick} begins, if its caller has not said: at the first fact. */
+/**
+ * Where a question begins, if its caller has not said. One that would answer from 1970 on, with no
+ * facts, begins at the first fact. Any other gives all its answers.
+ */
 final class FirstTick {
-  /** March 1973. A clock that is earlier began in 1970, so its ticks do too. */
-  static final long REAL_TIMES_FROM = 100_000_000_000L;
-
   private static final int POLLS = 3;
 
   private FirstTick() {}
 
-  static StartPoint startOf(Caller caller, Analysis question, long through) {
-    if (through < REAL_TIMES_FROM
+  /** {@code tables} gives the first rows of each static relation. */
+  static StartPoint startOf(
+      Caller caller,
+      Source source,
+      Analysis question,
+      Function<String, List<byte[]>> tables,
+      long through) {
+    if (through < TicksFrom1970.REAL_TIMES_FROM
         || !hasTick(question)
-        || !UndatedTicks.giveEveryAnswer(question)
         || lacksFacts(caller.fleet())) {
       return StartPoint.BEGINNING;
     }
+    FactlessRun.Outcome in1970 =
+        caller.compute(source, () -> Result.of(new FactlessRun(question).on(tables), List.of()));
+    StartPoint start =
+        in1970 == FactlessRun.Outcome.SILENT
+            ? StartPoint.BEGINNING
+            : atFirstFact(caller, question, through);
+    if (in1970 == FactlessRun.Outcome.MIXED && !start.equals(StartPoint.BEGINNING)) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "Some of its rules tick from 1970, and others may have answers before the first fact, which is after %d. Give a `start`, or bound every tick in the rules."
+              .formatted(start.start()));
+    }
+    return start;
+  }
+
+  private static StartPoint atFirstFact(Caller caller, Analysis question, long through) {
     for (int poll = 1; ; poll++) {
       DepotLogs logs = caller.await((node, done) -> node.tally().questions().pollOldest(done));
       long first = through;
@@ -32,7 +58,7 @@ final class FirstTick {
         long closed = Ask.streamsOf(question).stream().mapToLong(end::closeOf).min().orElse(first);
         first = Math.min(first, Math.min(closed, end.oldest().orElse(Time.FOR_EVER) - 1));
       }
-      if (first < REAL_TIMES_FROM || lacksFacts(caller.fleet())) {
+      if (first < TicksFrom1970.REAL_TIMES_FROM || lacksFacts(caller.fleet())) {
         return StartPoint.BEGINNING;
       }
       if (logs.silent().isEmpty()) {

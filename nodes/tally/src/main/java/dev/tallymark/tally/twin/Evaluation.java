@@ -7,6 +7,7 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
@@ -64,6 +65,7 @@ final class Evaluation implements InputOwner {
   private final Arrangements arrangements;
   private final Keeper keeper;
   private final TickLimit ticks;
+  private final TicksFrom1970 oldTicks;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
@@ -120,6 +122,7 @@ final class Evaluation implements InputOwner {
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
+    oldTicks = new TicksFrom1970(planned);
     packedAnswers = new PackedAnswers(leash.pages());
     boolean restoring = !saved.isEmpty();
     endSave(saved.stream().map(StageLayers.Section::layers).toList());
@@ -128,6 +131,10 @@ final class Evaluation implements InputOwner {
       Engine.Sink sink =
           leash.metered(
               (send, tuple) -> {
+                if (oldTicks.forbids(planned.send(stage, send), tuple)) {
+                  leash.stop(TicksFrom1970.REASON);
+                  throw new Runaway(TicksFrom1970.REASON);
+                }
                 if (!(planned.send(stage, send) instanceof Send.Answer)) {
                   readWindow.sentToLaterStage();
                 }
@@ -377,6 +384,7 @@ final class Evaluation implements InputOwner {
         arranged.useBatch(arrangements.batchOf(worker));
       }
       Cut before = stage.finished();
+      oldTicks.follow(cuts.at(entry.getKey()));
       done &= stage.work(leash, takenInPause == null ? cuts.at(entry.getKey()) : null, mustYield);
       finishedMore |= stage.finished() != before;
     }

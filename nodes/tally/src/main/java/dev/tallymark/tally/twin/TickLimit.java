@@ -354,7 +354,7 @@ final class TickLimit {
     return stages.stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream).toList();
   }
 
-  private static Set<String> followingFromTicks(List<Stage> stages) {
+  static Set<String> followingFromTicks(List<Stage> stages) {
     List<Step> steps = stepsOf(stages);
     var derived = new HashSet<String>();
     stages.stream()

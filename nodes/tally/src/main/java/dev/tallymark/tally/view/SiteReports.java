@@ -67,6 +67,13 @@ public final class SiteReports {
     return sitesAheadOfSteady.stream().map(offset -> now + offset).findFirst();
   }
 
+  /** Whether no site has been heard, though some have served. */
+  public boolean mayYetTellTime() {
+    return heard.isEmpty()
+        && catalog.current().sites().values().stream()
+            .anyMatch(site -> site.isOpen() && site.log().isPresent());
+  }
+
   /** The last report of each depot that this node has heard from since it started. */
   SortedMap<String, SiteReport> reports() {
     var reports = new TreeMap<String, SiteReport>();
