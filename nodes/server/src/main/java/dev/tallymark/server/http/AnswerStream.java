@@ -64,7 +64,7 @@ final class AnswerStream {
             "Last-Event-ID is not an id that this program sent. It may be of another fleet. Leave it out to start from the first answer.");
     session.whenFinished(subscription::cancel);
     exchange.whenFinished(() -> exchange.loop().execute(this::leaveRoom));
-    exchange.response().putHeader("X-Accel-Buffering", "no").drainHandler(_ -> wake());
+    exchange.response().putHeader("X-Accel-Buffering", "no");
     exchange.response().putHeader("Tallymark-Origin", Long.toString(program.origin()));
     exchange.beginStream("text/event-stream; charset=utf-8");
     exchange.every(KEEP_ALIVE_MILLIS, this::keepAlive);
@@ -124,7 +124,7 @@ final class AnswerStream {
       exchange.end();
       return;
     }
-    if (exchange.response().writeQueueFull() || !room.admits(poll)) {
+    if (!room.admits(poll)) {
       return;
     }
     List<Tally.Event> events =
@@ -158,21 +158,27 @@ final class AnswerStream {
     if (events.stream().mapToLong(Events::textBytes).sum() <= MAX_BYTES_AT_ONCE) {
       var text = new JsonText();
       Events.write(text, known, since, events);
-      exchange.response().write(text.finish());
+      writePiece(text.finish());
       return;
     }
     // With no room the stream is broken off, and its client resumes.
     exchange.holdForReply(events.stream().mapToLong(Events::heapBytes).sum());
     writingPieces = true;
-    LongText.append(
-        exchange,
-        text -> Events.write(text, known, since, events),
-        () -> {
-          writingPieces = false;
-          exchange.holdForReply(0);
-          exchange.response().drainHandler(_ -> wake());
-          wake();
-        });
+    LongText.append(exchange, text -> Events.write(text, known, since, events), this::written);
+  }
+
+  private void writePiece(String text) {
+    exchange.writePiece(text);
+    if (!exchange.isWritable()) {
+      writingPieces = true;
+      exchange.whenWritable(this::written);
+    }
+  }
+
+  private void written() {
+    writingPieces = false;
+    exchange.holdForReply(0);
+    wake();
   }
 
   private void leaveRoom() {
@@ -182,8 +188,8 @@ final class AnswerStream {
   }
 
   private void keepAlive() {
-    if (!spoke && !writingPieces && !exchange.response().writeQueueFull()) {
-      exchange.response().write(": keep-alive\n\n");
+    if (!spoke && !writingPieces) {
+      writePiece(": keep-alive\n\n");
     }
     spoke = false;
   }

@@ -52,6 +52,7 @@ public final class Exchange {
   private @Nullable ObjectNode remarks;
 
   private ReplyMemory.@Nullable Hold hold;
+  private Future<?> lastPiece = Future.succeededFuture();
   private @Nullable Thread writer;
 
   Exchange(RoutingContext context, Loop loop, ReplyMemory replyMemory) {
@@ -317,20 +318,28 @@ public final class Exchange {
     }
   }
 
-  /** Runs at once, or when the client has read enough. This replaces any handler of drains. */
+  /**
+   * Whether the socket has taken the last piece. The response's own queue is no guide, since it is
+   * full only after sixteen pieces of any size.
+   */
+  boolean isWritable() {
+    return lastPiece.isComplete();
+  }
+
+  /** Runs at once, or when the socket has taken the last piece. */
   void whenWritable(Runnable then) {
-    if (!response().writeQueueFull()) {
+    if (isWritable()) {
       then.run();
       return;
     }
     setStalled(true);
-    response()
-        .drainHandler(
-            _ -> {
-              setStalled(false);
-              response().drainHandler(null);
-              then.run();
-            });
+    lastPiece.onSuccess(
+        _ ->
+            later(
+                () -> {
+                  setStalled(false);
+                  then.run();
+                }));
   }
 
   private void setStalled(boolean stalled) {
@@ -341,7 +350,7 @@ public final class Exchange {
 
   void writePiece(String text) {
     midLine = !text.endsWith("\n");
-    response().write(text);
+    lastPiece = response().write(text);
   }
 
   /** Whether the last piece has left a line unfinished. */
