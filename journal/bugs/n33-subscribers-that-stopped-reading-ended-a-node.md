@@ -9,4 +9,4 @@ The first guess was that each unsent piece pinned a chunk of Netty's pool. That 
 
 **Fix.** Every long reply writes its next piece only once the socket has taken the last (`Exchange.isWritable`). So at most one piece waits, and it waits where it is counted. The handlers of drains are gone.
 
-**Test.** `LongRepliesIT#norDoWideAnswersForManyWhoHaveStoppedReading`. The reproduction now holds with 1,000 such subscribers, and with 3,000 and alerts of 10 KB.
+**Test.** `LongRepliesIT#norDoWideAnswersForManyWhoHaveStoppedReading`. Its first draft passed without the fix: it sent all answers at once, and large batches are counted elsewhere. It now sends them one by one, and fails without it. The reproduction now holds with 1,000 such subscribers, and with 3,000 and alerts of 10 KB.

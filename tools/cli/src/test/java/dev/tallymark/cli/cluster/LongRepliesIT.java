@@ -188,34 +188,34 @@ class LongRepliesIT {
   @Test
   void norDoWideAnswersForManyWhoHaveStoppedReading() throws Exception {
     String source =
-        ".decl o(n: number, s: symbol)\n.output o\no(n, r) :- scan{parcel: \"wide\", route: r}, n = range(0, 200).";
+        ".decl o(t: time, s: symbol)\n.output o\no(t, r) :- scan{parcel: \"wide\", at: t, route: r}.";
     tally.insist("PUT", "/v1/programs/wide-burst", source).is(201);
     URI url = URI.create(tally.url());
     String call =
         "GET /v1/programs/wide-burst/answers HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
     var sockets = new ArrayList<Socket>();
     try {
-      cluster
-          .node("d000-a")
-          .insist(
-              "POST",
-              "/v1/facts/scan",
-              Cluster.scan("wide", "d000", 600).replace("R1", "x".repeat(60_000)))
-          .is(200);
       for (int i = 0; i < 300; i++) {
         var socket = new Socket(url.getHost(), url.getPort());
         sockets.add(socket);
         socket.setSoTimeout(120_000);
         socket.getOutputStream().write(call.formatted(tally.token()).getBytes(UTF_8));
-        var _ = socket.getInputStream().readNBytes(2_000);
+        assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+      }
+      try (Subscriber subscriber = tally.subscribe("wide-burst")) {
+        for (int sent = 1; sent <= 100; sent++) {
+          String scan = Cluster.scan("wide", "d000", 600 + sent).replace("R1", "x".repeat(60_000));
+          cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan).is(200);
+          int expected = sent;
+          Shell.eventually(
+              "an answer", () -> subscriber.answers().size() == expected || !tally.listens());
+          assertThat(tally.listens()).as("the node is alive").isTrue();
+        }
       }
     } finally {
       for (Socket socket : sockets) {
         socket.close();
       }
-    }
-    try (Subscriber subscriber = tally.subscribe("wide-burst")) {
-      Shell.eventually("the answers", () -> subscriber.answers().size() == 200);
     }
     tally.insist("DELETE", "/v1/programs/wide-burst", "").is(204);
   }
