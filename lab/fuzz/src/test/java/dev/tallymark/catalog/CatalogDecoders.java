@@ -18,7 +18,7 @@ public final class CatalogDecoders {
         Image.read(in);
         Delta.read(in);
       }
-      case ASK, HELLO, PART -> {}
+      case ASK, HELLO -> {}
     }
   }
 

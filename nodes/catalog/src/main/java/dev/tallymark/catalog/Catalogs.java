@@ -31,19 +31,16 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers);
-    RestoredBackup.mergeIfAny(host, copy, follower);
+    var courier = new Courier(host, copy::isTally); var follower = new Follower(host, courier, copy, offers); RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
-    var herald = new Herald(host, copy, offers);
+    var herald = new Herald(host, courier, copy, offers);
     var survey = new Survey(host, copy, herald, fetch);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, herald, follower)
+            ? new Voter(host, courier, copy, survey, herald, follower)
             : null;
     if (voter != null) {
-      follower.reportTroubleOfVoter(voter::trouble);
-    }
-    host.network()
+      follower.reportTroubleOfVoter(voter::trouble); } courier
         .listen(
             Topic.CATALOG,
             (from, body) -> {
@@ -96,8 +93,7 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers);
-    var loan = new SiteLoan(host, copy, offers);
+    var follower = new Follower(host, new Courier(host, _ -> false), copy, offers); var loan = new SiteLoan(host, copy, offers);
     host.network()
         .listen(
             Topic.CATALOG,

@@ -36,7 +36,12 @@ final class Ledger {
     fleet = genesis;
   }
 
-  Fleet fleet() {
+  Ledger fork() {
+var fork = new Ledger(genesis);
+fork.fleet = fleet; fork.outcomes.putAll(outcomes); fork.undoneAt.putAll(undoneAt); fork.forgottenThrough = forgottenThrough; fork.reign = reign;
+return fork; }
+
+Fleet fleet() {
     return fleet;
   }
 

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.function.LongFunction;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
@@ -18,20 +19,22 @@ final class LedgerMachine implements StateMachine {
   private static final int NEW_LEADER = 2;
   private static final int NEW_LEADER_IN_DOUBT = 3;
 
-  private final Copy copy;
+  /** The version that a log reaches with the entry of that index and term. */
+private record Reach(long index, int term, long version) {}
+
+private final Copy copy;
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
   private final OptionalLong doubtfulAfter;
   private final SnapshotSchedule snapshots;
-  private Ledger ledger;
+  private final LongFunction<List<Image.Entry>> entriesAfter; private Ledger ledger; private long applied; private Reach atStart = new Reach(0, 0, 0);
 
   /** {@code doubtfulAfter} is a version after which this voter may have lost changes. */
   LedgerMachine(
       Copy copy,
       RandomGenerator random,
       OptionalLong doubtfulAfter,
-      SnapshotSchedule snapshots,
-      Consumer<Fleet> committed) {
+      SnapshotSchedule snapshots, LongFunction<List<Image.Entry>> entriesAfter, Consumer<Fleet> committed) { this.entriesAfter = entriesAfter;
     this.snapshots = snapshots;
     this.doubtfulAfter = doubtfulAfter;
     this.random = random;
@@ -50,7 +53,7 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public Object runOperation(long index, Object operation) {
-    snapshots.applied(index, ((byte[]) operation).length);
+    applied = index; snapshots.applied(index, ((byte[]) operation).length);
     var in = new In((byte[]) operation);
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
@@ -74,7 +77,19 @@ final class LedgerMachine implements StateMachine {
     }
   }
 
-  /** A new leader cannot tell yet whether its log reaches its copy, so it offers the copy. */
+  /** Replays the log that it starts with, for which there is no time once it has won an election. */
+void foresee(Image image) {
+atStart = new Reach(image.last().index(), image.last().term(), replay(new Ledger(copy.genesis()), image, copy, random, _ -> {}));
+}
+
+private boolean logReachesCopy() {
+if (ledger.fleet().version() >= copy.version()) { return true; }
+List<Image.Entry> rest = entriesAfter.apply(applied);
+return (atStart.version >= copy.version() && rest.stream().anyMatch(entry -> entry.index() == atStart.index && entry.term() == atStart.term))
+ || replay(ledger.fork(), new Image(0, Image.Entry.NONE, rest), copy, random, _ -> {}) >= copy.version();
+}
+
+/** A new leader whose log has lost changes that its copy has puts the copy into the log. */
   @Override
   public Object getNewTermOperation() {
     Out out =
@@ -82,8 +97,7 @@ final class LedgerMachine implements StateMachine {
             ? new Out().octet(NEW_LEADER_IN_DOUBT).natural(doubtfulAfter.getAsLong())
             : new Out().octet(NEW_LEADER);
     out.fixed(random.nextLong());
-    if (copy.version() > ledger.fleet().version()) {
-      copy.whole().write(out);
+    if (!logReachesCopy()) { copy.whole().write(out);
     }
     return out.toBytes();
   }
@@ -97,7 +111,7 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    snapshots.taken(index, ((byte[]) chunks.getFirst()).length);
+    applied = index; snapshots.taken(index, ((byte[]) chunks.getFirst()).length);
     ledger = Ledger.restore(copy.genesis(), (byte[]) chunks.getFirst());
     committed.accept(ledger.fleet());
   }
@@ -107,17 +121,16 @@ final class LedgerMachine implements StateMachine {
    */
   static PlanBodies plansIn(Image image, Copy copy, RandomGenerator random) {
     var plans = new PlanBodies();
-    var replay =
-        new LedgerMachine(
-            copy,
-            random,
-            OptionalLong.empty(),
-            new SnapshotSchedule(),
-            fleet -> fleet.programs().values().forEach(plans::add));
+    var _ = replay(new Ledger(copy.genesis()), image, copy, random, fleet -> fleet.programs().values().forEach(plans::add));
+return plans; }
+
+/** Returns the version that it ends at. */
+private static long replay(Ledger from, Image image, Copy copy, RandomGenerator random, Consumer<Fleet> each) {
+var replay = new LedgerMachine(copy, random, OptionalLong.empty(), new SnapshotSchedule(), _ -> List.of(), each);
+replay.ledger = from;
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));
     }
-    image.entries().forEach(entry -> replay.runOperation(entry.index(), entry.bytes()));
-    return plans;
+    image.entries().forEach(entry -> replay.runOperation(entry.index(), entry.bytes())); return replay.ledger.fleet().version();
   }
 }

@@ -1,4 +1,6 @@
 package dev.tallymark.catalog;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Permit;
@@ -44,7 +46,13 @@ final class Rejoin {
   /** What each other voter last said that it has. */
   private final Map<String, Permit> permits = new TreeMap<>();
 
-  private boolean anotherHasStarted;
+  /** The voters whose answers wait for a sync. */
+private final Set<String> telling = new HashSet<>();
+
+/** The end of its log. */
+private Image.Entry last;
+
+private boolean anotherHasStarted;
   private boolean anotherRuns;
   private boolean awaitsPermit;
   private Optional<String> trouble = Optional.empty();
@@ -64,7 +72,7 @@ final class Rejoin {
     this.store = store;
     this.copy = copy;
     this.survey = survey;
-    this.done = done;
+    this.done = done; last = store.load().last();
 
     unheard.addAll(Catalogs.voters(copy.genesis()));
     unheard.remove(host.name());
@@ -76,20 +84,28 @@ final class Rejoin {
 
   /** Another voter has started. It is answered even if this one is still rejoining too. */
   void asked(String from, In in) {
-    var out = new Out().flag(running);
     boolean first = in.flag();
-    store.load().write(out);
-    copy.whole().write(out);
-    host.disk().permit().write(out);
-    byte[] frame = wire.frame(from, Wire.Kind.TELL, out.toBytes());
-    // Addressed now: a later start of the asker must not take this for its own answer.
-    turns.take(() -> turns.whenDurable(() -> wire.send(from, frame)));
+Image.Entry theirLast = Image.Entry.read(in);
+long theirVersion = in.natural();
+if (!wire.isSending(from, Wire.Kind.TELL) && telling.add(from)) {
+ tell(from, theirLast, theirVersion);
+}
     if (first && unheard.contains(from)) {
       ask(from, false);
     }
   }
 
-  void told(String from, In in) {
+  private void tell(String to, Image.Entry theirLast, long theirVersion) {
+boolean runs = running;
+Image image = store.load().neededAfter(theirLast);
+Delta news = copy.version() > theirVersion ? copy.whole() : copy.since(theirVersion);
+Permit permit = host.disk().permit();
+// Addressed now: a later start of the asker must not take this for its own answer.
+Runnable send = wire.prepare(to, Wire.Kind.TELL, Wire.Kind.TELL, out -> { image.write(out.flag(runs)); news.write(out); permit.write(out); });
+turns.take(() -> turns.whenDurable(() -> { telling.remove(to); send.run(); }));
+}
+
+void told(String from, In in) {
     if (!unheard.contains(from) && !awaitsPermit) {
       return;
     }
@@ -100,7 +116,7 @@ final class Rejoin {
     copy.learn(Delta.read(in));
     permits.put(from, Permit.read(in));
     turns.take(() -> store.replace(joined));
-    unheard.remove(from);
+    last = joined.last(); unheard.remove(from);
     if (unheard.isEmpty()) {
       allHeard();
     }
@@ -200,6 +216,8 @@ final class Rejoin {
   }
 
   private void ask(String voter, boolean first) {
-    wire.send(voter, Wire.Kind.ASK, new Out().flag(first).toBytes());
+    Out out = new Out().flag(first);
+new Image.Entry(last.index(), last.term(), new byte[0]).write(out);
+wire.send(voter, Wire.Kind.ASK, out.natural(copy.version()).toBytes());
   }
 }

@@ -32,23 +32,19 @@ final class Store implements RaftStore {
     byte[] term = disk.get(TERM);
     byte[] saved = disk.get(SNAPSHOT);
     var snapshot = saved == null ? Image.Entry.NONE : Image.Entry.read(new In(saved));
-    List<Image.Entry> entries =
-        disk
-            .scan(
-                key(snapshot.index() + 1),
-                Space.after(ENTRIES),
-                Integer.MAX_VALUE,
-                Integer.MAX_VALUE)
-            .stream()
-            .map(item -> Image.Entry.read(new In(item.value())))
-            .toList();
+    List<Image.Entry> entries = entriesAfter(snapshot.index());
     var image = new Image(term == null ? 0 : new In(term).index(), snapshot, entries);
     Invariant.check(
         image.last().index() == snapshot.index() + entries.size(), "the Raft log has no gap");
     return image;
   }
 
-  void replace(Image image) {
+  /** As they were before this turn. */
+List<Image.Entry> entriesAfter(long index) {
+return disk.scan(key(index + 1), Space.after(ENTRIES), Integer.MAX_VALUE, Integer.MAX_VALUE).stream().map(item -> Image.Entry.read(new In(item.value()))).toList();
+}
+
+void replace(Image image) {
     putTerm(image.term());
     turns
         .batch()

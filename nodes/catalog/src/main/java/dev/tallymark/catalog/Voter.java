@@ -33,7 +33,10 @@ final class Voter implements Transport {
   private static final long ASK_AGAIN_MILLIS = 200;
   private static final long LOOK_MILLIS = 1000;
 
-  /** Callers give up on a change that takes a few such rounds. */
+  /** For the receiver of a long message to store it and answer. */
+private static final long DIGEST_MILLIS = 1000;
+
+/** Callers give up on a change that takes a few such rounds. */
   private static final long SLOW_VOTE_MILLIS = 3000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -52,7 +55,7 @@ final class Voter implements Transport {
           .build();
 
   private final Host host;
-  private final Copy copy;
+  private final Courier courier; private final Copy copy;
   private final Survey survey;
   private final Herald herald;
   private final Catalog catalog;
@@ -69,12 +72,12 @@ final class Voter implements Transport {
 
   private @Nullable RaftNode raft;
   private boolean hasUsedPermit;
-  private long votedAt = Long.MIN_VALUE;
+  private long votedAt = Long.MIN_VALUE; private long movedAt = Long.MIN_VALUE;
 
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog) {
+  Voter(Host host, Courier courier, Copy copy, Survey survey, Herald herald, Catalog catalog) {
     this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;
@@ -84,11 +87,11 @@ final class Voter implements Transport {
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
-    wire = new Wire(host, this::receive);
+    this.courier = courier; wire = new Wire(host, courier, this::receive);
     List<String> others =
         Catalogs.voters(copy.genesis()).stream().filter(name -> !name.equals(host.name())).toList();
     voteTime = new VoteTime(host.clock(), wire, turns.syncs(), others);
-    rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start);
+    rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start); courier.watch(() -> { if (courier.isMoving(Topic.RAFT)) { fitTimeouts(); } });
   }
 
   static String describe(byte[] body) {
@@ -118,7 +121,7 @@ final class Voter implements Transport {
    * Fits the timeouts to the time that a vote takes, or slow voters would never end an election.
    */
   private void look(RaftNode node, int lastTerm) {
-    turns.allowForVotesOf(voteTime.millis());
+    fitTimeouts();
     int term = node.getTerm().getTerm();
     if (term != lastTerm || node.getTerm().getLeaderEndpoint() == null || turns.isStretched()) {
       voteTime.ping();
@@ -127,7 +130,14 @@ final class Voter implements Transport {
     host.clock().after(LOOK_MILLIS, () -> look(node, term));
   }
 
-  /** A request that cannot be served is dropped. Its origin tries the next voter. */
+  /** No heartbeat passes a long message, so its parts stand in for them. */
+private void fitTimeouts() {
+ long now = host.clock().steadyMillis();
+ movedAt = courier.isMoving(Topic.RAFT) ? now : movedAt;
+ turns.allowForVotesOf(movedAt > now - DIGEST_MILLIS ? Integer.MAX_VALUE : voteTime.millis());
+}
+
+/** A request that cannot be served is dropped. Its origin tries the next voter. */
   void serve(String from, Message.Request request) {
     RaftNode node = raft;
     RaftEndpoint leader = node == null ? null : node.getTerm().getLeaderEndpoint();
@@ -140,7 +150,7 @@ final class Voter implements Transport {
         snapshotIfDue(node);
       }
     } else if (from.equals(request.origin())) {
-      host.network().send((String) leader.getId(), Topic.CATALOG, request.encode());
+      courier.send((String) leader.getId(), Topic.CATALOG, request.id(), request::encode);
     }
   }
 
@@ -155,8 +165,7 @@ final class Voter implements Transport {
     // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
     // none.
     if (target != null) {
-      byte[] body = Forms.bytes(message, RaftForms::write);
-      turns.whenDurable(() -> wire.send((String) target.getId(), Wire.Kind.RAFT, body));
+      turns.whenDurable(() -> wire.prepare((String) target.getId(), Wire.Kind.RAFT, RaftForms.subject(message), out -> RaftForms.write(message, out)).run());
     }
   }
 
@@ -204,11 +213,13 @@ final class Voter implements Transport {
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
+courier.send(request.origin(), Topic.CATALOG, Message.News.class, () -> replyTo(request, outcome).encode()); }
+
+private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) {
     long newest = Math.max(copy.version(), committed.version());
     Delta news =
         herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
-    var reply = new Message.Reply(request.id(), outcome, news);
-    host.network().send(request.origin(), Topic.CATALOG, reply.encode());
+    return new Message.Reply(request.id(), outcome, news);
   }
 
   private void start(Image image) {
@@ -217,8 +228,9 @@ final class Voter implements Transport {
         host.name(),
         image.term(),
         image.last().index());
-    RaftNode node =
-        RaftNode.newBuilder()
+    var machine = new LedgerMachine(copy, host.random(), survey.doubtfulAfter(), snapshots, store::entriesAfter, fleet -> turns.whenDurable(() -> learn(fleet)));
+machine.foresee(image);
+RaftNode node = RaftNode.newBuilder()
             .setGroupId(RaftForms.GROUP)
             .setRestoredState(forms.restored(host.name(), image))
             .setConfig(CONFIG)
@@ -227,13 +239,7 @@ final class Voter implements Transport {
             .setRandom(new Random(host.random().nextLong()))
             .setTransport(this)
             .setStore(store)
-            .setStateMachine(
-                new LedgerMachine(
-                    copy,
-                    host.random(),
-                    survey.doubtfulAfter(),
-                    snapshots,
-                    fleet -> turns.whenDurable(() -> learn(fleet))))
+            .setStateMachine(machine)
             .build();
     raft = node;
     turns.take(node::start);
@@ -272,7 +278,7 @@ final class Voter implements Transport {
         }
       }
       case PONG -> voteTime.answered(from, in);
-      case HELLO, PART -> {}
+      case HELLO -> {}
     }
   }
 

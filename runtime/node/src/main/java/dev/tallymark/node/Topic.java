@@ -49,5 +49,6 @@ public enum Topic {
   /** Between a tally node and a depot's owner: questions about a few facts, and their tuples. */
   LOOKUP,
   /** Between tally nodes, and with a depot's owner: how much of each log has been seen. */
-  SEEN
-}
+  SEEN,
+/** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
+PARTS }
