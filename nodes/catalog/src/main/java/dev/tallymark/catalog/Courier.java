@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  */
 final class Courier {
   static final int PART_BYTES = 256 << 10;
-  private static final long ASK_MILLIS = 200;
+  private static final long WAITING_BYTES = 16 << 20; private static final long ASK_MILLIS = 200;
 
   /** Longer than any round trip with which voters can work. */
   private static final long GIVE_UP_MILLIS = 30_000;
@@ -93,18 +93,14 @@ final class Courier {
 
   /** Does nothing, and makes no body, while a long message with an equal subject is on its way. */
   void send(String to, Topic topic, Object subject, Supplier<byte[]> message) {
-    if (isSending(to, topic, subject)) {
+    if (isSending(to, topic, subject) || isFull(new Way(to, topic))) {
       return;
     }
     byte[] body = message.get();
     if (body.length <= PART_BYTES || to.equals(host.name()) || !takesParts.test(to)) {
-      host.network().send(to, topic, body); return; } var way = new Way(to, topic); Deque<Leaving> queue = leaving.computeIfAbsent(way, _ -> new ArrayDeque<>()); if (queue.stream().mapToLong(one -> one.body.length).sum() < Network.MAX_BODY_BYTES) {
-      queue.add(new Leaving(subject, body)); 
-      if (queue.size() == 1) {
-        keepAsking(way, queue, queue.element());
-      }
-    }
-  }
+      host.network().send(to, topic, body); return; } var way = new Way(to, topic); Deque<Leaving> queue = leaving.computeIfAbsent(way, _ -> new ArrayDeque<>()); queue.add(new Leaving(subject, body)); if (queue.size() == 1) { keepAsking(way, queue, queue.element()); } }
+
+private boolean isFull(Way way) { return leaving.get(way) instanceof Deque<Leaving> queue && queue.stream().skip(1).mapToLong(one -> one.body.length).sum() >= WAITING_BYTES; }
 
   boolean isSending(String to, Topic topic, Object subject) {
 return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.stream().anyMatch(one -> one.subject.equals(subject)); }

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.Optional;
 
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
@@ -36,7 +37,9 @@ final class Ledger {
     fleet = genesis;
   }
 
-  Ledger fork() {
+  Optional<Outcome> outcomeOf(Proposal proposal) { return Optional.ofNullable(outcomes.get(proposal.id())); }
+
+Ledger fork() {
 var fork = new Ledger(genesis);
 fork.fleet = fleet; fork.outcomes.putAll(outcomes); fork.undoneAt.putAll(undoneAt); fork.forgottenThrough = forgottenThrough; fork.reign = reign;
 return fork; }

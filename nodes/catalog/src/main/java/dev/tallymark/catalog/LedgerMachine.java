@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.Optional;
 import java.util.function.LongFunction;
 
 import dev.tallymark.node.fleet.Catalog;
@@ -81,6 +82,8 @@ private final Copy copy;
 void foresee(Image image) {
 atStart = new Reach(image.last().index(), image.last().term(), replay(new Ledger(copy.genesis()), image, copy, random, _ -> {}));
 }
+
+Optional<Catalog.Outcome> outcomeOf(Proposal proposal) { return ledger.outcomeOf(proposal); }
 
 private boolean logReachesCopy() {
 if (ledger.fleet().version() >= copy.version()) { return true; }

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.function.Function;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -70,7 +71,7 @@ private static final long DIGEST_MILLIS = 1000;
   /** Requests that Raft is working on, so that a resent one does not take another log entry. */
   private final Set<Long> underWay = new HashSet<>();
 
-  private @Nullable RaftNode raft;
+  private @Nullable RaftNode raft; private Function<Proposal, Optional<Catalog.Outcome>> outcomes = _ -> Optional.empty();
   private boolean hasUsedPermit;
   private long votedAt = Long.MIN_VALUE; private long movedAt = Long.MIN_VALUE;
 
@@ -176,9 +177,10 @@ private void fitTimeouts() {
 
   private void submit(RaftNode node, Message.Request request) {
     Optional<Proposal> proposal = request.proposal();
+// A late repeat of a long change must not go through the log again.
+Optional<Catalog.Outcome> earlier = proposal.flatMap(outcomes);
     CompletableFuture<Ordered<Catalog.Outcome>> result =
-        proposal.isPresent()
-            ? node.replicate(LedgerMachine.operation(proposal.get()))
+        proposal.isPresent() && earlier.isEmpty() ? node.replicate(LedgerMachine.operation(proposal.get()))
             : node.query(
                 LedgerMachine.nothing(),
                 QueryPolicy.LINEARIZABLE,
@@ -189,7 +191,7 @@ private void fitTimeouts() {
             (ordered, failure) -> {
               underWay.remove(request.id());
               if (failure == null) {
-                turns.whenDurable(() -> reply(request, ordered.getResult()));
+                turns.whenDurable(() -> reply(request, earlier.orElse(ordered.getResult())));
               }
             });
   }
@@ -213,7 +215,8 @@ private void fitTimeouts() {
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-courier.send(request.origin(), Topic.CATALOG, Message.News.class, () -> replyTo(request, outcome).encode()); }
+// Calls that would all bring the same long news are answered when they are repeated.
+courier.send(request.origin(), Topic.CATALOG, List.of(request.version(), committed.version()), () -> replyTo(request, outcome).encode()); }
 
 private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) {
     long newest = Math.max(copy.version(), committed.version());
@@ -229,7 +232,7 @@ private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) 
         image.term(),
         image.last().index());
     var machine = new LedgerMachine(copy, host.random(), survey.doubtfulAfter(), snapshots, store::entriesAfter, fleet -> turns.whenDurable(() -> learn(fleet)));
-machine.foresee(image);
+machine.foresee(image); outcomes = machine::outcomeOf;
 RaftNode node = RaftNode.newBuilder()
             .setGroupId(RaftForms.GROUP)
             .setRestoredState(forms.restored(host.name(), image))
