@@ -8,7 +8,7 @@
 Worse, each new leader that had not yet applied its log put its whole copy into its first entry. No heartbeat passes such an entry, so another election followed, with another copy.
 A node's links grow with the square of the shards, and nothing limited those.
 
-**Fix.** `Courier` carries every long message between tally nodes in parts of 256 KiB, each against a receipt: images, entries, snapshots, requests and news. A repeat is dropped before it is even encoded.
+**Fix.** `Courier` carries every long message of a tally node in parts of 256 KiB, each against a receipt: images, entries, snapshots, requests and news. A repeat is dropped before it is even encoded.
 Raft's timeouts stand still while parts move. A voter that rejoins says where its log and copy end, and is sent only one that is newer. A leader logs its copy only if replaying its log does not reach it.
 `up` refuses more than 16 shards for each tally node. That test had seen 21 work and 43 fail.
 

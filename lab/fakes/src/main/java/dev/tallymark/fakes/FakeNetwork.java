@@ -22,21 +22,21 @@ public final class FakeNetwork {
   private static final long STRAGGLER_MILLIS = 10_000;
 
   /** As a connection's. */
-private static final long QUEUE_BYTES = 32 << 20;
+  private static final long QUEUE_BYTES = 32 << 20;
 
-private record Link(String from, String to) {}
+  private record Link(String from, String to) {}
 
   private final World world;
   private final RandomGenerator random;
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
   private final List<Predicate<Envelope>> cuts = new ArrayList<>();
   private final List<Consumer<Envelope>> taps = new ArrayList<>();
-  
-/** When each link will have sent what it has queued. */
-private final Map<Link, Long> busyUntil = new HashMap<>();
 
-private long bytesPerMilli = Long.MAX_VALUE;
-private Weather weather = Weather.CALM;
+  /** When each link will have sent what it has queued. */
+  private final Map<Link, Long> busyUntil = new HashMap<>();
+
+  private long bytesPerMilli = Long.MAX_VALUE;
+  private Weather weather = Weather.CALM;
   private long messages;
   private long bytes;
 
@@ -50,9 +50,11 @@ private Weather weather = Weather.CALM;
   }
 
   /** From now on each link carries no more than this, and drops what its queue cannot hold. */
-public void throttle(long megabitsPerSecond) { bytesPerMilli = megabitsPerSecond * 125; }
+  public void throttle(long megabitsPerSecond) {
+    bytesPerMilli = megabitsPerSecond * 125;
+  }
 
-/** Loses the messages that match, those under way too. Running the result mends this cut. */
+  /** Loses the messages that match, those under way too. Running the result mends this cut. */
   public Runnable lose(Predicate<Envelope> which) {
     cuts.add(which);
     return () -> cuts.remove(which);
@@ -122,14 +124,18 @@ public void throttle(long megabitsPerSecond) { bytesPerMilli = megabitsPerSecond
       world.count(Fault.DELAYED);
     }
     if (bytesPerMilli != Long.MAX_VALUE) {
-var link = new Link(message.from(), message.to());
-long queued = Math.max(0, busyUntil.getOrDefault(link, 0L) - world.now());
-if (queued * bytesPerMilli >= QUEUE_BYTES) { world.count(Fault.DROPPED); return; }
-queued += message.body().length / bytesPerMilli;
-busyUntil.put(link, world.now() + queued);
-delay += queued;
-}
-long[] last = lastArrivals.computeIfAbsent(new Link(message.from(), message.to()), _ -> new long[1]);
+      var link = new Link(message.from(), message.to());
+      long queued = Math.max(0, busyUntil.getOrDefault(link, 0L) - world.now());
+      if (queued * bytesPerMilli >= QUEUE_BYTES) {
+        world.count(Fault.DROPPED);
+        return;
+      }
+      queued += message.body().length / bytesPerMilli;
+      busyUntil.put(link, world.now() + queued);
+      delay += queued;
+    }
+    long[] last =
+        lastArrivals.computeIfAbsent(new Link(message.from(), message.to()), _ -> new long[1]);
     long inOrder = Math.max(delay, last[0] - world.now());
     if (fires(weather.reorder(), Fault.REORDERED)) {
       arrive(inOrder + holdBack(), message);

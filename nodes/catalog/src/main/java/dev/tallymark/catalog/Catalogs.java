@@ -31,7 +31,9 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
-    var courier = new Courier(host, copy::isTally); var follower = new Follower(host, courier, copy, offers); RestoredBackup.mergeIfAny(host, copy, follower);
+    var courier = new Courier(host, copy::isTally);
+    var follower = new Follower(host, courier, copy, offers);
+    RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, courier, copy, offers);
     var survey = new Survey(host, copy, herald, fetch);
@@ -40,31 +42,32 @@ public final class Catalogs {
             ? new Voter(host, courier, copy, survey, herald, follower)
             : null;
     if (voter != null) {
-      follower.reportTroubleOfVoter(voter::trouble); } courier
-        .listen(
-            Topic.CATALOG,
-            (from, body) -> {
-              Message message = fetch.assemble(from, Message.decode(body), survey::awaits);
-              switch (message) {
-                case Message.PullPage pull -> offers.send(from, pull);
-                case Message.Have have -> {
-                  follower.heard(from, have);
-                  herald.heard(from, have);
-                  survey.heard(from, have);
-                  if (herald.audience().contains(from)) {
-                    forks.heard(from, have);
-                  }
-                }
-                case Message.Notice(long version) when !copy.isTally(from) ->
-                    herald.hurry(from, version);
-                case Message.Request request
-                    when !isPlausible(request, host, genesis, copy.fleet()) -> {}
-                case Message.Request request when voter != null -> voter.serve(from, request);
-                case Message.News news when survey.awaits(from) ->
-                    survey.complete(from, news).ifPresent(whole -> follower.receive(from, whole));
-                default -> follower.receiveFromTally(from, message);
+      follower.reportTroubleOfVoter(voter::trouble);
+    }
+    courier.listen(
+        Topic.CATALOG,
+        (from, body) -> {
+          Message message = fetch.assemble(from, Message.decode(body), survey::awaits);
+          switch (message) {
+            case Message.PullPage pull -> offers.send(courier, from, pull);
+            case Message.Have have -> {
+              follower.heard(from, have);
+              herald.heard(from, have);
+              survey.heard(from, have);
+              if (herald.audience().contains(from)) {
+                forks.heard(from, have);
               }
-            });
+            }
+            case Message.Notice(long version) when !copy.isTally(from) ->
+                herald.hurry(from, version);
+            case Message.Request request
+                when !isPlausible(request, host, genesis, copy.fleet()) -> {}
+            case Message.Request request when voter != null -> voter.serve(from, request);
+            case Message.News news when survey.awaits(from) ->
+                survey.complete(from, news).ifPresent(whole -> follower.receive(from, whole));
+            default -> follower.receiveFromTally(from, message);
+          }
+        });
     return follower;
   }
 
@@ -93,24 +96,23 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, new Courier(host, _ -> false), copy, offers); var loan = new SiteLoan(host, copy, offers);
-    host.network()
-        .listen(
-            Topic.CATALOG,
-            (from, body) -> {
-              Message message =
-                  fetch.assemble(
-                      from,
-                      Message.decode(body),
-                      node -> copy.isTally(node) || loan.borrowsFrom(node));
-              if (message instanceof Message.PullPage pull) {
-                offers.send(from, pull);
-              } else if (fetch.isUnderWay()) {
-                offers.withdrawAll(); // they are out of date, and their room is needed
-              }
-              follower.receiveFromTally(from, message);
-              loan.receive(from, message);
-            });
+    var courier = new Courier(host, copy::isTally);
+    var follower = new Follower(host, courier, copy, offers);
+    var loan = new SiteLoan(host, copy, offers);
+    courier.listen(
+        Topic.CATALOG,
+        (from, body) -> {
+          Message message =
+              fetch.assemble(
+                  from, Message.decode(body), node -> copy.isTally(node) || loan.borrowsFrom(node));
+          if (message instanceof Message.PullPage pull) {
+            offers.send(courier, from, pull);
+          } else if (fetch.isUnderWay()) {
+            offers.withdrawAll(); // they are out of date, and their room is needed
+          }
+          follower.receiveFromTally(from, message);
+          loan.receive(from, message);
+        });
     return follower;
   }
 

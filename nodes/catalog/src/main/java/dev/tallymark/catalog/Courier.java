@@ -1,11 +1,11 @@
 package dev.tallymark.catalog;
-import java.nio.ByteBuffer;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,14 +19,19 @@ import java.util.function.Supplier;
 /**
  * Carries the catalog's messages, which may be as long as the catalog and its log together.
  *
- * <p>Their senders repeat them much sooner than a line can carry so much. So between tally nodes a
- * long message goes a part at a time, each against a receipt, and its repeats are dropped meanwhile.
- * A part is sent again only if a later question shows that it was lost. Like the network, it may
+ * <p>Their senders repeat them much sooner than a line can carry so much. So a tally node's long
+ * message goes a part at a time, each against a receipt, and its repeats are dropped meanwhile. A
+ * part is sent again only if a later question shows that it was lost. Like the network, it may
  * lose, delay, reorder or repeat a message.
  */
 final class Courier {
   static final int PART_BYTES = 256 << 10;
-  private static final long WAITING_BYTES = 16 << 20; private static final long ASK_MILLIS = 200;
+
+  /** A depot fetches pages, which need parts only if one item is long. */
+  private static final int WHOLE_PAGE_BYTES = 4 * PART_BYTES;
+
+  private static final long WAITING_BYTES = 16 << 20;
+  private static final long ASK_MILLIS = 200;
 
   /** Longer than any round trip with which voters can work. */
   private static final long GIVE_UP_MILLIS = 30_000;
@@ -61,12 +66,13 @@ final class Courier {
     boolean whole;
     long grewAt = now();
 
-    Arriving(long name) { this.name = name;
+    Arriving(long name) {
+      this.name = name;
     }
   }
 
   private final Host host;
-  private final Predicate<String> takesParts;
+  private final Predicate<String> isTally;
   private final Map<Topic, Network.Listener> listeners = new EnumMap<>(Topic.class);
 
   /** The first of each queue is under way. */
@@ -75,9 +81,9 @@ final class Courier {
   private final Map<Way, Arriving> arriving = new HashMap<>();
   private Runnable watcher = () -> {};
 
-  Courier(Host host, Predicate<String> takesParts) {
+  Courier(Host host, Predicate<String> isTally) {
     this.host = host;
-    this.takesParts = takesParts;
+    this.isTally = isTally;
     host.network().listen(Topic.PARTS, this::receive);
   }
 
@@ -97,19 +103,40 @@ final class Courier {
       return;
     }
     byte[] body = message.get();
-    if (body.length <= PART_BYTES || to.equals(host.name()) || !takesParts.test(to)) {
-      host.network().send(to, topic, body); return; } var way = new Way(to, topic); Deque<Leaving> queue = leaving.computeIfAbsent(way, _ -> new ArrayDeque<>()); queue.add(new Leaving(subject, body)); if (queue.size() == 1) { keepAsking(way, queue, queue.element()); } }
+    if (body.length <= (isTally.test(to) ? PART_BYTES : WHOLE_PAGE_BYTES)
+        || to.equals(host.name())
+        || !isTally.test(host.name())) {
+      host.network().send(to, topic, body);
+      return;
+    }
+    var way = new Way(to, topic);
+    Deque<Leaving> queue = leaving.computeIfAbsent(way, _ -> new ArrayDeque<>());
+    queue.add(new Leaving(subject, body));
+    if (queue.size() == 1) {
+      keepAsking(way, queue, queue.element());
+    }
+  }
 
-private boolean isFull(Way way) { return leaving.get(way) instanceof Deque<Leaving> queue && queue.stream().skip(1).mapToLong(one -> one.body.length).sum() >= WAITING_BYTES; }
+  private boolean isFull(Way way) {
+    return leaving.get(way) instanceof Deque<Leaving> queue
+        && queue.stream().skip(1).mapToLong(one -> one.body.length).sum() >= WAITING_BYTES;
+  }
 
   boolean isSending(String to, Topic topic, Object subject) {
-return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.stream().anyMatch(one -> one.subject.equals(subject)); }
+    return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue
+        && queue.stream().anyMatch(one -> one.subject.equals(subject));
+  }
 
-/** Whether a long message of that topic is going to or coming from a node that is alive. */
+  /** Whether a long message of that topic is going to or coming from a node that is alive. */
   boolean isMoving(Topic topic) {
-    return leaving.entrySet().stream().filter(way -> way.getKey().topic == topic).flatMap(way -> way.getValue().stream())
-.anyMatch(one -> one.serialOfLastPart > 0 && one.unansweredMillis < MOVING_MILLIS)
-|| arriving.entrySet().stream().filter(way -> way.getKey().topic == topic).map(Map.Entry::getValue).anyMatch(one -> !one.whole && now() - one.grewAt < MOVING_MILLIS);
+    return leaving.entrySet().stream()
+            .filter(way -> way.getKey().topic == topic)
+            .flatMap(way -> way.getValue().stream())
+            .anyMatch(one -> one.serialOfLastPart > 0 && one.unansweredMillis < MOVING_MILLIS)
+        || arriving.entrySet().stream()
+            .filter(way -> way.getKey().topic == topic)
+            .map(Map.Entry::getValue)
+            .anyMatch(one -> !one.whole && now() - one.grewAt < MOVING_MILLIS);
   }
 
   private void keepAsking(Way to, Deque<Leaving> queue, Leaving one) {
@@ -127,19 +154,25 @@ return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.
 
   /** An empty one only asks for a receipt. */
   private void sendPart(Way to, Leaving one, int bytes) {
-    Out part = new Out().octet(to.topic.ordinal()).flag(true).fixed(one.name).natural(++one.serial).natural(one.held);
+    Out part =
+        new Out()
+            .octet(to.topic.ordinal())
+            .flag(true)
+            .fixed(one.name)
+            .natural(++one.serial)
+            .natural(one.held);
     part.natural(one.body.length).raw(one.body, one.held, bytes);
     host.network().send(to.node, Topic.PARTS, part.toBytes());
   }
 
   private void receive(String from, byte[] body) {
-    if (!takesParts.test(from)) {
-      return;
-    }
+
     var in = new In(body);
-    var way = new Way(from, in.constant(Topic.values())); if (in.flag()) { takePart(way, in.fixed(), in.natural(), in.index(), in);
-    } else {
+    var way = new Way(from, in.constant(Topic.values()));
+    if (!in.flag()) {
       takeReceipt(way, in.fixed(), in.natural(), in.index());
+    } else if (isTally.test(from)) { // the mandate of any other could not be checked
+      takePart(way, in.fixed(), in.natural(), in.index(), in);
     }
     watcher.run();
   }
@@ -166,7 +199,7 @@ return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.
   }
 
   private void takePart(Way from, long name, long serial, int offset, In in) {
-    
+
     int length = in.index();
     Arriving one = arriving.get(from);
     if (one == null || one.name != name) {
@@ -176,12 +209,19 @@ return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.
         forgetWhenIdle(from, name);
       }
     }
-    
+
     if (offset == one.held && !one.whole && in.hasMore()) {
-      one.grewAt = now(); one.parts.add(in.rest());
+      one.grewAt = now();
+      one.parts.add(in.rest());
       one.held += one.parts.getLast().length;
     }
-    Out receipt = new Out().octet(from.topic.ordinal()).flag(false).fixed(name).natural(serial).natural(one.held);
+    Out receipt =
+        new Out()
+            .octet(from.topic.ordinal())
+            .flag(false)
+            .fixed(name)
+            .natural(serial)
+            .natural(one.held);
     host.network().send(from.node, Topic.PARTS, receipt.toBytes());
     if (one.held == length && !one.whole) {
       one.whole = true;
@@ -193,15 +233,18 @@ return leaving.get(new Way(to, topic)) instanceof Deque<Leaving> queue && queue.
   }
 
   private void forgetWhenIdle(Way from, long name) {
-    host.clock().after(GIVE_UP_MILLIS, () -> {
-      if (arriving.get(from) instanceof Arriving one && one.name == name) {
-        if (now() - one.grewAt < GIVE_UP_MILLIS) {
-          forgetWhenIdle(from, name);
-        } else {
-          arriving.remove(from);
-        }
-      }
-    });
+    host.clock()
+        .after(
+            GIVE_UP_MILLIS,
+            () -> {
+              if (arriving.get(from) instanceof Arriving one && one.name == name) {
+                if (now() - one.grewAt < GIVE_UP_MILLIS) {
+                  forgetWhenIdle(from, name);
+                } else {
+                  arriving.remove(from);
+                }
+              }
+            });
   }
 
   private long now() {

@@ -40,7 +40,8 @@ final class Follower implements Catalog {
   private record Asked(long at, Pace kind) {}
 
   private final Host host;
-  private final Courier courier; private final Copy copy;
+  private final Courier courier;
+  private final Copy copy;
   private final Offers offers;
   private final List<String> tallies;
   private final List<String> voters;
@@ -66,7 +67,8 @@ final class Follower implements Catalog {
   private boolean syncDue;
   private Supplier<Optional<String>> voterTrouble = Optional::empty;
 
-  Follower(Host host, Courier courier, Copy copy, Offers offers) { this.courier = courier;
+  Follower(Host host, Courier courier, Copy copy, Offers offers) {
+    this.courier = courier;
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -198,7 +200,8 @@ final class Follower implements Catalog {
         copy.learn(delta);
         say(from, copy.have(delta.to()).asReceipt());
       }
-      case Message.Pull pull -> courier.send(from, Topic.CATALOG, Message.News.class, () -> offers.answer(pull).encode());
+      case Message.Pull pull ->
+          courier.send(from, Topic.CATALOG, Message.News.class, () -> offers.answer(pull).encode());
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
         copy.learn(delta);
         if (askedAt.remove(id) instanceof Asked asked) {
@@ -245,7 +248,11 @@ final class Follower implements Catalog {
       }
       finish(id, Outcome.UNKNOWN);
     } else if (pending.containsKey(id)) {
-      courier.send(voters.get(voter % voters.size()), Topic.CATALOG, id, new Message.Request(host.name(), id, copy.version(), proposal)::encode);
+      courier.send(
+          voters.get(voter % voters.size()),
+          Topic.CATALOG,
+          id,
+          new Message.Request(host.name(), id, copy.version(), proposal)::encode);
       host.clock().after(RESEND_MILLIS, () -> attempt(id, proposal, voter + 1, left - 1));
     }
   }

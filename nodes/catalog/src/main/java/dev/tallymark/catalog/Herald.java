@@ -83,7 +83,8 @@ final class Herald {
   }
 
   private final Host host;
-  private final Courier courier; private final Copy copy;
+  private final Courier courier;
+  private final Copy copy;
   private final Offers offers;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
   private Map<String, Site> sitesKnown = Map.of();
@@ -100,7 +101,8 @@ final class Herald {
   private long lastRound;
   private long nextRound = NEVER;
 
-  Herald(Host host, Courier courier, Copy copy, Offers offers) { this.courier = courier;
+  Herald(Host host, Courier courier, Copy copy, Offers offers) {
+    this.courier = courier;
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -261,9 +263,15 @@ final class Herald {
         String node = entry.getKey();
         boolean isTally = copy.isTally(node);
         if (hearer.isSentNews()) {
-var need = new Need(hearer.has, isTally, hearer.takesPages && !isTally);
-courier.send(node, Topic.CATALOG, Message.News.class, () -> news.computeIfAbsent(need, _ -> newsFor(node, need).encode()));
-} else { host.network().send(node, Topic.CATALOG, new Message.Notice(copy.version()).encode()); }
+          var need = new Need(hearer.has, isTally, hearer.takesPages && !isTally);
+          courier.send(
+              node,
+              Topic.CATALOG,
+              Message.News.class,
+              () -> news.computeIfAbsent(need, _ -> newsFor(node, need).encode()));
+        } else {
+          host.network().send(node, Topic.CATALOG, new Message.Notice(copy.version()).encode());
+        }
         hearer.offered = copy.version();
         hearer.deferredUntil = NEVER;
         hearer.due = now + Math.min(TURN_MILLIS * ++hearer.unanswered, MAX_RETRY_MILLIS);

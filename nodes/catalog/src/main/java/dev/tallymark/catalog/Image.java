@@ -42,11 +42,14 @@ record Image(int term, Entry snapshot, List<Entry> entries) {
   }
 
   /** As much as {@link #join} would take of it, at a voter whose log ends with that entry. */
-Image neededAfter(Entry theirLast) {
- return UP_TO_DATE.compare(last(), theirLast) > 0 ? this : new Image(term, Entry.NONE, List.of());
-}
+  Image neededAfter(Entry theirLast) {
+    return UP_TO_DATE.compare(last(), theirLast) > 0
+        ? this
+        : new Image(term, Entry.NONE, List.of());
+  }
 
-void write(Out out) { snapshot.write(out.natural(term));
+  void write(Out out) {
+    snapshot.write(out.natural(term));
     out.list(entries, Entry::write);
   }
 

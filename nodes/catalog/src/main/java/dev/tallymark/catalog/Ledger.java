@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.Optional;
 
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
@@ -11,6 +10,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** The state that Raft replicates: the fleet, and what keeps a proposal from acting twice. */
 final class Ledger {
@@ -37,14 +37,21 @@ final class Ledger {
     fleet = genesis;
   }
 
-  Optional<Outcome> outcomeOf(Proposal proposal) { return Optional.ofNullable(outcomes.get(proposal.id())); }
+  Optional<Outcome> outcomeOf(Proposal proposal) {
+    return Optional.ofNullable(outcomes.get(proposal.id()));
+  }
 
-Ledger fork() {
-var fork = new Ledger(genesis);
-fork.fleet = fleet; fork.outcomes.putAll(outcomes); fork.undoneAt.putAll(undoneAt); fork.forgottenThrough = forgottenThrough; fork.reign = reign;
-return fork; }
+  Ledger fork() {
+    var fork = new Ledger(genesis);
+    fork.fleet = fleet;
+    fork.outcomes.putAll(outcomes);
+    fork.undoneAt.putAll(undoneAt);
+    fork.forgottenThrough = forgottenThrough;
+    fork.reign = reign;
+    return fork;
+  }
 
-Fleet fleet() {
+  Fleet fleet() {
     return fleet;
   }
 

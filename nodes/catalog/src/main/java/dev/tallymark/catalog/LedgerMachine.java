@@ -1,6 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.Optional;
-import java.util.function.LongFunction;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
@@ -9,8 +7,10 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /** The ledger as MicroRaft drives it. Operations and the snapshot's one chunk are bytes. */
@@ -21,21 +21,27 @@ final class LedgerMachine implements StateMachine {
   private static final int NEW_LEADER_IN_DOUBT = 3;
 
   /** The version that a log reaches with the entry of that index and term. */
-private record Reach(long index, int term, long version) {}
+  private record Reach(long index, int term, long version) {}
 
-private final Copy copy;
+  private final Copy copy;
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
   private final OptionalLong doubtfulAfter;
   private final SnapshotSchedule snapshots;
-  private final LongFunction<List<Image.Entry>> entriesAfter; private Ledger ledger; private long applied; private Reach atStart = new Reach(0, 0, 0);
+  private final LongFunction<List<Image.Entry>> entriesAfter;
+  private Ledger ledger;
+  private long applied;
+  private Reach atStart = new Reach(0, 0, 0);
 
   /** {@code doubtfulAfter} is a version after which this voter may have lost changes. */
   LedgerMachine(
       Copy copy,
       RandomGenerator random,
       OptionalLong doubtfulAfter,
-      SnapshotSchedule snapshots, LongFunction<List<Image.Entry>> entriesAfter, Consumer<Fleet> committed) { this.entriesAfter = entriesAfter;
+      SnapshotSchedule snapshots,
+      LongFunction<List<Image.Entry>> entriesAfter,
+      Consumer<Fleet> committed) {
+    this.entriesAfter = entriesAfter;
     this.snapshots = snapshots;
     this.doubtfulAfter = doubtfulAfter;
     this.random = random;
@@ -54,7 +60,8 @@ private final Copy copy;
 
   @Override
   public Object runOperation(long index, Object operation) {
-    applied = index; snapshots.applied(index, ((byte[]) operation).length);
+    applied = index;
+    snapshots.applied(index, ((byte[]) operation).length);
     var in = new In((byte[]) operation);
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
@@ -78,21 +85,34 @@ private final Copy copy;
     }
   }
 
-  /** Replays the log that it starts with, for which there is no time once it has won an election. */
-void foresee(Image image) {
-atStart = new Reach(image.last().index(), image.last().term(), replay(new Ledger(copy.genesis()), image, copy, random, _ -> {}));
-}
+  /**
+   * Replays the log that it starts with, for which there is no time once it has won an election.
+   */
+  void foresee(Image image) {
+    atStart =
+        new Reach(
+            image.last().index(),
+            image.last().term(),
+            replay(new Ledger(copy.genesis()), image, copy, random, _ -> {}));
+  }
 
-Optional<Catalog.Outcome> outcomeOf(Proposal proposal) { return ledger.outcomeOf(proposal); }
+  Optional<Catalog.Outcome> outcomeOf(Proposal proposal) {
+    return ledger.outcomeOf(proposal);
+  }
 
-private boolean logReachesCopy() {
-if (ledger.fleet().version() >= copy.version()) { return true; }
-List<Image.Entry> rest = entriesAfter.apply(applied);
-return (atStart.version >= copy.version() && rest.stream().anyMatch(entry -> entry.index() == atStart.index && entry.term() == atStart.term))
- || replay(ledger.fork(), new Image(0, Image.Entry.NONE, rest), copy, random, _ -> {}) >= copy.version();
-}
+  private boolean logReachesCopy() {
+    if (ledger.fleet().version() >= copy.version()) {
+      return true;
+    }
+    List<Image.Entry> rest = entriesAfter.apply(applied);
+    return (atStart.version >= copy.version()
+            && rest.stream()
+                .anyMatch(entry -> entry.index() == atStart.index && entry.term() == atStart.term))
+        || replay(ledger.fork(), new Image(0, Image.Entry.NONE, rest), copy, random, _ -> {})
+            >= copy.version();
+  }
 
-/** A new leader whose log has lost changes that its copy has puts the copy into the log. */
+  /** A new leader whose log has lost changes that its copy has puts the copy into the log. */
   @Override
   public Object getNewTermOperation() {
     Out out =
@@ -100,7 +120,8 @@ return (atStart.version >= copy.version() && rest.stream().anyMatch(entry -> ent
             ? new Out().octet(NEW_LEADER_IN_DOUBT).natural(doubtfulAfter.getAsLong())
             : new Out().octet(NEW_LEADER);
     out.fixed(random.nextLong());
-    if (!logReachesCopy()) { copy.whole().write(out);
+    if (!logReachesCopy()) {
+      copy.whole().write(out);
     }
     return out.toBytes();
   }
@@ -114,7 +135,8 @@ return (atStart.version >= copy.version() && rest.stream().anyMatch(entry -> ent
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    applied = index; snapshots.taken(index, ((byte[]) chunks.getFirst()).length);
+    applied = index;
+    snapshots.taken(index, ((byte[]) chunks.getFirst()).length);
     ledger = Ledger.restore(copy.genesis(), (byte[]) chunks.getFirst());
     committed.accept(ledger.fleet());
   }
@@ -124,16 +146,27 @@ return (atStart.version >= copy.version() && rest.stream().anyMatch(entry -> ent
    */
   static PlanBodies plansIn(Image image, Copy copy, RandomGenerator random) {
     var plans = new PlanBodies();
-    var _ = replay(new Ledger(copy.genesis()), image, copy, random, fleet -> fleet.programs().values().forEach(plans::add));
-return plans; }
+    var _ =
+        replay(
+            new Ledger(copy.genesis()),
+            image,
+            copy,
+            random,
+            fleet -> fleet.programs().values().forEach(plans::add));
+    return plans;
+  }
 
-/** Returns the version that it ends at. */
-private static long replay(Ledger from, Image image, Copy copy, RandomGenerator random, Consumer<Fleet> each) {
-var replay = new LedgerMachine(copy, random, OptionalLong.empty(), new SnapshotSchedule(), _ -> List.of(), each);
-replay.ledger = from;
+  /** Returns the version that it ends at. */
+  private static long replay(
+      Ledger from, Image image, Copy copy, RandomGenerator random, Consumer<Fleet> each) {
+    var replay =
+        new LedgerMachine(
+            copy, random, OptionalLong.empty(), new SnapshotSchedule(), _ -> List.of(), each);
+    replay.ledger = from;
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));
     }
-    image.entries().forEach(entry -> replay.runOperation(entry.index(), entry.bytes())); return replay.ledger.fleet().version();
+    image.entries().forEach(entry -> replay.runOperation(entry.index(), entry.bytes()));
+    return replay.ledger.fleet().version();
   }
 }

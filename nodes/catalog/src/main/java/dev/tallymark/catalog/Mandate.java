@@ -16,6 +16,7 @@ public final class Mandate {
           // Their receivers look the sender up in the roster.
           case PAIR, FLOW, SITE, LOG_END, LOOKUP, REVISIONS, DISCLOSURE, LEDGER, WRONG_KEY, SEEN ->
               true;
+          case PARTS -> true; // only its receipts are heeded
           case CATALOG -> coversInCatalog(fleet, message.from(), message.body());
           default -> false;
         };

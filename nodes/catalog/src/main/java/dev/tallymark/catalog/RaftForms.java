@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 
 /** Between MicroRaft's objects and bytes, for a group whose members never change. */
 final class RaftForms {
-  static final String GROUP = "catalog"; private static final int BATCH_BYTES = 4 << 20;
+  static final String GROUP = "catalog";
+  private static final int BATCH_BYTES = 4 << 20;
 
   private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
@@ -82,27 +83,30 @@ final class RaftForms {
   }
 
   /** Equal for a message and its repeats. */
-static Object subject(RaftMessage message) {
-long from = message instanceof AppendEntriesRequest m ? m.getPreviousLogIndex() : 0;
-return List.of(message.getClass(), message.getTerm(), from);
-}
+  static Object subject(RaftMessage message) {
+    long from = message instanceof AppendEntriesRequest m ? m.getPreviousLogIndex() : 0;
+    return List.of(message.getClass(), message.getTerm(), from);
+  }
 
-/** MicroRaft limits a batch by its count alone. It sends the rest when this is acknowledged. */
-private static List<LogEntry> batch(AppendEntriesRequest request) {
-List<LogEntry> entries = request.getLogEntries();
-int count = 0;
-for (long bytes = 0; count < entries.size() && bytes < BATCH_BYTES; count++) { bytes += entry(entries.get(count)).bytes().length; }
-return entries.subList(0, count);
-}
+  /** MicroRaft limits a batch by its count alone. It sends the rest when this is acknowledged. */
+  private static List<LogEntry> batch(AppendEntriesRequest request) {
+    List<LogEntry> entries = request.getLogEntries();
+    int count = 0;
+    for (long bytes = 0; count < entries.size() && bytes < BATCH_BYTES; count++) {
+      bytes += entry(entries.get(count)).bytes().length;
+    }
+    return entries.subList(0, count);
+  }
 
-static void write(RaftMessage message, Out out) {
+  static void write(RaftMessage message, Out out) {
     out.natural(message.getTerm());
     switch (message) {
       case AppendEntriesRequest m ->
           out.octet(0)
               .natural(m.getPreviousLogTerm())
               .natural(m.getPreviousLogIndex())
-              .natural(Math.min(m.getCommitIndex(), m.getPreviousLogIndex() + batch(m).size())).list(batch(m), (entry, o) -> entry(entry).write(o))
+              .natural(Math.min(m.getCommitIndex(), m.getPreviousLogIndex() + batch(m).size()))
+              .list(batch(m), (entry, o) -> entry(entry).write(o))
               .natural(m.getQuerySequenceNumber())
               .natural(m.getFlowControlSequenceNumber());
       case AppendEntriesSuccessResponse m ->

@@ -1,14 +1,14 @@
 package dev.tallymark.catalog;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -47,12 +47,12 @@ final class Rejoin {
   private final Map<String, Permit> permits = new TreeMap<>();
 
   /** The voters whose answers wait for a sync. */
-private final Set<String> telling = new HashSet<>();
+  private final Set<String> telling = new HashSet<>();
 
-/** The end of its log. */
-private Image.Entry last;
+  /** The end of its log. */
+  private Image.Entry last;
 
-private boolean anotherHasStarted;
+  private boolean anotherHasStarted;
   private boolean anotherRuns;
   private boolean awaitsPermit;
   private Optional<String> trouble = Optional.empty();
@@ -72,7 +72,8 @@ private boolean anotherHasStarted;
     this.store = store;
     this.copy = copy;
     this.survey = survey;
-    this.done = done; last = store.load().last();
+    this.done = done;
+    last = store.load().last();
 
     unheard.addAll(Catalogs.voters(copy.genesis()));
     unheard.remove(host.name());
@@ -85,27 +86,42 @@ private boolean anotherHasStarted;
   /** Another voter has started. It is answered even if this one is still rejoining too. */
   void asked(String from, In in) {
     boolean first = in.flag();
-Image.Entry theirLast = Image.Entry.read(in);
-long theirVersion = in.natural();
-if (!wire.isSending(from, Wire.Kind.TELL) && telling.add(from)) {
- tell(from, theirLast, theirVersion);
-}
+    Image.Entry theirLast = Image.Entry.read(in);
+    long theirVersion = in.natural();
+    if (!wire.isSending(from, Wire.Kind.TELL) && telling.add(from)) {
+      tell(from, theirLast, theirVersion);
+    }
     if (first && unheard.contains(from)) {
       ask(from, false);
     }
   }
 
   private void tell(String to, Image.Entry theirLast, long theirVersion) {
-boolean runs = running;
-Image image = store.load().neededAfter(theirLast);
-Delta news = copy.version() > theirVersion ? copy.whole() : copy.since(theirVersion);
-Permit permit = host.disk().permit();
-// Addressed now: a later start of the asker must not take this for its own answer.
-Runnable send = wire.prepare(to, Wire.Kind.TELL, Wire.Kind.TELL, out -> { image.write(out.flag(runs)); news.write(out); permit.write(out); });
-turns.take(() -> turns.whenDurable(() -> { telling.remove(to); send.run(); }));
-}
+    boolean runs = running;
+    Image image = store.load().neededAfter(theirLast);
+    Delta news = copy.version() > theirVersion ? copy.whole() : copy.since(theirVersion);
+    Permit permit = host.disk().permit();
+    // Addressed now: a later start of the asker must not take this for its own answer.
+    Runnable send =
+        wire.prepare(
+            to,
+            Wire.Kind.TELL,
+            Wire.Kind.TELL,
+            out -> {
+              image.write(out.flag(runs));
+              news.write(out);
+              permit.write(out);
+            });
+    turns.take(
+        () ->
+            turns.whenDurable(
+                () -> {
+                  telling.remove(to);
+                  send.run();
+                }));
+  }
 
-void told(String from, In in) {
+  void told(String from, In in) {
     if (!unheard.contains(from) && !awaitsPermit) {
       return;
     }
@@ -116,7 +132,8 @@ void told(String from, In in) {
     copy.learn(Delta.read(in));
     permits.put(from, Permit.read(in));
     turns.take(() -> store.replace(joined));
-    last = joined.last(); unheard.remove(from);
+    last = joined.last();
+    unheard.remove(from);
     if (unheard.isEmpty()) {
       allHeard();
     }
@@ -217,7 +234,7 @@ void told(String from, In in) {
 
   private void ask(String voter, boolean first) {
     Out out = new Out().flag(first);
-new Image.Entry(last.index(), last.term(), new byte[0]).write(out);
-wire.send(voter, Wire.Kind.ASK, out.natural(copy.version()).toBytes());
+    new Image.Entry(last.index(), last.term(), new byte[0]).write(out);
+    wire.send(voter, Wire.Kind.ASK, out.natural(copy.version()).toBytes());
   }
 }

@@ -40,11 +40,15 @@ final class Store implements RaftStore {
   }
 
   /** As they were before this turn. */
-List<Image.Entry> entriesAfter(long index) {
-return disk.scan(key(index + 1), Space.after(ENTRIES), Integer.MAX_VALUE, Integer.MAX_VALUE).stream().map(item -> Image.Entry.read(new In(item.value()))).toList();
-}
+  List<Image.Entry> entriesAfter(long index) {
+    return disk
+        .scan(key(index + 1), Space.after(ENTRIES), Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .stream()
+        .map(item -> Image.Entry.read(new In(item.value())))
+        .toList();
+  }
 
-void replace(Image image) {
+  void replace(Image image) {
     putTerm(image.term());
     turns
         .batch()

@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.function.Function;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +35,9 @@ final class Voter implements Transport {
   private static final long LOOK_MILLIS = 1000;
 
   /** For the receiver of a long message to store it and answer. */
-private static final long DIGEST_MILLIS = 1000;
+  private static final long DIGEST_MILLIS = 1000;
 
-/** Callers give up on a change that takes a few such rounds. */
+  /** Callers give up on a change that takes a few such rounds. */
   private static final long SLOW_VOTE_MILLIS = 3000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -56,7 +56,8 @@ private static final long DIGEST_MILLIS = 1000;
           .build();
 
   private final Host host;
-  private final Courier courier; private final Copy copy;
+  private final Courier courier;
+  private final Copy copy;
   private final Survey survey;
   private final Herald herald;
   private final Catalog catalog;
@@ -71,9 +72,11 @@ private static final long DIGEST_MILLIS = 1000;
   /** Requests that Raft is working on, so that a resent one does not take another log entry. */
   private final Set<Long> underWay = new HashSet<>();
 
-  private @Nullable RaftNode raft; private Function<Proposal, Optional<Catalog.Outcome>> outcomes = _ -> Optional.empty();
+  private @Nullable RaftNode raft;
+  private Function<Proposal, Optional<Catalog.Outcome>> outcomes = _ -> Optional.empty();
   private boolean hasUsedPermit;
-  private long votedAt = Long.MIN_VALUE; private long movedAt = Long.MIN_VALUE;
+  private long votedAt = Long.MIN_VALUE;
+  private long movedAt = Long.MIN_VALUE;
 
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
@@ -88,11 +91,18 @@ private static final long DIGEST_MILLIS = 1000;
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
-    this.courier = courier; wire = new Wire(host, courier, this::receive);
+    this.courier = courier;
+    wire = new Wire(host, courier, this::receive);
     List<String> others =
         Catalogs.voters(copy.genesis()).stream().filter(name -> !name.equals(host.name())).toList();
     voteTime = new VoteTime(host.clock(), wire, turns.syncs(), others);
-    rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start); courier.watch(() -> { if (courier.isMoving(Topic.RAFT)) { fitTimeouts(); } });
+    rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start);
+    courier.watch(
+        () -> {
+          if (courier.isMoving(Topic.RAFT)) {
+            fitTimeouts();
+          }
+        });
   }
 
   static String describe(byte[] body) {
@@ -132,13 +142,13 @@ private static final long DIGEST_MILLIS = 1000;
   }
 
   /** No heartbeat passes a long message, so its parts stand in for them. */
-private void fitTimeouts() {
- long now = host.clock().steadyMillis();
- movedAt = courier.isMoving(Topic.RAFT) ? now : movedAt;
- turns.allowForVotesOf(movedAt > now - DIGEST_MILLIS ? Integer.MAX_VALUE : voteTime.millis());
-}
+  private void fitTimeouts() {
+    long now = host.clock().steadyMillis();
+    movedAt = courier.isMoving(Topic.RAFT) ? now : movedAt;
+    turns.allowForVotesOf(movedAt > now - DIGEST_MILLIS ? Integer.MAX_VALUE : voteTime.millis());
+  }
 
-/** A request that cannot be served is dropped. Its origin tries the next voter. */
+  /** A request that cannot be served is dropped. Its origin tries the next voter. */
   void serve(String from, Message.Request request) {
     RaftNode node = raft;
     RaftEndpoint leader = node == null ? null : node.getTerm().getLeaderEndpoint();
@@ -166,7 +176,14 @@ private void fitTimeouts() {
     // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
     // none.
     if (target != null) {
-      turns.whenDurable(() -> wire.prepare((String) target.getId(), Wire.Kind.RAFT, RaftForms.subject(message), out -> RaftForms.write(message, out)).run());
+      turns.whenDurable(
+          () ->
+              wire.prepare(
+                      (String) target.getId(),
+                      Wire.Kind.RAFT,
+                      RaftForms.subject(message),
+                      out -> RaftForms.write(message, out))
+                  .run());
     }
   }
 
@@ -177,10 +194,11 @@ private void fitTimeouts() {
 
   private void submit(RaftNode node, Message.Request request) {
     Optional<Proposal> proposal = request.proposal();
-// A late repeat of a long change must not go through the log again.
-Optional<Catalog.Outcome> earlier = proposal.flatMap(outcomes);
+    // A late repeat of a long change must not go through the log again.
+    Optional<Catalog.Outcome> earlier = proposal.flatMap(outcomes);
     CompletableFuture<Ordered<Catalog.Outcome>> result =
-        proposal.isPresent() && earlier.isEmpty() ? node.replicate(LedgerMachine.operation(proposal.get()))
+        proposal.isPresent() && earlier.isEmpty()
+            ? node.replicate(LedgerMachine.operation(proposal.get()))
             : node.query(
                 LedgerMachine.nothing(),
                 QueryPolicy.LINEARIZABLE,
@@ -215,10 +233,15 @@ Optional<Catalog.Outcome> earlier = proposal.flatMap(outcomes);
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-// Calls that would all bring the same long news are answered when they are repeated.
-courier.send(request.origin(), Topic.CATALOG, List.of(request.version(), committed.version()), () -> replyTo(request, outcome).encode()); }
+    // Calls that would all bring the same long news are answered when they are repeated.
+    courier.send(
+        request.origin(),
+        Topic.CATALOG,
+        List.of(request.version(), committed.version()),
+        () -> replyTo(request, outcome).encode());
+  }
 
-private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) {
+  private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) {
     long newest = Math.max(copy.version(), committed.version());
     Delta news =
         herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
@@ -231,9 +254,18 @@ private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) 
         host.name(),
         image.term(),
         image.last().index());
-    var machine = new LedgerMachine(copy, host.random(), survey.doubtfulAfter(), snapshots, store::entriesAfter, fleet -> turns.whenDurable(() -> learn(fleet)));
-machine.foresee(image); outcomes = machine::outcomeOf;
-RaftNode node = RaftNode.newBuilder()
+    var machine =
+        new LedgerMachine(
+            copy,
+            host.random(),
+            survey.doubtfulAfter(),
+            snapshots,
+            store::entriesAfter,
+            fleet -> turns.whenDurable(() -> learn(fleet)));
+    machine.foresee(image);
+    outcomes = machine::outcomeOf;
+    RaftNode node =
+        RaftNode.newBuilder()
             .setGroupId(RaftForms.GROUP)
             .setRestoredState(forms.restored(host.name(), image))
             .setConfig(CONFIG)

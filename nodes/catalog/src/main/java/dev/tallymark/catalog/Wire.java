@@ -1,16 +1,13 @@
 package dev.tallymark.catalog;
-import java.util.function.Consumer;
-import java.util.List;
 
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Messages between voters, each addressed to one incarnation. What was meant for an earlier one is
@@ -24,7 +21,7 @@ final class Wire {
     TELL,
     /** Corrects a sender that has the wrong incarnation. */
     HELLO,
-    
+
     /** See {@link VoteTime}. */
     PING,
     PONG
@@ -44,47 +41,52 @@ final class Wire {
     void receive(String from, Kind kind, In in);
   }
 
-  
-
   private final Courier courier;
   private final Listener listener;
   private final long incarnation;
   private final Map<String, Long> lastHeard = new HashMap<>();
-  
 
-  Wire(Host host, Courier courier, Listener listener) { this.courier = courier;
+  Wire(Host host, Courier courier, Listener listener) {
+    this.courier = courier;
     incarnation = host.random().nextLong();
     this.listener = listener;
     courier.listen(Topic.RAFT, this::receive);
   }
 
   void send(String to, Kind kind, byte[] body) {
- prepare(to, kind, kind, out -> out.raw(body)).run();
-}
+    prepare(to, kind, kind, out -> out.raw(body)).run();
+  }
 
-/** Addresses a message now. Running the result writes and sends it, as {@link Courier#send} does. */
-Runnable prepare(String to, Kind kind, Object subject, Consumer<Out> body) {
- long theirs = lastHeard.getOrDefault(to, 0L);
- return () -> courier.send(to, Topic.RAFT, List.of(theirs, subject), () -> {
-   Out out = new Out().octet(kind.ordinal()).fixed(incarnation).fixed(theirs);
-   body.accept(out);
-   return out.toBytes();
- });
-}
+  /**
+   * Addresses a message now. Running the result writes and sends it, as {@link Courier#send} does.
+   */
+  Runnable prepare(String to, Kind kind, Object subject, Consumer<Out> body) {
+    long theirs = lastHeard.getOrDefault(to, 0L);
+    return () ->
+        courier.send(
+            to,
+            Topic.RAFT,
+            List.of(theirs, subject),
+            () -> {
+              Out out = new Out().octet(kind.ordinal()).fixed(incarnation).fixed(theirs);
+              body.accept(out);
+              return out.toBytes();
+            });
+  }
 
-boolean isSending(String to, Object subject) { return courier.isSending(to, Topic.RAFT, List.of(lastHeard.getOrDefault(to, 0L), subject)); }
+  boolean isSending(String to, Object subject) {
+    return courier.isSending(to, Topic.RAFT, List.of(lastHeard.getOrDefault(to, 0L), subject));
+  }
 
-private void receive(String from, byte[] frame) {
+  private void receive(String from, byte[] frame) {
     var in = new In(frame);
     Header header = Header.read(in);
     lastHeard.put(from, header.from);
     if (header.kind != Kind.ASK && header.to != incarnation) {
       send(from, Kind.HELLO, new byte[0]);
-    
+
     } else {
       listener.receive(from, header.kind, in);
     }
   }
-
-  
 }

@@ -2,8 +2,8 @@ package dev.tallymark.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.fleet.Change;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +14,14 @@ class LargeCatalogTest {
   void votersStartAgainOverLinesThatQueueLittleAndLoseSome() {
     fill();
     var parts = new int[1];
-    var _ = cluster.world.network().lose(message -> message.body().length > 8 << 20 || (message.body().length > 1 << 17 && ++parts[0] % 17 == 0));
+    var _ =
+        cluster
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.body().length > 8 << 20
+                        || (message.body().length > 1 << 17 && ++parts[0] % 17 == 0));
     cluster.voters().forEach(Machine::powerCut);
     cluster.voters().forEach(Machine::start);
     cluster.world.run(15_000);
@@ -40,7 +47,11 @@ class LargeCatalogTest {
     cluster.world.run(2000);
     cluster.world.network().throttle(10);
     var parts = new int[1];
-    var _ = cluster.world.network().lose(message -> message.body().length > 1 << 17 && ++parts[0] % 17 == 0);
+    var _ =
+        cluster
+            .world
+            .network()
+            .lose(message -> message.body().length > 1 << 17 && ++parts[0] % 17 == 0);
     long before = cluster.world.network().bytes();
     cluster.tallies.forEach(Machine::powerCut);
     cluster.tallies.subList(1, 4).forEach(Machine::wipe);

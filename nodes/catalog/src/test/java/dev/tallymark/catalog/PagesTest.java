@@ -112,9 +112,10 @@ class PagesTest {
   }
 
   @Test
-  void aDepotOfAnOlderBuildIsSentNoOffer() {
+  void aDepotThatDoesNotAskForPagesIsSentNoOffer() {
     depot.crash();
     var sent = new ArrayList<Message>();
+    var topics = new ArrayList<Topic>();
     cluster
         .world
         .network()
@@ -122,6 +123,7 @@ class PagesTest {
             message -> {
               if (message.to().equals(depot.name())) {
                 sent.add(decode(message));
+                topics.add(message.topic());
               }
             });
     byte[] have = new Message.Have(0).encode();
@@ -129,9 +131,8 @@ class PagesTest {
     cluster.world.run(3_000);
     cluster.world.network().replay(new Envelope(depot.name(), "t0", Topic.CATALOG, have));
     cluster.world.run(1_000);
-    assertThat(sent)
-        .hasAtLeastOneElementOfType(Message.News.class)
-        .doesNotHaveAnyElementsOfTypes(Message.Offer.class);
+    assertThat(topics).as("the news itself").contains(Topic.PARTS);
+    assertThat(sent).doesNotHaveAnyElementsOfTypes(Message.Offer.class);
   }
 
   private static Message decode(Envelope message) {

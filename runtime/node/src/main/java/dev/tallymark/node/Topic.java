@@ -50,5 +50,6 @@ public enum Topic {
   LOOKUP,
   /** Between tally nodes, and with a depot's owner: how much of each log has been seen. */
   SEEN,
-/** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
-PARTS }
+  /** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
+  PARTS
+}
