@@ -15,7 +15,11 @@
 
 **What failed.** Stretching the timeouts was not enough with syncs of 1 s. A follower that knows no leader starts a pre-vote at its next tick, even if it has just voted. `Voter` now drops those.
 
-**Left as it is.** A backlog that keeps coming, and scanners that keep being turned away, still hold the closes. Any bound would refuse punctual scans as late, and raise false alerts (D21). Health now says so.
+**A backlog.** Any fact that only the grace let in renewed it, so one idle handheld held every close for 100 s. A model-written check of the promises saw a steady trickle of late facts do the same for 85 s.
+Closes now follow just behind a backlog (`Backlog`). A fixed bound of 10 s was rejected, since it makes queued scans late. A scanner that sends as fast as it is answered is waited for as before, and so is one that sends in order and as fast as it scanned.
+The cost: a scanner that idles between calls, and also falls further back or sends out of order, gets 409 after the grace. Three tests in `SlowSiteTest` failed before this.
+
+**Open.** Scanners that keep being turned away still hold the closes. A body that gets 429 is not parsed, so the depot does not know its times. Even if it did, a scanner that repeats one batch would hold them there, and any bound would refuse punctual scans (D21).
 
 **Test.** `SlowSiteTest` and `SlowVotersTest`, which sweep delays from 1 ms to 10 s, and three mutants.
 `LastingFaultsTest` draws slow disks, slow lines and one-way cuts for a whole simulated fleet, and fails if work stops while every node says that it serves.

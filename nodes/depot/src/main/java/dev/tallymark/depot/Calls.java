@@ -138,10 +138,11 @@ final class Calls {
 
   private void attempt(long id, Call call) {
     if (calls.containsKey(id)) {
+      // It queues behind the others, and repeats would only lengthen that queue.
       call.nextAttempt =
           route.attempt(id, call.request)
               ? Long.MAX_VALUE
-              : clock.steadyMillis() + SWEEP_MILLIS + call.weight / WEIGHT_PER_MILLI;
+              : clock.steadyMillis() + SWEEP_MILLIS + weight / WEIGHT_PER_MILLI;
     }
   }
 

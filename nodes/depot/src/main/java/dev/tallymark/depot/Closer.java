@@ -49,7 +49,7 @@ final class Closer {
 
   private static final long MAX_GRACE_MILLIS = 10_000;
 
-  /** While the backlog keeps coming, a grace stretches to this many times its length. */
+  /** A backlog that keeps coming is heeded for this many times the length of its grace. */
   private static final int MAX_STRETCH = 10;
 
   private static final long LEAST_STRETCH_LIMIT_MILLIS = 1000;
@@ -59,6 +59,7 @@ final class Closer {
 
   private final Clock clock;
   private final WaitingScanners waiting;
+  private final Backlog backlog;
   private final Lead lead;
   private final LongConsumer close;
   private final AwaitedCalls<String> awaited = new AwaitedCalls<>();
@@ -68,9 +69,6 @@ final class Closer {
   // Steady times.
   private long due;
   private long holdUntil;
-  private long holdLimit;
-
-  private long stretchMillis;
 
   /** The steady time that the last close went by, or at which the first outage since then ended. */
   private long upToDateAt;
@@ -89,8 +87,10 @@ final class Closer {
 
   private boolean awaitsCommit;
 
-  /** The batches of backlog that have been taken, and whose scanners wait for their replies. */
-  private int unansweredBatches;
+  /** A backlog has ended if none of it has come for so long. */
+  private long stretchMillis;
+
+  private long closedThrough;
 
   /** The site's time of day less the steady time, when it last looked. */
   private long timeOffset;
@@ -101,11 +101,13 @@ final class Closer {
     this.allowance = allowance;
     this.close = close;
     waiting = new WaitingScanners(lead);
-    upToDateAt = holdUntil = holdLimit = clock.steadyMillis();
+    backlog = new Backlog(clock, lead);
+    upToDateAt = holdUntil = clock.steadyMillis();
   }
 
   /** {@code lastClose} tells how long the depot has been out. */
   void start(long lastClose) {
+    closedThrough = Math.max(lastClose, 0);
     timeOffset = lead.now() - clock.steadyMillis();
     // A depot that has never closed has not been out, and one that closed before 1970 long has.
     long outage =
@@ -154,22 +156,16 @@ final class Closer {
   /** Facts were taken, the oldest with this clock. Backlog is what only the grace let in. */
   void took(LongSupplier oldest) {
     if (lead.pace().lastMillis() > PAUSE_MILLIS) {
-      waiting.took(oldest.getAsLong());
+      // The reply and the next batch may have to cross the line that makes the commits slow.
+      waiting.took(oldest.getAsLong(), () -> 2 * lead.pace().lastMillis());
     }
     if (isHolding() && oldest.getAsLong() <= lead.now() - allowance) {
-      unansweredBatches++;
-      // By the next task the facts are in the log.
-      lead.later(0, () -> lead.whenCommitted(this::answered));
+      backlog.took(oldest.getAsLong(), stretchMillis);
     }
-  }
-
-  private void answered() {
-    unansweredBatches--;
-    holdUntil = Math.max(holdUntil, Math.min(clock.steadyMillis() + stretchMillis, holdLimit));
   }
 
   private boolean isHolding() {
-    return clock.steadyMillis() < (unansweredBatches > 0 ? holdLimit : holdUntil);
+    return clock.steadyMillis() < holdUntil || backlog.isComing();
   }
 
   private void wake() {
@@ -208,7 +204,7 @@ final class Closer {
       hasBeenOut = true;
       hold(noCallFailed ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
-    if (isHolding()) {
+    if (steady < holdUntil || backlog.holdsEveryClose()) {
       sleep(steady < holdUntil ? holdUntil - steady : SHORT_GRACE_MILLIS);
       return;
     }
@@ -224,7 +220,10 @@ final class Closer {
       return;
     }
     closeAsAt(now);
-    sleep(SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
+    sleep(
+        backlog.isComing()
+            ? SHORT_GRACE_MILLIS
+            : SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
   }
 
   private void closeAsAt(long timeOfDay) {
@@ -232,9 +231,12 @@ final class Closer {
     if (slownessMillis() > 0) {
       asAt = Math.min(timeOfDay - slownessMillis() - allowance, waiting.limit()) + allowance;
     }
+    asAt = Math.min(asAt - allowance, backlog.limit(allowance)) + allowance;
     upToDateAt = clock.steadyMillis() - (lead.now() - asAt);
     hasBeenOut = false;
-    close.accept(asAt - Math.floorMod(asAt, SECOND) - allowance);
+    long through = asAt - Math.floorMod(asAt, SECOND) - allowance;
+    closedThrough = Math.max(closedThrough, through);
+    close.accept(through);
   }
 
   /** How long a commit usually takes, or 0 if that is too little to keep a scanner waiting. */
@@ -276,8 +278,10 @@ final class Closer {
     long steady = clock.steadyMillis();
     stretchMillis = Math.max(isHolding() ? stretchMillis : SHORT_GRACE_MILLIS, grace / 4);
     holdUntil = Math.max(holdUntil, steady + grace);
-    holdLimit =
-        Math.max(holdLimit, steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
+    backlog.expect(
+        closedThrough,
+        holdUntil,
+        steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
   }
 
   private void sleep(long millis) {

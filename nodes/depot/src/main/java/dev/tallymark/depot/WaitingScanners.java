@@ -2,10 +2,11 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.pair.Lead;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
- * Scanners that a slow site keeps waiting for their replies. Each may have more scans queued behind
- * its batch, so no close may pass the batch until the next has had time to come.
+ * Scanners that wait for their replies. Each may have more scans queued behind its batch, so no
+ * close may pass the batch until the next has had time to come.
  */
 final class WaitingScanners {
   private final Lead lead;
@@ -18,11 +19,15 @@ final class WaitingScanners {
   }
 
   /** The batch will be in the log by the next task. */
-  void took(long oldest) {
+  void took(long oldest, LongSupplier millisToNext) {
     batches.merge(oldest, 1, Integer::sum);
     Runnable forget = () -> batches.computeIfPresent(oldest, (_, n) -> n == 1 ? null : n - 1);
-    // The reply and the next batch may have to cross the line that makes the commits slow.
-    lead.later(0, () -> lead.whenCommitted(() -> lead.later(2 * lead.pace().lastMillis(), forget)));
+
+    lead.later(0, () -> lead.whenCommitted(() -> lead.later(millisToNext.getAsLong(), forget)));
+  }
+
+  boolean areAny() {
+    return !batches.isEmpty();
   }
 
   /** The latest time that may be closed. */

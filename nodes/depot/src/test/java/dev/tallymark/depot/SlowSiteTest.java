@@ -85,10 +85,71 @@ class SlowSiteTest {
     rig.b.start();
     rig.serving();
     for (int i = 0; i < 20; i++) {
-      assertThat(rig.append(rig.a, scan("P", out + i))).isEqualTo(Rig.acked(1));
+      assertThat(rig.append(rig.a, scan("P", out + 1000 * i))).isEqualTo(Rig.acked(1));
       rig.world.run(1000);
     }
     assertThat(rig.a.node().health().toString()).contains("held back", "backlog");
+  }
+
+  @Test
+  void closesFollowAHandheldThatSendsItsBacklogAtLeisure() {
+    Rig rig = settled(0);
+    long at = outage(rig);
+    for (int i = 0; at < rig.world.wallMillis(); i++, at += 1400) {
+      assertThat(rig.append(rig.a, scan("P", at))).isEqualTo(Rig.acked(1));
+      rig.world.run(1000);
+      if (i > 12) {
+        assertThat(at - rig.history.closedThrough()).isLessThan(10_000);
+      }
+    }
+  }
+
+  @Test
+  void oneThatIdlesAndWouldNeverCatchUpIsNotWaitedFor() {
+    Rig rig = settled(0);
+    long out = outage(rig);
+    for (int i = 0; i < 25; i++) {
+      rig.append(rig.a, scan("P", out + 100 * i));
+      rig.world.run(1000);
+    }
+    assertThat(lag(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void oneThatSendsAsFastAsItIsAnsweredIsWaitedForInAnyOrder() {
+    Rig rig = settled(0);
+    long out = outage(rig);
+    for (int i = 0; i < 600; i++) {
+      assertThat(rig.append(rig.b, scan("P", out + 24_000 - 40 * i))).isEqualTo(Rig.acked(1));
+      rig.world.run(100);
+    }
+  }
+
+  @Test
+  void aTrickleOfLateFactsHoldsNoCloseAfterAnOutage() {
+    for (int gap : List.of(50, 700)) {
+      Rig rig = settled(0);
+      var _ = outage(rig);
+      for (int i = 0; i < 35_000 / gap; i++) {
+        long late = rig.world.random().nextLong(5000);
+        rig.keep(rig.a, scan("P" + i, rig.world.wallMillis() - Rig.ALLOWANCE - late));
+        rig.world.run(gap);
+        if (i * gap > 13_000) {
+          assertThat(lag(rig)).isLessThan(10_000);
+        }
+      }
+      assertThat(lag(rig)).isLessThan(1100);
+    }
+  }
+
+  /** Returns when it began. */
+  private static long outage(Rig rig) {
+    long out = rig.world.wallMillis();
+    rig.b.crash();
+    rig.world.run(25_000);
+    rig.b.start();
+    rig.serving();
+    return out;
   }
 
   @Test
@@ -158,7 +219,6 @@ class SlowSiteTest {
   }
 
   @Test
-  @KnownBug("copies of the last scan")
   void soDoesOneThatIsSlowerThanTheOwner() {
     assertSpareKeepsUp(1200);
   }

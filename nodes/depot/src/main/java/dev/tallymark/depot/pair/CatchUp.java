@@ -2,11 +2,9 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
-import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.seal.Invariant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -42,29 +40,13 @@ final class CatchUp {
 
   /** Answers another node's catching up, from the first {@code limit} entries. */
   static void serve(Self self, String to, Message.Fetch fetch, long limit) {
-    serve(self, to, fetch, limit, 0);
-  }
 
-  /** It sends one chunk, and as many more as fit in this weight. */
-  static void serve(Self self, String to, Message.Fetch fetch, long limit, long weight) {
     if (fetch.from() < self.log.start()) {
       self.send(to, new Message.Rebase(fetch.session(), self.log.base()));
     } else if (fetch.from() <= fetch.to() && fetch.to() <= limit) {
-      var entries = new ArrayList<>(self.log.chunk(fetch.from(), fetch.to()));
-      long room = weight - weightOf(entries);
-      while (room > 0 && fetch.from() + entries.size() < fetch.to()) {
-        List<Entry> next = self.log.chunk(fetch.from() + entries.size(), fetch.to());
-        room -= weightOf(next);
-        if (room >= 0) {
-          entries.addAll(next);
-        }
-      }
+      List<Entry> entries = self.log.chunk(fetch.from(), fetch.to());
       self.send(to, new Message.Chunk(fetch.session(), self.log.point(fetch.from()), entries));
     }
-  }
-
-  private static long weightOf(List<Entry> entries) {
-    return entries.stream().mapToLong(Entries::weight).sum();
   }
 
   void proceed() {

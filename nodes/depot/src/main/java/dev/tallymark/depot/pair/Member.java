@@ -15,7 +15,9 @@ import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +63,6 @@ public final class Member {
   /** Spares are told to fetch once a second, and whenever this much more has been committed. */
   private static final long SPARE_LAG_WEIGHT = 64 << 10;
 
-  private static final long MAX_FETCH_WEIGHT = 8 << 20;
-
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
@@ -75,6 +75,7 @@ public final class Member {
   private final NewLogGuard newLog;
   private final Listener listener;
   private final Steps steps = new Steps();
+  private final Map<String, SpareFeed> feeds = new HashMap<>();
   private @Nullable Session session;
   private @Nullable String lost;
 
@@ -425,17 +426,17 @@ public final class Member {
     }
   }
 
-  /**
-   * A spare that got less than was committed during its round trip would fall ever further back.
-   */
   private void serveSpare(Peers.Peer spare, Message.Fetch fetch) {
-    long weight = 0;
-    if (fetch.from() != spare.fetchedFrom) {
-      weight = Math.min(2 * spare.weightSinceFetch, MAX_FETCH_WEIGHT);
-      spare.fetchedFrom = fetch.from();
-      spare.weightSinceFetch = 0;
+    if (session instanceof Lead) {
+      feedOf(spare).fetched(fetch);
+    } else {
+      CatchUp.serve(self, spare.name, fetch, self.log.committed());
     }
-    CatchUp.serve(self, spare.name, fetch, self.log.committed(), weight);
+  }
+
+  private SpareFeed feedOf(Peers.Peer spare) {
+    return feeds.computeIfAbsent(
+        spare.name, name -> new SpareFeed(self, name, () -> beat(peers.get(name))));
   }
 
   private void onSessionMessage(String from, Message.InSession message) {
@@ -593,6 +594,7 @@ public final class Member {
       session.end();
     }
     session = next;
+    feeds.clear();
     if (served || streaming()) {
       listener.changed();
     }
@@ -659,7 +661,7 @@ public final class Member {
 
   private void committed(long weight) {
     listener.committed();
-    peers.all().forEach(peer -> peer.weightSinceFetch += weight);
+
     spareLagWeight += weight;
     if (spareLagWeight >= SPARE_LAG_WEIGHT) {
       beatSpares();
@@ -668,7 +670,9 @@ public final class Member {
 
   private void beatSpares() {
     spareLagWeight = 0;
-    peers.all().stream().filter(peer -> !self.pair().has(peer.name)).forEach(this::beat);
+    peers.all().stream()
+        .filter(peer -> !self.pair().has(peer.name))
+        .forEach(spare -> feedOf(spare).offer());
   }
 
   private void beat(Peers.Peer to) {

@@ -50,11 +50,6 @@ final class Peers {
     long log;
     long length;
 
-    /** Where its last fetch as a spare began, and the weight that has been committed since. */
-    long fetchedFrom;
-
-    long weightSinceFetch;
-
     /** It last said that its disk shows the depot not to be a new one. */
     boolean hadLog;
 
