@@ -11,6 +11,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,15 @@ class LastingFaultsTest {
         .isEmpty();
   }
 
+  @Test
+  void norAfterTwoFaultsAndRestartsAndAllIsWellOnceTheyEnd() {
+    assertThat(
+            IntStream.range(1000, 1040)
+                .mapToObj(seed -> new Run(seed).harderVerdict())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
   private static final class Run {
     private final int seed;
     private final World world;
@@ -52,11 +63,15 @@ class LastingFaultsTest {
     private final List<Machine<Node.AtTally>> tallies = new ArrayList<>();
     private final List<Machine<Node.AtDepot>> site = new ArrayList<>();
     private final List<Machine<? extends Node>> machines = new ArrayList<>();
+    private final SlowLine line;
+    private Predicate<Envelope> slowed = _ -> false;
     private long acked;
+    private String fault = "";
 
     Run(int seed) {
       this.seed = seed;
       world = new World(seed);
+      line = new SlowLine(world, m -> slowed.test(m));
       world.setWallMillis(1_800_000_000_000L);
       fleet = SmallFleet.genesis(ScriptedFleet.SCHEMA, 1, seed % 2, 3, 1).fleet();
       Supplier<Genesis> genesis =
@@ -90,27 +105,62 @@ class LastingFaultsTest {
     }
 
     Optional<String> verdict() {
+      begin();
+      fault = strike();
+      return judge("second", true);
+    }
+
+    Optional<String> harderVerdict() {
+      begin();
+      fault = strike();
+      world.run(world.random().nextInt(5000));
+      List<String> restarted = some();
+      machines.stream()
+          .filter(machine -> restarted.contains(machine.name()))
+          .forEach(
+              machine -> {
+                machine.crash();
+                machine.start();
+              });
+      world.run(world.random().nextInt(500));
+      fault +=
+          ", a restart of " + restarted + (world.random().nextBoolean() ? ", " + strike() : "");
+      return judge("second", true)
+          .or(
+              () -> {
+                world.network().heal();
+                slowed = _ -> false;
+                machines.forEach(machine -> machine.disk().setSyncMillis(1, 1));
+                fault += ", all mended";
+                return judge("third", false);
+              });
+    }
+
+    private void begin() {
       machines.forEach(Machine::start);
       world.run(10_000);
       deploy("first");
       scan();
       world.run(10_000);
-      String fault = strike();
+    }
+
+    private Optional<String> judge(String program, boolean mayBeUnwell) {
       world.run(120_000);
 
       long began = world.wallMillis();
       acked = 0;
       int unwell = 0;
       for (int look = 0; look < 12; look++) {
-        deploy("second");
+        deploy(program);
         world.run(10_000);
         unwell += machines.stream().allMatch(Run::isWell) ? 0 : 1;
       }
       boolean changed =
           tallies.stream()
-              .anyMatch(tally -> tally.node().catalog().current().programs().containsKey("second"));
+              .anyMatch(tally -> tally.node().catalog().current().programs().containsKey(program));
       boolean progressed = tallies.stream().allMatch(tally -> progress(tally) > began);
-      return unwell > 6 || (acked > 0 && changed && progressed)
+      boolean works = acked > 0 && changed && progressed;
+      return (mayBeUnwell ? unwell > 6 || works : unwell == 0 && works)
           ? Optional.empty()
           : Optional.of(
               "seed %d, %s: %d scans, changed %b, progressed %b, unwell at %d looks%n"
@@ -128,13 +178,13 @@ class LastingFaultsTest {
           return "syncs of %d ms at %s".formatted(millis, these);
         }
         case 1 -> {
-          new SlowLine(
-                  world,
+          slowed =
+              slowed.or(
                   m ->
                       !m.from().equals(m.to())
                           && ((these.contains(m.from()) && those.contains(m.to()))
-                              || (those.contains(m.from()) && these.contains(m.to()))))
-              .setDelay(millis);
+                              || (those.contains(m.from()) && these.contains(m.to()))));
+          line.setDelay(millis);
           return "%d ms between %s and %s".formatted(millis, these, those);
         }
         default -> {

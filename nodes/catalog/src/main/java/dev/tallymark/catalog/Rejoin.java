@@ -30,10 +30,12 @@ final class Rejoin {
   private static final long PERMIT_POLL_MILLIS = 500;
 
   private static final long TERMS_A_LEAP = 1 << 20;
+  private static final long OVERDUE_MILLIS = 90_000;
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 800;
 
   private final Host host;
+  private final long startedAt;
   private final Wire wire;
   private final Turns turns;
   private final Store store;
@@ -67,6 +69,7 @@ final class Rejoin {
       Survey survey,
       Consumer<Image> done) {
     this.host = host;
+    startedAt = host.clock().steadyMillis();
     this.wire = wire;
     this.turns = turns;
     this.store = store;
@@ -139,9 +142,18 @@ final class Rejoin {
     }
   }
 
-  /** Present while only the operator can let it go on. */
+  /** Present while only the operator can let it go on, or if it has waited long. */
   Optional<String> trouble() {
-    return trouble;
+    if (trouble.isPresent()
+        || running
+        || host.clock().steadyMillis() - startedAt < OVERDUE_MILLIS) {
+      return trouble;
+    }
+    return Optional.of(
+        "it has not voted in the catalog since it started, because it waits for "
+            + (unheard.isEmpty()
+                ? "the other nodes' copies of it"
+                : String.join(" and ", unheard)));
   }
 
   private void allHeard() {

@@ -16,6 +16,7 @@ final class History {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Long> digests = new ArrayList<>();
   private final List<Map<List<Object>, Long>> clocks = List.of(new HashMap<>(), new HashMap<>());
+  private long confirmedClose = Time.NEVER;
   private List<Mark> marks = List.of(Mark.NONE, Mark.NONE);
 
   /** Fails if a leader's log is another than this one, or an entry breaks a promise. */
@@ -23,6 +24,7 @@ final class History {
     if (!log.leads()) {
       return;
     }
+    int known = entries.size();
     int common = (int) Math.min(log.length(), entries.size());
     if (common > 0) {
       assertThat(log.prefix(common).digest()).as("one history").isEqualTo(digests.get(common - 1));
@@ -32,6 +34,18 @@ final class History {
       digests.add(log.prefix(position + 1).digest());
       assertThat(log.prefix(position + 1).marks()).isEqualTo(marks);
     }
+    if (entries.size() > known) {
+      checkCloses();
+    }
+  }
+
+  /** An owner tells its clients before its readers, and may die between. The next must show it. */
+  void expectClose(long through) {
+    confirmedClose = Math.max(confirmedClose, through);
+  }
+
+  void checkCloses() {
+    assertThat(closedThrough()).as("a confirmed close").isGreaterThanOrEqualTo(confirmedClose);
   }
 
   List<Entry> entries() {

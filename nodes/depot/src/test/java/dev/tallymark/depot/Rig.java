@@ -13,6 +13,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -160,6 +161,13 @@ final class Rig {
     return site.stream()
         .map(machine -> new Log(machine.disk().durableView(), Scans.STREAMS).index())
         .filter(index -> rows.stream().allMatch(row -> holds(index, row)))
+        .count();
+  }
+
+  long copiesOfClose(long through) {
+    return site.stream()
+        .map(machine -> new Log(machine.disk().durableView(), Scans.STREAMS).marks())
+        .filter(marks -> Mark.of(marks, Scans.SCAN).through() >= through)
         .count();
   }
 

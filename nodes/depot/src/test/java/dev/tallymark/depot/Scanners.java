@@ -65,6 +65,7 @@ final class Scanners {
   /** Once all is quiet. */
   void check() {
     unanswered.forEach(Runnable::run);
+    rig.history.checkCloses();
     assertThat(acked).allMatch(rig.history::holds, "is in the log");
     assertThat(late).noneMatch(rig.history::holds);
     Set<List<Object>> kept =
@@ -120,10 +121,8 @@ final class Scanners {
             at,
             reply -> {
               if (reply instanceof Depot.Closed) {
-                // The owner tells its clients before its readers.
-                rig.world.after(
-                    0,
-                    () -> assertThat(rig.history.closedThrough()).isGreaterThanOrEqualTo(through));
+                assertThat(rig.copiesOfClose(through)).isGreaterThanOrEqualTo(nemesis.copiesDue());
+                rig.history.expectClose(through);
               }
             });
     at.call(node -> node.close(through, Scans.ALL, done));
