@@ -1,5 +1,8 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
@@ -75,12 +78,47 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         0,
         new Stage(
             depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()));
+    return with(compiled.plan().with(List.copyOf(stages)));
+  }
+
+  /**
+   * A trial of this plan. Each depot sends only its first so many rows of these relations, and
+   * nothing else. They are the answers.
+   */
+  public QuestionPlan trialOf(List<String> sent, int sample) {
+    Plan plan = compiled.plan();
+    var sends = new ArrayList<Send>();
+    var answers = new ArrayList<Send>();
+    var tables = new ArrayList<Table>();
+    List<Wait> never =
+        plan.streams().stream()
+            .<Wait>map(stream -> new Wait.Close(stream, new Wait.Every(), List.of()))
+            .toList();
+    Stage depots = plan.stages().getFirst();
+    for (Table table : depots.tables()) {
+      String name = table.relation().name();
+      if (sent.contains(name)) {
+        sends.add(new Send.ByKey(name, 1, List.of(), 0, sample));
+        answers.add(new Send.Answer(name, tables.size()));
+        tables.add(new Table(table.relation(), true, table.row(), never, List.of()));
+      }
+    }
+    return with(
+        new Plan(
+            plan.schema(),
+            List.of(
+                new Stage(
+                    depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()),
+                new Stage(tables, List.of(), answers, false)),
+            tables.stream().map(Table::relation).toList(),
+            plan.streams(),
+            plan.ticks()));
+  }
+
+  private QuestionPlan with(Plan other) {
     return new QuestionPlan(
         new Compiler.Compiled(
-            compiled.analysis(),
-            compiled.plan().with(List.copyOf(stages)),
-            compiled.lookBack(),
-            compiled.mayWaitLonger()),
+            compiled.analysis(), other, compiled.lookBack(), compiled.mayWaitLonger()),
         covered);
   }
 

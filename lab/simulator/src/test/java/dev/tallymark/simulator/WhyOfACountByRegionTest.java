@@ -1,5 +1,9 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,9 +24,42 @@ class WhyOfACountByRegionTest {
 
   private long bytesLeft;
 
+  private static final String WINDOW = "h <= u, u < h + 1h }";
+  private static final String IN_REGION =
+      "{ region(d, r), visit{depot: d, customer: c, at: u}, " + WINDOW;
+  private static final String BY_TICK = "o(h, n) :- tick(1h, h), region(_, r), ";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BY_TICK + "n = count : " + IN_REGION + ".",
+        BY_TICK + "n = count : " + IN_REGION + ", n > 5000.",
+        ".decl all(h: time, n: number) o(h, 5) :- all(h, n), n > 5000. all(h, n) :- tick(1h, h), region(_, r), n = count : " + IN_REGION + ".",
+        BY_TICK + "n = sum strlen(c) : " + IN_REGION + ".",
+        BY_TICK + "n = max strlen(c) : " + IN_REGION + ".",
+        BY_TICK + "n = 5, 9 > count : " + IN_REGION + ".",
+        BY_TICK + "n = count : { region(d, r), visit{depot: d, customer: c, at: u}, h <= u, u < h + 3h }.",
+        BY_TICK + "n = 5, !{ 9 < count : " + IN_REGION + " }.",
+        ".decl hour(h: time) hour(bucket(t, 1h)) :- visit{at: t}. o(h, n) :- hour(h), region(_, r), n = count : " + IN_REGION + ".",
+        "o(h, n) :- visit{at: t}, h = bucket(t, 1h), region(_, r), n = count : " + IN_REGION + "."
+      })
+  void onlyASampleOfCustomersLeaves(String rules) {
+    assertThat(verdicts(rules)).startsWith("REFUTED").isSubsetOf("REFUTED", "DERIVED", "WAITING");
+  }
+
+  /** Its verdict would take a row for each visit, since the rows that are left meet other depots'. */
   @Test
-  @KnownBug("customers that left for why")
-  void onlyASampleOfCustomersLeavesForARefutedCount() {
+  void aVerdictThatNeedsWhatTheProgramKeepsAtTheDepotsIsRefused() {
+    String rules =
+        """
+        .decl last(c: symbol, t: time)
+        last(c, t) :- visit{depot: d, customer: c, at: t}, !{ visit{depot: d, at: u}, t <= u, u < t + 1h }.
+        o(h, 5) :- last(c, t), h = bucket(t, 1h), !{ last(c, u), t < u, u < t + 1h }.
+        """;
+    assertThat(verdicts(rules)).allMatch(it -> it.contains("keeps at the depots"));
+  }
+
+  private List<String> verdicts(String rules) {
     var fleet =
         new QuestionFleet(
             1,
@@ -35,11 +72,7 @@ class WhyOfACountByRegionTest {
     Deployment program =
         fleet.deploy(
             "p",
-            """
-            .decl o(h: time, n: number) .output o
-            o(h, n) :- tick(1h, h), region(_, r),
-                n = count : { region(d, r), visit{depot: d, customer: c, at: u}, h <= u, u < h + 1h }.
-            """,
+".decl o(h: time, n: number) .output o\n" + rules,
             StartPoint.at(0));
     fleet
         .world
@@ -69,12 +102,19 @@ class WhyOfACountByRegionTest {
     fleet.closeAll(24 * HOUR, "d000", "d001", "d002");
     fleet.world.run(10_000);
     assertThat(customersThatLeft()).isLessThan(VISITS / 10);
-    bytesLeft = 0;
 
-    fleet.why(program, "o", Map.of("h", 0L, "n", 5L));
-    fleet.world.run(5_000);
-
-    assertThat(customersThatLeft()).as("customers that left for why").isLessThan(VISITS / 10);
+    var verdicts = new ArrayList<String>();
+    for (var row : List.<Map<String, Object>>of(Map.of("h", 0L, "n", 5L), Map.of("h", 0L), Map.of("n", 5L))) {
+      bytesLeft = 0;
+      try {
+        verdicts.add(fleet.why(program, "o", row).verdict().name());
+      } catch (QuestionFailed refused) {
+        verdicts.add(String.valueOf(refused.getMessage()));
+      }
+      fleet.world.run(5_000);
+      assertThat(customersThatLeft()).as("customers that left for why %s", row).isLessThan(VISITS / 10);
+    }
+    return verdicts;
   }
 
   /** Each goes to two twins. */

@@ -60,7 +60,7 @@ public final class Points {
   }
 
   /** Whether it only tests the results of aggregates, each of which its rule could compute too. */
-  static boolean onlyTestsAggregates(Literal.Negation negation) {
+  public static boolean onlyTestsAggregates(Literal.Negation negation) {
     return negation.body().stream()
         .allMatch(
             literal ->

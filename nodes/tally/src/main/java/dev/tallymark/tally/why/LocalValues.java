@@ -16,7 +16,8 @@ import java.util.Set;
  * that the program keeps at the depots (I1), as it does private ones.
  */
 final class LocalValues {
-  private static final int FEW_CANDIDATES = 50;
+  /** A search for a rule's keys, and those of their variables that stay at the depots. */
+  private record Keys(Search search, List<Variable> local) {}
 
   private LocalValues() {}
 
@@ -26,19 +27,13 @@ final class LocalValues {
     if (probes.localWork().offloads()) {
       return Set.of();
     }
-    List<Sampler.Wanted> wanted =
+    List<Keys> keys =
         probes.compute(
-            () ->
-                rules.stream()
-                    .flatMap(rule -> searchFor(subject, probes, ticks, rule).stream())
-                    .map(
-                        search ->
-                            new Sampler.Wanted(
-                                List.of(search),
-                                FEW_CANDIDATES,
-                                FEW_CANDIDATES + 1,
-                                (_, _) -> true))
-                    .toList());
+            () -> rules.stream().flatMap(rule -> searchFor(subject, probes, ticks, rule).stream()).toList());
+    List<Sampler.Wanted> wanted =
+        keys.stream()
+            .map(one -> new Sampler.Wanted(List.of(one.search), Probes.FEW_ROWS, Probes.FEW_ROWS + 1, (_, _) -> true))
+            .toList();
     var withheld = new HashSet<Variable>();
     if (wanted.isEmpty()) {
       return withheld;
@@ -46,8 +41,8 @@ final class LocalValues {
     try {
       Sampler.Outcome outcome = Sampler.find(subject, probes, expiredThrough, wanted);
       for (int i = 0; i < wanted.size(); i++) {
-        if (outcome.samples().get(i).found() > FEW_CANDIDATES || outcome.keys().logs().isEmpty()) {
-          withheld.addAll(wanted.get(i).searches().getFirst().columns());
+        if (outcome.samples().get(i).found() > Probes.FEW_ROWS || outcome.keys().logs().isEmpty()) {
+          withheld.addAll(keys.get(i).local);
         }
       }
     } catch (QuestionFailed failed) {
@@ -55,13 +50,13 @@ final class LocalValues {
         throw failed;
       }
       // They may be many.
-      wanted.forEach(one -> withheld.addAll(one.searches().getFirst().columns()));
+      keys.forEach(one -> withheld.addAll(one.local));
     }
     return withheld;
   }
 
   /** For those of the rule's keys that stay at the depots, and that no wait is computed from. */
-  private static Optional<Search> searchFor(
+  private static Optional<Keys> searchFor(
       Subject subject, Probes probes, TickArithmetic ticks, Rule rule) {
     List<Phase> phases = Candidates.phasesOf(subject, ticks, rule, Set.of());
     if (phases.isEmpty()) {
@@ -75,7 +70,8 @@ final class LocalValues {
     if (!local.isEmpty()) {
       SharedValues.of(subject, probes, rule.body()).ifPresent(local::removeAll);
     }
-    return Optional.of(new Search(phases.getFirst().body(), List.of(), local, Optional.empty()))
+    Phase first = phases.getFirst();
+    return Optional.of(new Keys(new Search(first.body(), List.of(), first.key(), Optional.empty()), local))
         .filter(_ -> !local.isEmpty());
   }
 }

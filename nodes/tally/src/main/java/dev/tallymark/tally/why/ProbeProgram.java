@@ -53,14 +53,27 @@ final class ProbeProgram {
   /** Returns the name of an output with the values of these variables. */
   String output(List<Variable> columns, List<Literal> body) {
     String name = "why/" + outputs.size();
+    outputs.add(name);
+    variablesOf.put(name, List.copyOf(columns));
+    Literal.Atom head = declare(name, columns);
+    var all = new ArrayList<>(columns);
+    // For a threshold the depots would send its members, where the program has them send shares.
+    if (all.addAll(subject.newThresholds(Subject.unified(new Rule(head, List.copyOf(body), Span.NOWHERE))))) {
+      Literal.Atom exact = declare(name + "/exact", all);
+      add(exact, body, Span.NOWHERE);
+      add(head, List.of(exact), Span.NOWHERE);
+    } else {
+      add(head, body, Span.NOWHERE);
+    }
+    return name;
+  }
+
+  private Literal.Atom declare(String name, List<Variable> columns) {
     var declared = new ArrayList<Column>();
     columns.forEach(
         it -> declared.add(new Column("c" + declared.size(), it.type(), Column.Role.PLAIN)));
     relations.put(name, new Relation(name, declared, new Relation.Derived(), Span.NOWHERE));
-    outputs.add(name);
-    variablesOf.put(name, List.copyOf(columns));
-    add(new Literal.Atom(name, List.copyOf(columns), Span.NOWHERE), body, Span.NOWHERE);
-    return name;
+    return new Literal.Atom(name, List.copyOf(columns), Span.NOWHERE);
   }
 
   /** Its values will be looked up in the roster. */

@@ -41,6 +41,10 @@ final class ProbeRows {
     return stamps.getOrDefault(output, Time.NEVER);
   }
 
+  int mostOfOneOutput() {
+    return byOutput.values().stream().mapToInt(List::size).max().orElse(0);
+  }
+
   int size() {
     return size;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
@@ -39,6 +40,7 @@ import java.util.function.Supplier;
  * Runs the probes for one program on the fleet.
  *
  * @param facts the {@code since} and the static tables that the program sees
+ * @param allowed what the program itself lets leave the depots
  * @param conventions makes the probes stamp a row as the program does
  */
 record Probes(
@@ -47,9 +49,13 @@ record Probes(
     Source source,
     StartPoint facts,
     HiddenValues hidden,
+    SentValues allowed,
     PlanConventions conventions) {
-  Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
-    this(caller, program, source, facts, hidden, PlanConventions.of(program, caller.genesis()));
+  /** So many rows of a relation may leave with values that the program keeps at the depots. */
+  static final int FEW_ROWS = 50;
+
+  Probes over(StartPoint other) {
+    return new Probes(caller, program, source, other, hidden, allowed, conventions);
   }
 
   /**
@@ -59,13 +65,22 @@ record Probes(
   record Outcome(
       ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered, boolean mayWaitLonger) {}
 
-  /** All that the plan of a probe depends on, besides its rules. */
+  /**
+   * All that the plan of a probe depends on, besides its rules.
+   *
+   * @param trial if present, the plan gives only a sample of what the probe would send besides these
+   */
   private record Settings(
       StartPoint facts,
       long expiredThrough,
       PlanConventions conventions,
       boolean hasLooseTicks,
-      Map<String, Integer> samples) {
+      Map<String, Integer> samples,
+      Optional<SentValues> trial) {
+    Settings asTrialAgainst(SentValues allowed) {
+      return new Settings(facts, expiredThrough, conventions, hasLooseTicks, samples, Optional.of(allowed));
+    }
+
     Result<QuestionPlan> plan(Program probe, Layout layout) {
       return conventions
           .during(
@@ -73,7 +88,13 @@ record Probes(
                   hasLooseTicks
                       ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
                       : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
-          .then(plan -> Result.of(plan.sampling(samples), List.of()));
+          .then(plan -> Result.of(limited(plan.sampling(samples)), List.of()));
+    }
+
+    private QuestionPlan limited(QuestionPlan plan) {
+      return trial
+          .map(allowed -> plan.trialOf(allowed.exceededBy(plan.compiled().plan()), FEW_ROWS + 1))
+          .orElse(plan);
     }
   }
 
@@ -100,7 +121,7 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, false, Map.of());
+    var settings = new Settings(facts, expiredThrough, conventions, false, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -111,13 +132,13 @@ record Probes(
       LocalWork where,
       long expiredThrough,
       Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, false, samples);
+    var settings = new Settings(facts, expiredThrough, conventions, false, samples, Optional.empty());
     return run(probe, settings, Optional.of(where), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, true, Map.of());
+    var settings = new Settings(facts, expiredThrough, conventions, true, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -134,8 +155,11 @@ record Probes(
     String text = QuestionName.UNDISCLOSED_PROBE;
     Supplier<QuestionRun> deploy =
         () -> {
-          Caller.Accepted plan =
-              caller.accept(source, localWork, layout -> settings.plan(probe, layout));
+          // An estimate must not move work to the shards that the program does at the depots.
+          Optional<LocalWork> where =
+              localWork().offloads() ? localWork : Optional.of(LocalWork.AT_DEPOTS);
+          Caller.Accepted plan = caller.accept(source, where, layout -> settings.plan(probe, layout));
+          requireFewRows(probe, settings, plan.plan().compiled().plan(), plan.localWork());
           return RunningQuestion.start(
               caller,
               KeptFacts.WITHOUT_LOST_SITES,
@@ -147,6 +171,7 @@ record Probes(
     if (caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan
         && caller.refreshCatalog()) {
+      requireFewRows(probe, settings, plan.plan(), LocalWork.AT_DEPOTS);
       return new RunningLookup(
           caller,
           KeptFacts.WITHOUT_LOST_SITES,
@@ -154,6 +179,20 @@ record Probes(
           deploy);
     }
     return deploy.get();
+  }
+
+  /** Every probe passes here, however its rules were made and planned (I1). */
+  private void requireFewRows(Program probe, Settings settings, Plan plan, LocalWork where) {
+    if (settings.trial().isPresent() || compute(() -> allowed.exceededBy(plan)).isEmpty()) {
+      return;
+    }
+    Predicate<ProbeRows> areMany = rows -> rows.mostOfOneOutput() > FEW_ROWS;
+    if (areMany.test(run(probe, settings.asTrialAgainst(allowed), Optional.of(where), areMany).rows())) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "To explain this row, over %d rows would have to leave with values that the program keeps at the depots. Give more of its columns, or read the facts with `ask`."
+              .formatted(FEW_ROWS));
+    }
   }
 
   private Outcome run(

@@ -1,5 +1,9 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.Threshold;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Span;
+import java.util.HashSet;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -27,6 +31,7 @@ final class Subject {
   private final Needs needs;
   private final PrivateColumns privateColumns;
   private final Map<String, Boolean> undecided = new HashMap<>();
+  private final Set<Span> awaited = new HashSet<>();
   private int copies;
 
   Subject(Program written) {
@@ -34,6 +39,30 @@ final class Subject {
     program = new Program(written.schema(), written.relations(), rules, written.outputs());
     needs = Needs.of(program);
     privateColumns = new PrivateColumns(program);
+    var thresholds = new HashSet<Span>();
+    for (Rule rule : rules) {
+      for (Literal literal : rule.body()) {
+        if (literal instanceof Literal.Aggregate fold) {
+          (Threshold.of(fold, rule, needs.ranges()).isEmpty() ? awaited : thresholds).add(fold.span());
+        } else if (literal instanceof Literal.Negation test && Points.onlyTestsAggregates(test)) {
+          test.body().forEach(inner -> awaited.add(inner.span()));
+        }
+      }
+    }
+    awaited.removeAll(thresholds);
+  }
+
+  /** The results of the aggregates that this rule has as thresholds, and the program has not. */
+  List<Variable> newThresholds(Rule rule) {
+    var results = new ArrayList<Variable>();
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Aggregate fold
+          && awaited.contains(fold.span())
+          && Threshold.of(fold, rule, needs.ranges()).isPresent()) {
+        results.add(fold.result());
+      }
+    }
+    return results;
   }
 
   static Rule unified(Rule rule) {

@@ -69,6 +69,7 @@ final class TickArithmetic {
         if (time instanceof Term.Variable variable
             && !Variables.bound(rest, Set.of()).contains(variable)) {
           rest.add(range(variable, tick.period(), future, subject.needs().upperBounds(body)));
+          rest.add(isWhole(time, tick.period()));
         } else {
           rest.addAll(tests(time, tick.period(), future));
         }
@@ -107,14 +108,19 @@ final class TickArithmetic {
   }
 
   private List<Literal> tests(Term time, long period, boolean future) {
-    List<Term> arguments = List.of(time, new Term.Numeric(period, Type.NUMBER));
     var tests = new ArrayList<Literal>();
-    tests.add(Literals.equal(new Term.Call(Functor.BUCKET, arguments, time.type()), time));
+    tests.add(isWhole(time, period));
     tests.add(compare(Operator.GREATER_OR_EQUAL, time, first));
     if (!future) {
       tests.add(compare(Operator.LESS_OR_EQUAL, time, horizon));
     }
     return tests;
+  }
+
+  /** In this form the planner sees the period, and has the depots fold each window themselves. */
+  private static Literal isWhole(Term time, long period) {
+    List<Term> arguments = List.of(time, new Term.Numeric(period, Type.NUMBER));
+    return Literals.equal(time, new Term.Call(Functor.BUCKET, arguments, time.type()));
   }
 
   private static Literal compare(Operator operator, Term time, long limit) {

@@ -1,5 +1,11 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.offsite.SentValues;
+import dev.tallymark.analyzer.Planner;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.node.fleet.PlanConventions;
+import java.util.Set;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -74,14 +80,34 @@ public final class Why {
     var source = new Source(deployment.name() + ".dl", version.source());
     var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
     covered = new StartPoint(Time.NEVER, deployment.requestedStart().since(), scope);
-    probes = new Probes(caller, deployment, source, covered, new HiddenValues(caller, deployment));
     Schema schema = caller.genesis().atRevision(version.schemaRevision()).schema();
     Program written =
         caller
             .compute(source, () -> Language.check(schema, source).then(Analyzer::analyze))
             .program();
+    var conventions = PlanConventions.of(deployment, caller.genesis());
+    SentValues allowed =
+        caller.compute(
+            source,
+            () -> Result.of(conventions.during(() -> sentBy(written)), List.of()));
+    var hidden = new HiddenValues(caller, deployment);
+    probes = new Probes(caller, deployment, source, covered, hidden, allowed, conventions);
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
+  }
+
+  /** Only the newest version's plan is stored. */
+  private SentValues sentBy(Program written) {
+    var layout = new Layout.Fleet(1, deployment.options().localWork());
+    Schema schema = caller.genesis().atRevision(deployment.schemaRevision()).schema();
+    return deployment
+        .options()
+        .plan()
+        .filter(_ -> version.source().equals(deployment.source()))
+        .flatMap(stored -> stored.decode(schema))
+        .or(() -> Analyzer.analyze(written).then(rules -> Planner.plan(rules, layout)).value())
+        .map(SentValues::of)
+        .orElse(new SentValues(Set.of()));
   }
 
   public List<Relation> outputs() {
@@ -317,7 +343,7 @@ public final class Why {
             version.from(),
             covered.since(),
             new RunScope(scope.until(), scope.tables(), List.of(), stretches));
-    var guarded = new Probes(caller, deployment, probes.source(), own, probes.hidden());
+    var guarded = probes.over(own);
     return (hasLooseTicks
             ? guarded.runWithLooseTicks(rules, Time.NEVER, probe::isDerived)
             : guarded.run(rules, Time.NEVER, probe::isDerived))
