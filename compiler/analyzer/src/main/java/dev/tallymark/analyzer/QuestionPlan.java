@@ -1,16 +1,16 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.seal.Time;
@@ -108,7 +108,11 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
             plan.schema(),
             List.of(
                 new Stage(
-                    depots.tables(), depots.strata(), sends, depots.stateless(), depots.compactions()),
+                    depots.tables(),
+                    depots.strata(),
+                    sends,
+                    depots.stateless(),
+                    depots.compactions()),
                 new Stage(tables, List.of(), answers, false)),
             tables.stream().map(Table::relation).toList(),
             plan.streams(),

@@ -1,21 +1,21 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.tally.question.QuestionFailed;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.question.QuestionFailed;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Customers' names are long and random, so no encoding hides them in the bytes that leave. */
 class WhyOfACountByRegionTest {
@@ -34,20 +34,29 @@ class WhyOfACountByRegionTest {
       strings = {
         BY_TICK + "n = count : " + IN_REGION + ".",
         BY_TICK + "n = count : " + IN_REGION + ", n > 5000.",
-        ".decl all(h: time, n: number) o(h, 5) :- all(h, n), n > 5000. all(h, n) :- tick(1h, h), region(_, r), n = count : " + IN_REGION + ".",
+        ".decl all(h: time, n: number) o(h, 5) :- all(h, n), n > 5000. all(h, n) :- tick(1h, h), region(_, r), n = count : "
+            + IN_REGION
+            + ".",
         BY_TICK + "n = sum strlen(c) : " + IN_REGION + ".",
         BY_TICK + "n = max strlen(c) : " + IN_REGION + ".",
         BY_TICK + "n = 5, 9 > count : " + IN_REGION + ".",
-        BY_TICK + "n = count : { region(d, r), visit{depot: d, customer: c, at: u}, h <= u, u < h + 3h }.",
+        BY_TICK
+            + "n = count : { region(d, r), visit{depot: d, customer: c, at: u}, h <= u, u < h + 3h }.",
         BY_TICK + "n = 5, !{ 9 < count : " + IN_REGION + " }.",
-        ".decl hour(h: time) hour(bucket(t, 1h)) :- visit{at: t}. o(h, n) :- hour(h), region(_, r), n = count : " + IN_REGION + ".",
+        ".decl hour(h: time) hour(bucket(t, 1h)) :- visit{at: t}. o(h, n) :- hour(h), region(_, r), n = count : "
+            + IN_REGION
+            + ".",
         "o(h, n) :- visit{at: t}, h = bucket(t, 1h), region(_, r), n = count : " + IN_REGION + "."
       })
   void onlyASampleOfCustomersLeaves(String rules) {
-    assertThat(verdicts(rules)).startsWith("REFUTED").isSubsetOf("REFUTED", "DERIVED", "WAITING");
+    assertThat(verdicts(rules, 100))
+        .startsWith("REFUTED")
+        .isSubsetOf("REFUTED", "DERIVED", "WAITING");
   }
 
-  /** Its verdict would take a row for each visit, since the rows that are left meet other depots'. */
+  /**
+   * Its verdict would take a row for each visit, since the rows that are left meet other depots'.
+   */
   @Test
   void aVerdictThatNeedsWhatTheProgramKeepsAtTheDepotsIsRefused() {
     String rules =
@@ -56,10 +65,11 @@ class WhyOfACountByRegionTest {
         last(c, t) :- visit{depot: d, customer: c, at: t}, !{ visit{depot: d, at: u}, t <= u, u < t + 1h }.
         o(h, 5) :- last(c, t), h = bucket(t, 1h), !{ last(c, u), t < u, u < t + 1h }.
         """;
-    assertThat(verdicts(rules)).allMatch(it -> it.contains("keeps at the depots"));
+    // Four samples of 51.
+    assertThat(verdicts(rules, 250)).allMatch(it -> it.contains("keeps at the depots"));
   }
 
-  private List<String> verdicts(String rules) {
+  private List<String> verdicts(String rules, int mostCustomers) {
     var fleet =
         new QuestionFleet(
             1,
@@ -70,10 +80,7 @@ class WhyOfACountByRegionTest {
             Map.of("region", List.of(List.of("d000", "north"), List.of("d001", "north"))),
             1);
     Deployment program =
-        fleet.deploy(
-            "p",
-".decl o(h: time, n: number) .output o\n" + rules,
-            StartPoint.at(0));
+        fleet.deploy("p", ".decl o(h: time, n: number) .output o\n" + rules, StartPoint.at(0));
     fleet
         .world
         .network()
@@ -104,7 +111,8 @@ class WhyOfACountByRegionTest {
     assertThat(customersThatLeft()).isLessThan(VISITS / 10);
 
     var verdicts = new ArrayList<String>();
-    for (var row : List.<Map<String, Object>>of(Map.of("h", 0L, "n", 5L), Map.of("h", 0L), Map.of("n", 5L))) {
+    for (var row :
+        List.<Map<String, Object>>of(Map.of("h", 0L, "n", 5L), Map.of("h", 0L), Map.of("n", 5L))) {
       bytesLeft = 0;
       try {
         verdicts.add(fleet.why(program, "o", row).verdict().name());
@@ -112,7 +120,9 @@ class WhyOfACountByRegionTest {
         verdicts.add(String.valueOf(refused.getMessage()));
       }
       fleet.world.run(5_000);
-      assertThat(customersThatLeft()).as("customers that left for why %s", row).isLessThan(VISITS / 10);
+      assertThat(customersThatLeft())
+          .as("customers that left for why %s", row)
+          .isLessThan(mostCustomers);
     }
     return verdicts;
   }

@@ -9,8 +9,8 @@ import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+
 /** The values of facts that a plan lets leave the depots, to which another plan can be held. */
 public record SentValues(Set<Value> values) {
 

@@ -29,10 +29,16 @@ final class LocalValues {
     }
     List<Keys> keys =
         probes.compute(
-            () -> rules.stream().flatMap(rule -> searchFor(subject, probes, ticks, rule).stream()).toList());
+            () ->
+                rules.stream()
+                    .flatMap(rule -> searchFor(subject, probes, ticks, rule).stream())
+                    .toList());
     List<Sampler.Wanted> wanted =
         keys.stream()
-            .map(one -> new Sampler.Wanted(List.of(one.search), Probes.FEW_ROWS, Probes.FEW_ROWS + 1, (_, _) -> true))
+            .map(
+                one ->
+                    new Sampler.Wanted(
+                        List.of(one.search), Probes.FEW_ROWS, Probes.FEW_ROWS + 1, (_, _) -> true))
             .toList();
     var withheld = new HashSet<Variable>();
     if (wanted.isEmpty()) {
@@ -71,7 +77,8 @@ final class LocalValues {
       SharedValues.of(subject, probes, rule.body()).ifPresent(local::removeAll);
     }
     Phase first = phases.getFirst();
-    return Optional.of(new Keys(new Search(first.body(), List.of(), first.key(), Optional.empty()), local))
+    return Optional.of(
+            new Keys(new Search(first.body(), List.of(), first.key(), Optional.empty()), local))
         .filter(_ -> !local.isEmpty());
   }
 }

@@ -58,10 +58,11 @@ final class ProbeProgram {
     Literal.Atom head = declare(name, columns);
     var all = new ArrayList<>(columns);
     // For a threshold the depots would send its members, where the program has them send shares.
-    if (all.addAll(subject.newThresholds(Subject.unified(new Rule(head, List.copyOf(body), Span.NOWHERE))))) {
+    if (all.addAll(
+        subject.newThresholds(Subject.unified(new Rule(head, List.copyOf(body), Span.NOWHERE))))) {
       Literal.Atom exact = declare(name + "/exact", all);
       add(exact, body, Span.NOWHERE);
-      add(head, List.of(exact), Span.NOWHERE);
+      rules.add(new Rule(head, List.of(exact), Span.NOWHERE));
     } else {
       add(head, body, Span.NOWHERE);
     }

@@ -1,9 +1,9 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -68,7 +68,8 @@ record Probes(
   /**
    * All that the plan of a probe depends on, besides its rules.
    *
-   * @param trial if present, the plan gives only a sample of what the probe would send besides these
+   * @param trial if present, the plan gives only a sample of what the probe would send besides
+   *     these
    */
   private record Settings(
       StartPoint facts,
@@ -78,7 +79,8 @@ record Probes(
       Map<String, Integer> samples,
       Optional<SentValues> trial) {
     Settings asTrialAgainst(SentValues allowed) {
-      return new Settings(facts, expiredThrough, conventions, hasLooseTicks, samples, Optional.of(allowed));
+      return new Settings(
+          facts, expiredThrough, conventions, hasLooseTicks, samples, Optional.of(allowed));
     }
 
     Result<QuestionPlan> plan(Program probe, Layout layout) {
@@ -121,7 +123,8 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, false, Map.of(), Optional.empty());
+    var settings =
+        new Settings(facts, expiredThrough, conventions, false, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -132,13 +135,15 @@ record Probes(
       LocalWork where,
       long expiredThrough,
       Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, false, samples, Optional.empty());
+    var settings =
+        new Settings(facts, expiredThrough, conventions, false, samples, Optional.empty());
     return run(probe, settings, Optional.of(where), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, conventions, true, Map.of(), Optional.empty());
+    var settings =
+        new Settings(facts, expiredThrough, conventions, true, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -158,7 +163,8 @@ record Probes(
           // An estimate must not move work to the shards that the program does at the depots.
           Optional<LocalWork> where =
               localWork().offloads() ? localWork : Optional.of(LocalWork.AT_DEPOTS);
-          Caller.Accepted plan = caller.accept(source, where, layout -> settings.plan(probe, layout));
+          Caller.Accepted plan =
+              caller.accept(source, where, layout -> settings.plan(probe, layout));
           requireFewRows(probe, settings, plan.plan().compiled().plan(), plan.localWork());
           return RunningQuestion.start(
               caller,
@@ -187,7 +193,8 @@ record Probes(
       return;
     }
     Predicate<ProbeRows> areMany = rows -> rows.mostOfOneOutput() > FEW_ROWS;
-    if (areMany.test(run(probe, settings.asTrialAgainst(allowed), Optional.of(where), areMany).rows())) {
+    if (areMany.test(
+        run(probe, settings.asTrialAgainst(allowed), Optional.of(where), areMany).rows())) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
           "To explain this row, over %d rows would have to leave with values that the program keeps at the depots. Give more of its columns, or read the facts with `ask`."

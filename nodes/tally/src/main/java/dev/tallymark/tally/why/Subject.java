@@ -1,25 +1,25 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.Threshold;
-import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.language.core.Span;
-import java.util.HashSet;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +43,8 @@ final class Subject {
     for (Rule rule : rules) {
       for (Literal literal : rule.body()) {
         if (literal instanceof Literal.Aggregate fold) {
-          (Threshold.of(fold, rule, needs.ranges()).isEmpty() ? awaited : thresholds).add(fold.span());
+          (Threshold.of(fold, rule, needs.ranges()).isEmpty() ? awaited : thresholds)
+              .add(fold.span());
         } else if (literal instanceof Literal.Negation test && Points.onlyTestsAggregates(test)) {
           test.body().forEach(inner -> awaited.add(inner.span()));
         }
@@ -58,6 +59,8 @@ final class Subject {
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Aggregate fold
           && awaited.contains(fold.span())
+          && rule.body().stream()
+              .anyMatch(use -> !use.equals(fold) && Variables.of(use).contains(fold.result()))
           && Threshold.of(fold, rule, needs.ranges()).isPresent()) {
         results.add(fold.result());
       }

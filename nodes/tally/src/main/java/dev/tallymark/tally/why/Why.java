@@ -1,27 +1,26 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.analyzer.offsite.SentValues;
-import dev.tallymark.analyzer.Planner;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.node.fleet.PlanConventions;
-import java.util.Set;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.Stretch;
+import dev.tallymark.analyzer.offsite.SentValues;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -88,8 +88,7 @@ public final class Why {
     var conventions = PlanConventions.of(deployment, caller.genesis());
     SentValues allowed =
         caller.compute(
-            source,
-            () -> Result.of(conventions.during(() -> sentBy(written)), List.of()));
+            source, () -> Result.of(conventions.during(() -> sentBy(written)), List.of()));
     var hidden = new HiddenValues(caller, deployment);
     probes = new Probes(caller, deployment, source, covered, hidden, allowed, conventions);
     subject = probes.compute(() -> new Subject(written));
