@@ -97,7 +97,6 @@ class WrongTimeTest {
   }
 
   @Test
-  @KnownBug("the retry of a late fact")
   void aLateFactCanBeSentAgainForAsLongAsItIsKept() {
     retain(7 * DAY);
     fleet.scan("first", "d001", HOUR, "arrive");
@@ -111,6 +110,11 @@ class WrongTimeTest {
     assertThat(reply((node, done) -> node.append(0, late, true, done)))
         .as("the retry of a late fact")
         .isInstanceOf(Depot.Acked.class);
+
+    fleet.close(15 * DAY, "d000", "d001", "d002");
+    fleet.world.run(60_000);
+    assertThat(reply((node, done) -> node.append(0, late, true, done)))
+        .isInstanceOf(Depot.Expired.class);
   }
 
   @Test

@@ -46,6 +46,9 @@ final class Intake {
     FactBatch rows = FactBatch.of(streams.stored(stream, call.rows()));
     FactKeys keys = log.index().keys(stream, rows);
     BitSet expired = forgotten == Time.NEVER ? new BitSet() : keys.through(forgotten);
+    for (int line : call.keepLate() ? numbers(expired) : List.<Integer>of()) {
+      expired.set(line, !log.index().keptLate(stream, rows.get(line)));
+    }
     if (!expired.isEmpty()) {
       return new Decision(List.of(), new Depot.Expired(numbers(expired), forgotten));
     }

@@ -254,7 +254,7 @@ public final class FactIndex {
         trees[stream].dropThrough(time, batch);
       }
       if (!Streams.isCompanion(stream) && totals[Streams.companionOf(stream)] > 0) {
-        keptLate.dropThrough(stream, time, batch);
+        keptLate.dropThrough(stream, time, through.get(Streams.companionOf(stream)), batch);
       }
     }
     checkpointInto(batch); // a restart cannot go on from an entry that has expired

@@ -5,6 +5,8 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
@@ -14,6 +16,8 @@ import java.util.function.LongSupplier;
  * 80 bits of a hash. The value is when it was recorded.
  */
 final class KeptLateFacts {
+  private static final int PAGE_ITEMS = 4_096;
+
   private final Disk disk;
   private final Streams streams;
   private final LongSupplier seed;
@@ -51,9 +55,23 @@ final class KeptLateFacts {
     }
   }
 
-  void dropThrough(int stream, long time, Batch batch) {
-    batch.deleteRange(
-        prefix(stream, Long.MIN_VALUE).toBytes(), Space.after(prefix(stream, time).toBytes()));
+  /** A late fact expires by the time at which it was recorded, which may be long after its own. */
+  void dropThrough(int stream, long time, long recordedThrough, Batch batch) {
+    byte[] from = prefix(stream, Long.MIN_VALUE).toBytes();
+    byte[] end = Space.after(prefix(stream, time).toBytes());
+    List<Disk.Item> page = disk.scan(from, end, PAGE_ITEMS, Integer.MAX_VALUE);
+    while (!page.isEmpty()) {
+      for (Disk.Item item : page) {
+        if (item.value().length == 0 || new In(item.value()).signed() <= recordedThrough) {
+          batch.delete(item.key());
+        }
+      }
+      page = disk.scan(justAfter(page.getLast()), end, PAGE_ITEMS, Integer.MAX_VALUE);
+    }
+  }
+
+  private static byte[] justAfter(Disk.Item item) {
+    return Arrays.copyOf(item.key(), item.key().length + 1);
   }
 
   private byte[] key(int stream, byte[] row) {
