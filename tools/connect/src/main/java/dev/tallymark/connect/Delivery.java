@@ -197,7 +197,8 @@ final class Delivery {
                 }
               }
               Trail trail =
-                  Trail.parse(before.trail()).then(own.stream().map(Read::record).toList());
+                  Trail.parse(before.trail())
+                      .then(own.stream().map(Read::record).toList(), progress.logStart(partition));
               reached.put(
                   partition, offsetAfter(own.getLast().record(), mark).withTrail(trail.text()));
             });

@@ -46,11 +46,12 @@ final class LeaderLogs {
   }
 
   /**
+   * @param start the first offset that has not been deleted
    * @param readable what every replica in sync has
    * @param written what the leader has. Kafka tells that to a "debugging replica", which needs only
    *     the right to describe the topic.
    */
-  record End(Node leader, Optional<Integer> epoch, long readable, long written) {}
+  record End(Node leader, Optional<Integer> epoch, long start, long readable, long written) {}
 
   /** For so long the brokers may disagree, as they do at any change of leader. */
   private static final long SETTLE_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -218,8 +219,11 @@ final class LeaderLogs {
                       ListOffsetsRequest.DEBUGGING_REPLICA_ID);
               List<View> copied =
                   led.stream().filter(it -> it.state.replicaIds.size() > 1).toList();
-              Map<TopicPartition, Long> written = offsets(leader, asReplica, copied);
-              offsets(leader, asConsumer, led)
+              Map<TopicPartition, Long> written =
+                  offsets(leader, asReplica, copied, ListOffsetsRequest.LATEST_TIMESTAMP);
+              Map<TopicPartition, Long> starts =
+                  offsets(leader, asConsumer, led, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+              offsets(leader, asConsumer, led, ListOffsetsRequest.LATEST_TIMESTAMP)
                   .forEach(
                       (partition, readable) ->
                           ends.put(
@@ -227,6 +231,7 @@ final class LeaderLogs {
                               new End(
                                   leader,
                                   requireNonNull(views.get(partition)).state.leaderEpoch,
+                                  starts.getOrDefault(partition, 0L),
                                   readable,
                                   Math.max(readable, written.getOrDefault(partition, 0L)))));
             });
@@ -234,7 +239,7 @@ final class LeaderLogs {
   }
 
   private Map<TopicPartition, Long> offsets(
-      Node leader, ListOffsetsRequest.Builder request, List<View> views) {
+      Node leader, ListOffsetsRequest.Builder request, List<View> views, long timestamp) {
     if (views.isEmpty()) {
       return Map.of();
     }
@@ -245,7 +250,7 @@ final class LeaderLogs {
           new ListOffsetsPartition()
               .setPartitionIndex(view.state.partition())
               .setCurrentLeaderEpoch(view.state.leaderEpoch.orElse(-1))
-              .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+              .setTimestamp(timestamp));
     }
     request.setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(asked));
     var offsets = new HashMap<TopicPartition, Long>();

@@ -115,6 +115,7 @@ final class Partitions {
     leaveDeposedLeaders(found);
     adopt(found.keySet());
     trails.surveyed(found);
+    found.forEach((partition, end) -> progress.noteLogStart(partition, end.start()));
     if (!trails.setBacks(progress.of(known)).isEmpty()) {
       // A standby may have gone back already, so the depot's offsets decide.
       progress.setBack(trails.setBacks(heldByDepot(known)));

@@ -31,6 +31,8 @@ final class SourceProgress {
   /** As of each partition's last fact. A depot that rests stores no offsets without facts. */
   private final Map<TopicPartition, Offset> reliedOn = new HashMap<>();
 
+  private final Map<TopicPartition, Long> logStarts = new HashMap<>();
+
   SourceProgress(SourceClient depot, String group) {
     this.depot = depot;
     this.group = group;
@@ -130,6 +132,15 @@ final class SourceProgress {
     return new Stop(
         topic
             + " was deleted and made again, or this is another Kafka, so facts may be lost. To go on without them, reset the group's offsets to the earliest.");
+  }
+
+  void noteLogStart(TopicPartition partition, long offset) {
+    logStarts.put(partition, offset);
+  }
+
+  /** The first offset that Kafka still had when it was last asked. */
+  long logStart(TopicPartition partition) {
+    return logStarts.getOrDefault(partition, 0L);
   }
 
   Set<TopicPartition> partitions() {

@@ -64,14 +64,17 @@ record Trail(List<Print> prints) {
     return new Trail(prints.stream().filter(it -> it.offset < offset).toList());
   }
 
-  Trail then(Print next) {
+  Trail then(Print next, long logStart) {
     var longer = new ArrayList<>(prints);
     longer.addFirst(next);
-    return new Trail(longer).then(List.of());
+    return new Trail(longer).then(List.of(), logStart);
   }
 
-  /** With some later records, in their order. Only those that are kept are summed. */
-  Trail then(List<ConsumerRecord<byte[], byte[]>> records) {
+  /**
+   * With some later records, in their order. Only those that are kept are summed. So are the two on
+   * either side of the log's start, or a loss could lead back to records that Kafka has deleted.
+   */
+  Trail then(List<ConsumerRecord<byte[], byte[]>> records, long logStart) {
     var fresh = records.reversed();
     int count = fresh.size() + prints.size();
     IntToLongFunction offset =
@@ -79,7 +82,10 @@ record Trail(List<Print> prints) {
     var kept = new ArrayList<Print>();
     long farthestNext = Long.MAX_VALUE;
     for (int i = 0; i < count; i++) {
-      if (i == count - 1 || offset.applyAsLong(i + 1) < farthestNext) {
+      if (i == 0
+          || i == count - 1
+          || offset.applyAsLong(i + 1) < farthestNext
+          || (offset.applyAsLong(i + 1) < logStart && logStart <= offset.applyAsLong(i - 1))) {
         kept.add(i < fresh.size() ? printOf(fresh.get(i)) : prints.get(i - fresh.size()));
         long end = kept.getFirst().offset + 1;
         farthestNext = end - SPACING * (end - kept.getLast().offset);

@@ -126,7 +126,9 @@ final class TrailCheck {
               long to = requireNonNull(positions.get(partition));
               if (!(found instanceof RecordLookups.BeyondTheEnd)) {
                 Present last = found instanceof Present it ? it : new Present(from.epoch(), 0);
-                Trail trail = Trail.parse(from.trail()).then(new Print(to - 1, last.checksum()));
+                Trail trail =
+                    Trail.parse(from.trail())
+                        .then(new Print(to - 1, last.checksum()), logs.endOf(partition).start());
                 reached.put(
                     partition,
                     new Offset(from.topicId(), last.epoch(), to, from.mark(), trail.text()));

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +86,52 @@ class KafkaReplacedLogIT {
     paused.signal("CONT");
     standby.signal("CONT");
     awaitAll(site.start(line("longer") + " --topic later=scan"), 300);
+  }
+
+  /** At the backup, one topic has a few records left, and the other none. */
+  @Test
+  void recordsThatWereReadAreDeletedBeforeTheBackup() throws Exception {
+    String both = line("few") + " --topic none=scan";
+    for (String topic : List.of("few", "none")) {
+      site.topic(topic, 1);
+      for (int through = 96; through <= 100; through++) {
+        send(topic, 60, through);
+      }
+    }
+    try (Connector source = site.start(both)) {
+      awaitAll(source, 100);
+    }
+    var all = RecordsToDelete.beforeOffset(-1);
+    site.broker
+        .admin
+        .deleteRecords(
+            Map.of(new TopicPartition("few", 0), all, new TopicPartition("none", 0), all))
+        .all()
+        .get();
+    send("few", 2, 150);
+    site.broker.kill();
+    Path data = temp.resolve("kafka/data");
+    Path backup = temp.resolve("backup");
+    assertThat(new ProcessBuilder("cp", "-a", data + "", backup + "").start().waitFor()).isZero();
+    // A broker saves the start of a log only once a minute.
+    for (Path copy : List.of(data, backup)) {
+      Files.writeString(
+          copy.resolve("log-start-offset-checkpoint"), "0\n2\nfew 0 305\nnone 0 305\n");
+    }
+    site.broker.start();
+    send("few", 50, 200);
+    send("none", 50, 200);
+    try (Connector source = site.start(both)) {
+      awaitAll(source, 200);
+    }
+
+    site.broker.kill();
+    Files.move(data, temp.resolve("lost"));
+    Files.move(backup, data);
+    site.broker.start();
+    send("few", 80, 300);
+    send("none", 80, 300);
+    awaitAll(site.start(both), 300);
   }
 
   /** The first leader comes back with records that the source has never seen. */
