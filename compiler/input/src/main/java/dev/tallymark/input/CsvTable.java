@@ -45,7 +45,12 @@ final class CsvTable implements RowReader {
   private boolean firstRowMayBeHeader;
 
   CsvTable(RowText text, Fields fields, HeaderHint hint, ValueParser values) throws IOException {
-    this.hint = hint;
+    this.hint =
+        hint != HeaderHint.BY_DELIMITER
+            ? hint
+            : text.firstLine().strip().contains("\t")
+                ? HeaderHint.SOUFFLES_FILE
+                : HeaderHint.UNKNOWN;
     this.fields = fields;
     required =
         (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
@@ -72,7 +77,7 @@ final class CsvTable implements RowReader {
     if (Cells.count(this::isName, first, ofHeader) >= Math.max(1, required)) {
       return Cells.count(_ -> true, first, ofHeader) == 1 ? ',' : ofHeader;
     }
-    if (fields.size() == 1 && hint != HeaderHint.BY_DELIMITER) {
+    if (fields.size() == 1 && hint != HeaderHint.SOUFFLES_FILE) {
       return ',';
     }
     if (fields.size() < 2 || text.opening().contains("\t")) {
@@ -138,7 +143,7 @@ final class CsvTable implements RowReader {
   }
 
   private boolean isSouffles() {
-    return header == null && hint == HeaderHint.BY_DELIMITER && delimiter == '\t';
+    return header == null && hint == HeaderHint.SOUFFLES_FILE && delimiter == '\t';
   }
 
   private boolean isName(String cell) {

@@ -9,6 +9,8 @@ public enum HeaderHint {
   ABSENT,
   /** It may be either, as in any file that a person has saved. */
   UNKNOWN,
-  /** With tabs between its values it is a row, as in Soufflé's files. In CSV it may be either. */
-  BY_DELIMITER
+  /** With a tab between two values it is a row. No error page has that, and CSV may be either. */
+  BY_DELIMITER,
+  /** In a file of Soufflé's, one value alone is a row too. */
+  SOUFFLES_FILE
 }

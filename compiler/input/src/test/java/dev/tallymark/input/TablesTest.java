@@ -35,7 +35,8 @@ class TablesTest {
 
   @Test
   void punctuationInAValueStays() throws IOException {
-    assertThat(read("a, b\n5\" pipe\n\n", ROUTE)).containsExactly("[a, b]", "[5\" pipe]");
+    assertThat(read(HeaderHint.SOUFFLES_FILE, "a, b\n5\" pipe\n\n", ROUTE))
+        .containsExactly("[a, b]", "[5\" pipe]");
     assertThat(read("[a];b\tc,d\n", ROUTE, DEPOT)).containsExactly("[[a];b, c,d]");
   }
 
@@ -80,13 +81,22 @@ class TablesTest {
     assertThat(read(HeaderHint.ABSENT, "R0, d0\nR1, d1\n", ROUTE, DEPOT))
         .containsExactly("[R0, d0]", "[R1, d1]");
     assertThat(read(HeaderHint.UNKNOWN, "R0\t7\n", ROUTE, STOPS)).containsExactly("[R0, 7]");
-    assertThat(read("Route A\nRoute B\n", ROUTE)).hasSize(2);
+    assertThat(read(HeaderHint.ABSENT, "Route A\nRoute B\n", ROUTE)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Bad Gateway", "502 Bad Gateway\n", "upstream error\nretry later\n"})
+  void plainWordsAreNoRowUnlessTheUserSaysSo(String text) throws IOException {
+    refuses(text, "line 1 may be a header or a row.*", ROUTE);
+    refuses(text, "line 1 may be a header or a row.*", ROUTE, STOPS);
+    assertThat(read(HeaderHint.ABSENT, text, ROUTE)).isNotEmpty();
   }
 
   @Test
   void anotherFormatsPunctuationBecomesNoValue() {
     refuses("R0,\td0\nR1,\td1\n", "line 1 has a second delimiter.*", ROUTE, DEPOT);
-    refuses("R0,\nR1,\n", "line 1 has a second delimiter.*", ROUTE);
+    assertThatThrownBy(() -> read(HeaderHint.SOUFFLES_FILE, "R0,\nR1,\n", ROUTE))
+        .hasMessageStartingWith("line 1 has a second delimiter");
     refuses("[\"R0\",\"R1\"]\n", "line 1 looks like a JSON array.*", ROUTE);
     refuses("route,depot\n-----,-----\nR0,d0\n", "line 2 looks like a ruler.*", ROUTE, DEPOT);
     refuses("route\nR0\n(1 row)\n", "line 3 looks like a row of totals.*", ROUTE);
@@ -105,7 +115,8 @@ class TablesTest {
 
   @Test
   void noRowMayHaveACommaBesideATab() {
-    refuses("R0\nR1,\n", "line 2 has a second delimiter.*", ROUTE);
+    assertThatThrownBy(() -> read(HeaderHint.SOUFFLES_FILE, "R0\nR1,\n", ROUTE))
+        .hasMessageStartingWith("line 2 has a second delimiter");
     refuses("route\tdepot\nR0\td0\nR1,\td1\n", "line 3 has a second delimiter.*", ROUTE, DEPOT);
   }
 

@@ -55,7 +55,7 @@ public final class TableFiles {
       return List.of();
     }
     try (InputStream bytes = Lines.open(file)) {
-      return read(bytes, file, relation, schema, Long.MAX_VALUE, HeaderHint.BY_DELIMITER, times)
+      return read(bytes, file, relation, schema, Long.MAX_VALUE, HeaderHint.SOUFFLES_FILE, times)
           .orElseThrow();
     }
   }

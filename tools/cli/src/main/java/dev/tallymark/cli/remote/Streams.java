@@ -68,14 +68,13 @@ final class Streams {
     return Field.listOf(requireNonNull(columns.get(stream)));
   }
 
-  StreamFiles reader(String stream, StreamFiles.Options options, boolean isHistory) {
+  StreamFiles reader(String stream, StreamFiles.Options options) {
     return new StreamFiles(
         stream,
         requireNonNull(known().get(stream)),
         () -> newestColumns(stream),
         options,
-        depots(),
-        isHistory || firstReply.path("fleet_clock").asString("").equals("wall"));
+        depots());
   }
 
   private static Map<String, JsonNode> columnsIn(JsonNode schema) {
