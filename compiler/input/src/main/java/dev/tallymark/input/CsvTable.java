@@ -45,12 +45,7 @@ final class CsvTable implements RowReader {
   private boolean firstRowMayBeHeader;
 
   CsvTable(RowText text, Fields fields, HeaderHint hint, ValueParser values) throws IOException {
-    this.hint =
-        hint != HeaderHint.BY_DELIMITER
-            ? hint
-            : text.firstLine().strip().contains("\t")
-                ? HeaderHint.SOUFFLES_FILE
-                : HeaderHint.UNKNOWN;
+    this.hint = hint;
     this.fields = fields;
     required =
         (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
@@ -77,7 +72,7 @@ final class CsvTable implements RowReader {
     if (Cells.count(this::isName, first, ofHeader) >= Math.max(1, required)) {
       return Cells.count(_ -> true, first, ofHeader) == 1 ? ',' : ofHeader;
     }
-    if (fields.size() == 1 && hint != HeaderHint.SOUFFLES_FILE) {
+    if (fields.size() == 1 && !hint.allowsSoufflesForm()) {
       return ',';
     }
     if (fields.size() < 2 || text.opening().contains("\t")) {
@@ -143,7 +138,7 @@ final class CsvTable implements RowReader {
   }
 
   private boolean isSouffles() {
-    return header == null && hint == HeaderHint.SOUFFLES_FILE && delimiter == '\t';
+    return header == null && hint.allowsSoufflesForm() && delimiter == '\t';
   }
 
   private boolean isName(String cell) {
@@ -188,11 +183,20 @@ final class CsvTable implements RowReader {
       firstRowMayBeHeader =
           hint != HeaderHint.ABSENT
               && Arrays.stream(read).noneMatch(Number.class::isInstance)
-              && (!isSouffles() || mentionsAColumn(row));
-    } else if (firstRowMayBeHeader && isSouffles() && rows == 1 && mentionsAColumn(row)) {
+              && (!isSouffles() || mentionsAColumn(row) || mayBePlainWords(row));
+    } else if (firstRowMayBeHeader
+        && isSouffles()
+        && rows == 1
+        && mentionsAColumn(row)
+        && !mayBePlainWords(row)) {
       firstRowMayBeHeader = false; // as "Depot North" above "Depot South"
     }
     return new Row(line, read);
+  }
+
+  /** As a proxy's "Bad Gateway" is. */
+  private boolean mayBePlainWords(String[] row) {
+    return hint == HeaderHint.BY_DELIMITER && Cells.filledWidth(row) == 1;
   }
 
   /** As "Depot code", "Depots" and "depotId" do, and "depot 7" does not. */

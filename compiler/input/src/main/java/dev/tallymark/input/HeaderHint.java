@@ -12,5 +12,9 @@ public enum HeaderHint {
   /** With a tab between two values it is a row. No error page has that, and CSV may be either. */
   BY_DELIMITER,
   /** In a file of Soufflé's, one value alone is a row too. */
-  SOUFFLES_FILE
+  SOUFFLES_FILE;
+
+  boolean allowsSoufflesForm() {
+    return this == BY_DELIMITER || this == SOUFFLES_FILE;
+  }
 }

@@ -95,8 +95,7 @@ class TablesTest {
   @Test
   void anotherFormatsPunctuationBecomesNoValue() {
     refuses("R0,\td0\nR1,\td1\n", "line 1 has a second delimiter.*", ROUTE, DEPOT);
-    assertThatThrownBy(() -> read(HeaderHint.SOUFFLES_FILE, "R0,\nR1,\n", ROUTE))
-        .hasMessageStartingWith("line 1 has a second delimiter");
+    refuses("R0,\nR1,\n", "line 1 has a second delimiter.*", ROUTE);
     refuses("[\"R0\",\"R1\"]\n", "line 1 looks like a JSON array.*", ROUTE);
     refuses("route,depot\n-----,-----\nR0,d0\n", "line 2 looks like a ruler.*", ROUTE, DEPOT);
     refuses("route\nR0\n(1 row)\n", "line 3 looks like a row of totals.*", ROUTE);
@@ -115,8 +114,7 @@ class TablesTest {
 
   @Test
   void noRowMayHaveACommaBesideATab() {
-    assertThatThrownBy(() -> read(HeaderHint.SOUFFLES_FILE, "R0\nR1,\n", ROUTE))
-        .hasMessageStartingWith("line 2 has a second delimiter");
+    refuses("R0\nR1,\n", "line 2 has a second delimiter.*", ROUTE);
     refuses("route\tdepot\nR0\td0\nR1,\td1\n", "line 3 has a second delimiter.*", ROUTE, DEPOT);
   }
 

@@ -23,7 +23,7 @@ class TrailTest {
           LongStream.range(from, end)
               .mapToObj(at -> new ConsumerRecord<>("t", 0, at, new byte[0], new byte[] {(byte) at}))
               .toList();
-      Trail longer = trail.then(records);
+      Trail longer = trail.then(records, 0);
       trail = Trail.parse(longer.text());
       assertThat(trail).isEqualTo(longer);
       assertThat(trail.reaches(end)).isTrue();

@@ -2,6 +2,7 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -241,9 +242,11 @@ final class ProofTree {
   private Search inside(Literal.Point written, Found found) {
     Literal.Point point = subject.fresh(written);
     boolean sharesSecrets = !found.values.keySet().containsAll(point.outer());
+    // Only the context shows the period of a window, by which the depots can fold it.
+    boolean folds = point instanceof Literal.Negation test && Points.onlyTestsAggregates(test);
     List<Literal> body =
         Subject.join(
-            sharesSecrets ? found.context() : Subject.fixing(point.outer(), found.values),
+            sharesSecrets || folds ? found.context() : Subject.fixing(point.outer(), found.values),
             point.body());
     if (point instanceof Literal.Aggregate aggregate
         && (aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX)
