@@ -99,7 +99,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("while only d001 is silent")
   void aListedDepotThatHasNotJoinedDoesNotMakeItsGroupWaitForAll() {
     Deployment program =
         fleet.deploy(

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -29,9 +28,6 @@ import java.util.stream.Stream;
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
   private static final long FAR_AHEAD_DELAY_MILLIS = 15 * TURN_MILLIS;
-
-  /** A close that is further ahead of the time of day may well have a wrong year. */
-  private static final long FAR_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(180);
 
   private static final int ANY_NUMBER = Integer.MAX_VALUE;
 
@@ -76,7 +72,7 @@ final class Sponsor {
   private boolean hasClosedAhead() {
     long horizon = log.prefix(log.length()).horizon();
     Site own = requireNonNull(catalog.current().sites().get(depot));
-    return horizon > lead.now() + FAR_AHEAD_MILLIS
+    return horizon > lead.now() + ClosedAhead.FAR_MILLIS
         || (own.status().closedAhead().isPresent() && horizon > lead.now());
   }
 

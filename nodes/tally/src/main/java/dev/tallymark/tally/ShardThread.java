@@ -86,6 +86,7 @@ final class ShardThread {
             new DamageGuard(thread.clock(), thrown -> requireNonNull(berth).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
+    Consumer<Change> proposeAtNode = change -> node.clock().after(0, () -> propose.accept(change));
     build =
         first ->
             new Berth(
@@ -103,8 +104,9 @@ final class ShardThread {
                         store,
                         suspendedEverywhere::contains,
                         disclosureLimits,
-                        isConfirmed),
-                change -> node.clock().after(0, () -> propose.accept(change)),
+                        isConfirmed,
+                        proposeAtNode),
+                proposeAtNode,
                 program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)),
                 refusal -> node.clock().after(0, () -> proveNeedless.accept(refusal)));

@@ -170,7 +170,10 @@ public record Lookup(
         rows.add(
             new Row(
                 plan.plan().outputs().get(output),
-                new Tuple(tuple.values(), tuple.stamp(), labeled(tuple.need(), fleet))));
+                new Tuple(
+                    tuple.values(),
+                    tuple.stamp(),
+                    labeled(tuple.need().within(cut.roster()), fleet))));
       }
     }
     return rows;

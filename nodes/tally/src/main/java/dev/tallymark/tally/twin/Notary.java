@@ -258,8 +258,9 @@ final class Notary {
               () -> abandoned.add(answer));
       return true;
     }
-    need.parts().forEach(this::show);
-    answers.add(labeled(answer));
+    Need closes = need.parts().isEmpty() ? need : need.within(frontier.roster());
+    closes.parts().forEach(this::show);
+    answers.add(labeled(answer, closes));
     return true;
   }
 
@@ -271,10 +272,10 @@ final class Notary {
         .isPresent();
   }
 
-  private Item.Derived labeled(Item.Derived answer) {
+  private Item.Derived labeled(Item.Derived answer, Need closes) {
     Tuple tuple = answer.tuple();
-    Need need = fence.label(answer.program(), tuple.need());
-    return need.writtenOff().isEmpty()
+    Need need = fence.label(answer.program(), closes);
+    return need.equals(tuple.need())
         ? answer
         : new Item.Derived(
             answer.program(),

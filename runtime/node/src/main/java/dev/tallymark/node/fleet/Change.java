@@ -165,6 +165,9 @@ public sealed interface Change {
 
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
+  /** No depot that is admitted from now on may have a fact up to this time (I7). */
+  record SealRoster(long through) implements Change {}
+
   record OfferJoin(String depot, JoinOffer offer) implements Change {}
 
   /** A new depot, which takes no facts until it is admitted. */

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,18 +20,21 @@ import java.util.stream.Stream;
  * @param gaps the last few, oldest first
  * @param addedIn by tally node: the {@linkplain Deployment#reign reign} that added it, unless it is
  *     a founder or an older build did that
+ * @param rosterSealedThrough no further depot is admitted below this time (I7)
  */
 public record Membership(
     SortedSet<String> removed,
     SortedMap<String, Long> certifiedSince,
     List<VersionGap> gaps,
-    SortedMap<String, Long> addedIn) {
+    SortedMap<String, Long> addedIn,
+    long rosterSealedThrough) {
   public static final Membership NONE =
       new Membership(
           Collections.emptySortedSet(),
           Collections.emptySortedMap(),
           List.of(),
-          Collections.emptySortedMap());
+          Collections.emptySortedMap(),
+          Time.NEVER);
 
   private static final int GAPS_KEPT = 8;
 
@@ -41,25 +45,44 @@ public record Membership(
   Membership without(String node) {
     var gone = new TreeSet<>(removed);
     gone.add(node);
-    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince, gaps, addedIn);
+    return new Membership(
+        Collections.unmodifiableSortedSet(gone),
+        certifiedSince,
+        gaps,
+        addedIn,
+        rosterSealedThrough);
   }
 
   Membership revoking(String node, long issuedBefore) {
     var since = new TreeMap<>(certifiedSince);
     since.merge(node, issuedBefore, Math::max);
-    return new Membership(removed, Collections.unmodifiableSortedMap(since), gaps, addedIn);
+    return new Membership(
+        removed, Collections.unmodifiableSortedMap(since), gaps, addedIn, rosterSealedThrough);
   }
 
   Membership withGap(VersionGap gap) {
     Stream<VersionGap> kept = gaps.stream().skip(Math.max(0, gaps.size() + 1 - GAPS_KEPT));
     return new Membership(
-        removed, certifiedSince, Stream.concat(kept, Stream.of(gap)).toList(), addedIn);
+        removed,
+        certifiedSince,
+        Stream.concat(kept, Stream.of(gap)).toList(),
+        addedIn,
+        rosterSealedThrough);
   }
 
   Membership adding(String tally, long reign) {
     var more = new TreeMap<>(addedIn);
     more.put(tally, reign);
-    return new Membership(removed, certifiedSince, gaps, Collections.unmodifiableSortedMap(more));
+    return new Membership(
+        removed,
+        certifiedSince,
+        gaps,
+        Collections.unmodifiableSortedMap(more),
+        rosterSealedThrough);
+  }
+
+  Membership sealingRoster(long through) {
+    return new Membership(removed, certifiedSince, gaps, addedIn, through);
   }
 
   /** The reign that added a tally node, or 0 if that is not known. */
@@ -79,7 +102,9 @@ public record Membership(
 
   Membership withEachGap(UnaryOperator<VersionGap> change) {
     List<VersionGap> next = gaps.stream().map(change).toList();
-    return next.equals(gaps) ? this : new Membership(removed, certifiedSince, next, addedIn);
+    return next.equals(gaps)
+        ? this
+        : new Membership(removed, certifiedSince, next, addedIn, rosterSealedThrough);
   }
 
   /** Whether it may have had this gap, and dropped it for newer ones. */
@@ -90,9 +115,12 @@ public record Membership(
   public void write(Out out) {
     out.list(removed, (node, o) -> o.text(node));
     out.list(certifiedSince.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
-    if (!gaps.isEmpty() || !addedIn.isEmpty()) {
+    if (!gaps.isEmpty() || !addedIn.isEmpty() || rosterSealedThrough != Time.NEVER) {
       out.list(gaps, VersionGap::write);
       out.list(addedIn.entrySet(), (one, o) -> o.text(one.getKey()).fixed(one.getValue()));
+    }
+    if (rosterSealedThrough != Time.NEVER) {
+      out.signed(rosterSealedThrough);
     }
   }
 
@@ -107,6 +135,7 @@ public record Membership(
     for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
       addedIn.put(in.text(), in.fixed());
     }
-    return new Membership(removed, certifiedSince, gaps, addedIn);
+    return new Membership(
+        removed, certifiedSince, gaps, addedIn, in.hasMore() ? in.signed() : Time.NEVER);
   }
 }

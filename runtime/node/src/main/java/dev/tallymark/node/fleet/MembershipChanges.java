@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -53,6 +54,14 @@ final class MembershipChanges {
   static Transition narrowGap(Fleet fleet, VersionGap gap) {
     Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
     return Transition.changed(next.with(fleet.membership().narrowing(gap)));
+  }
+
+  static Transition sealRoster(Fleet fleet, long through) {
+    if (through == Time.FOR_EVER || through <= fleet.membership().rosterSealedThrough()) {
+      return Transition.unchanged(fleet, through != Time.FOR_EVER);
+    }
+    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
+    return Transition.changed(next.with(fleet.membership().sealingRoster(through)));
   }
 
   /** Like {@link #narrowGap}, it always takes a version. */

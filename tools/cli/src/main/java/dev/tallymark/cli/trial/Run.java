@@ -116,7 +116,8 @@ final class Run {
     var closes = new ArrayList<String>();
     for (Need.Part part : need.parts()) {
       List<String> depots =
-          cut.resolve(part.depots()) instanceof Depots.Named(var names)
+          part.depots() instanceof Depots.Named(var names)
+                  && names.stream().allMatch(cut.roster()::has)
               ? names
               : cut.roster().names();
       String behind =
