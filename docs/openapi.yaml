@@ -575,7 +575,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: handover, in: query, description: '`false` accepts that a reader may lose the open rows of which it is unclear what the table does to them. The `warnings` name those readers.', schema: {type: boolean}}
         - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
-        - {name: header, in: query, description: 'For a first line of symbols that does not name the columns: `absent` takes it for a row, and `unknown` refuses it. By default it is a row only with a tab between two values.', schema: {type: string, enum: [absent, unknown]}}
+        - {name: header, in: query, description: 'For a first line of symbols that does not name the columns: `absent` takes it for a row, and `unknown` refuses it. By default it is a row only with a tab between two values, or in a table of one column.', schema: {type: string, enum: [absent, unknown]}}
         - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true

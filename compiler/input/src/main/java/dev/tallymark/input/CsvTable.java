@@ -196,7 +196,7 @@ final class CsvTable implements RowReader {
 
   /** As a proxy's "Bad Gateway" is. */
   private boolean mayBePlainWords(String[] row) {
-    return hint == HeaderHint.BY_DELIMITER && Cells.filledWidth(row) == 1;
+    return hint == HeaderHint.BY_DELIMITER && fields.size() > 1 && Cells.filledWidth(row) == 1;
   }
 
   /** As "Depot code", "Depots" and "depotId" do, and "depot 7" does not. */

@@ -35,8 +35,7 @@ class TablesTest {
 
   @Test
   void punctuationInAValueStays() throws IOException {
-    assertThat(read(HeaderHint.SOUFFLES_FILE, "a, b\n5\" pipe\n\n", ROUTE))
-        .containsExactly("[a, b]", "[5\" pipe]");
+    assertThat(read("a, b\n5\" pipe\n\n", ROUTE)).containsExactly("[a, b]", "[5\" pipe]");
     assertThat(read("[a];b\tc,d\n", ROUTE, DEPOT)).containsExactly("[[a];b, c,d]");
   }
 
@@ -81,15 +80,14 @@ class TablesTest {
     assertThat(read(HeaderHint.ABSENT, "R0, d0\nR1, d1\n", ROUTE, DEPOT))
         .containsExactly("[R0, d0]", "[R1, d1]");
     assertThat(read(HeaderHint.UNKNOWN, "R0\t7\n", ROUTE, STOPS)).containsExactly("[R0, 7]");
-    assertThat(read(HeaderHint.ABSENT, "Route A\nRoute B\n", ROUTE)).hasSize(2);
+    assertThat(read("Route A\nRoute B\n", ROUTE)).hasSize(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Bad Gateway", "502 Bad Gateway\n", "upstream error\nretry later\n"})
   void plainWordsAreNoRowUnlessTheUserSaysSo(String text) throws IOException {
-    refuses(text, "line 1 may be a header or a row.*", ROUTE);
     refuses(text, "line 1 may be a header or a row.*", ROUTE, STOPS);
-    assertThat(read(HeaderHint.ABSENT, text, ROUTE)).isNotEmpty();
+    assertThat(read(HeaderHint.ABSENT, text, ROUTE, STOPS)).isNotEmpty();
   }
 
   @Test

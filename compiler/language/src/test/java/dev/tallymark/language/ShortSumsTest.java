@@ -29,9 +29,6 @@ class ShortSumsTest {
   @ValueSource(
       strings = {
         "9 < sum m : { sale{shop: d, pence: m}, region(d, g) }",
-        "9 < sum m : { sale{item: i, shop: d, pence: m}, region(d, g) }",
-        "9 < sum 250 : { sale{item: i, shop: d}, region(d, g) }",
-        "9 < sum 250 : { sale{item: i, shop: d}, region(d, _) }",
         "9.0 < mean m : { sale(_, d, _, m), region(d, g) }",
         "9 < sum 2 * m : { sale{shop: d, pence: m}, region(d, g) }",
         "9 < sum n : { sale{shop: d, pence: m}, region(d, g), n = 2 * m }",
@@ -71,11 +68,14 @@ class ShortSumsTest {
       strings = {
         "9 < sum m : { sale{pence: m} }",
         "9 < sum m : { sale{shop: d, pence: m}, !region(d, g) }",
+        "9 < sum m : { sale{item: i, shop: d, pence: m}, region(d, g) }",
         "9 < sum m : { sale{item: i, shop: d, at: t, pence: m}, t < 1d, region(d, _) }",
         "9 < sum m : { sale(i, d, t, m), i != \"a\", region(d, _) }",
         "9 < sum m : { sale{shop: d, pence: m, item: _item, at: _at}, region(d, g) }",
         "9 < sum m : { tariff(i, m), region(i, g) }",
         "9 < sum 250 : { sale{shop: g} }",
+        "9 < sum 250 : { sale{item: i, shop: d}, region(d, g) }",
+        "9 < sum 250 : { sale{item: i, shop: d}, region(d, _) }",
         "9 < sum 250 : { sale(i, d, t, m), region(d, _) }",
         "9 < sum 250 : { tariff(d, 1), region(d, g) }",
         "9 < count : { sale{shop: d}, region(d, g) }",

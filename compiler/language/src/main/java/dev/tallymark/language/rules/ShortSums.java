@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
@@ -9,6 +10,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,12 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds each {@code sum} and {@code mean} that takes equal values of different rows for one. In a
- * body with several atoms, {@code _} tells no rows apart. So an atom that leaves a column out makes
- * two sales at one price count once. Schemas declare no keys, so no other column can stand in.
+ * body with several atoms, {@code _} tells no rows apart. So an atom that leaves a column out must
+ * say what does, or two sales at one price count once.
  */
 public final class ShortSums {
   private final Aggregate sum;
@@ -34,8 +37,13 @@ public final class ShortSums {
   /** For each variable, the terms that the body says it equals. */
   private final Map<Term, List<Term>> equals = new HashMap<>();
 
+  private final Map<Variable, Integer> uses = new HashMap<>();
+
   private ShortSums(Aggregate sum) {
     this.sum = sum;
+    Stream.concat(sum.target().stream(), sum.body().stream().flatMap(ShortSums::terms))
+        .flatMap(ShortSums::variables)
+        .forEach(variable -> uses.merge(variable, 1, Integer::sum));
     for (Literal literal : sum.body()) {
       if (literal instanceof Atom atom) {
         atoms.add(atom);
@@ -89,7 +97,25 @@ public final class ShortSums {
     boolean tablesAreLookedUp = !atoms.stream().allMatch(atom -> isTable(atom, program));
     return leavingOut.stream()
         .filter(atom -> givers.contains(atom) || !(tablesAreLookedUp && isTable(atom, program)))
+        .filter(atom -> !namesItsRows(atom, program))
         .findFirst();
+  }
+
+  /**
+   * Schemas declare no keys. But a variable with no other use is there only to tell rows apart. A
+   * time or an owner cannot do that, since a batch of facts shares them.
+   */
+  private boolean namesItsRows(Atom atom, Program program) {
+    List<Column> columns = program.relation(atom.relation()).columns();
+    return IntStream.range(0, columns.size())
+        .filter(
+            i -> columns.get(i).type() != Type.TIME && columns.get(i).role() != Column.Role.OWNER)
+        .mapToObj(atom.arguments()::get)
+        .anyMatch(
+            term ->
+                term instanceof Variable own
+                    && sum.over().contains(own)
+                    && uses.getOrDefault(own, 0) == 1);
   }
 
   private static boolean isTable(Atom atom, Program program) {
@@ -107,7 +133,7 @@ public final class ShortSums {
             "two rows with equal values count as one")
         .note("`_` counts as a variable in a body with one atom, and not in a body with several")
         .help(
-            ("to count every row, give each column a variable: `%s`. To"
+            ("to count every row, give a variable to the columns that tell rows apart: `%s`. To"
                     + " count equal values once, derive them first, by `%s :- ...` with this"
                     + " body, and take the `%s` over `{ %s }`")
                 .formatted(withEveryColumn(blamed, program), once, word, once));
@@ -179,6 +205,16 @@ public final class ShortSums {
     return atoms
         .flatMap(atom -> atom.arguments().stream())
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static Stream<? extends Term> terms(Literal literal) {
+    return switch (literal) {
+      case Atom atom -> atom.arguments().stream();
+      case Literal.Comparison test -> Stream.of(test.left(), test.right());
+      case Literal.Range range ->
+          Stream.concat(Stream.of(range.value(), range.from(), range.to()), range.step().stream());
+      case Literal.Point point -> point.outer().stream();
+    };
   }
 
   private static Stream<Variable> variables(Term term) {
