@@ -8,9 +8,6 @@ Second, model-written readings found these weaker than at ef2f88da. Each still n
 | `Tenure.forRow` | whatever edge of a window the product chooses |
 | `VersionModels` | any clock for an output of tables alone |
 | `PassedOverTest` | refused changes. Its model also copies the product's rule of counting |
-| `NewVersions` | two refusals, by their message alone |
-| `Judge` | a reader that a table suspends, by the product's own look-back |
-| `RandomQuestionsTest` | up to 5% of its seeds check a refusal in place of answers |
 | `SlidingWindowStampsTest` | two cases now expect the new version's rows, so they no longer show that the old one delivers what it holds |
 | the mutant of a reused flow | the seeds miss it, and only its own test catches it |
 

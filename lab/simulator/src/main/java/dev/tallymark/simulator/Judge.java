@@ -2,8 +2,12 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -121,15 +125,34 @@ final class Judge {
     suspensions++;
   }
 
+  /**
+   * The stored look-back is not taken on trust. Unless it may have been suspended already, its
+   * plain text must need missing facts even with the table's rows written in it.
+   */
   private boolean wasStrandedByATable() {
+    boolean mayHaveStopped =
+        cluster.world().now() >= maySuspendFrom || hasForeignPlan || mayHaveLostAnswers();
     return cluster.fleets().values().stream()
         .flatMap(Fleet::restartable)
         .filter(run -> run.origin() == program.origin() && run.isStranded())
-        .mapToLong(run -> run.options().lookBack().orElseThrow().earliest())
+        .mapToLong(
+            run ->
+                mayHaveStopped
+                    ? run.options().lookBack().orElseThrow().earliest()
+                    : firstReadWithRows(run))
         .anyMatch(
             since ->
                 !cluster.newestFleet().retention().hasAllSince(since)
                     || cluster.readsWrittenOffFacts(program.origin(), since));
+  }
+
+  private long firstReadWithRows(Deployment run) {
+    Program rules = RuleShapes.of(run).withRows(models.of(run.tenure().version()).statics());
+    var start = new StartPoint(run.startPoint().start(), run.startPoint().since());
+    return QuestionPlan.ofProbe(rules, new Layout.OneProcess(), start, Time.NEVER)
+        .value()
+        .map(plan -> plan.compiled().lookBack().earliest())
+        .orElse(Time.NEVER);
   }
 
   long suspensions() {
@@ -146,7 +169,7 @@ final class Judge {
   }
 
   /** Whether it lost its answers after a write-off, and some run has gone on from just then. */
-  private boolean wasRebuiltAfter(long through) {
+  boolean wasRebuiltAfter(long through) {
     return mayHaveLostAnswers()
         && cluster.fleets().values().stream()
             .flatMap(Fleet::restartable)

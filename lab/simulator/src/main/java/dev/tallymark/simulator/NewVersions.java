@@ -39,6 +39,8 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
+  private static final Pattern FORGOTTEN =
+      Pattern.compile("gave up to (-?\\d+), but those answers");
   private static final int TRIES = 20;
 
   /** The names of the programs whose windows begin long and are always shortened. */
@@ -54,6 +56,7 @@ final class NewVersions {
   private final Workload workload;
   private final Operator operator;
   private final Shape shape;
+  private final List<Judge> judges;
   private final Consumer<String> tell;
   private final boolean replacing;
   private final Map<String, Long> counts = new TreeMap<>();
@@ -64,7 +67,9 @@ final class NewVersions {
       Workload workload,
       Operator operator,
       Shape shape,
+      List<Judge> judges,
       Consumer<String> tell) {
+    this.judges = judges;
     dice = new Dice(new SplittableRandom(seed ^ 0x7E25105));
     this.cluster = cluster;
     this.workload = workload;
@@ -193,6 +198,14 @@ final class NewVersions {
     // A random change may leave a row with no fact in doubt. Other tests judge ordinary changes.
     if (reason.contains("nothing tells which were moved")
         || reason.contains("a wait whose end the tables do not tell")) {
+      return cluster.fleets().values().stream()
+          .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+          .anyMatch(program -> RuleShapes.of(program).mayAnswerWithNoFact());
+    }
+    Matcher forgotten = FORGOTTEN.matcher(reason);
+    if (forgotten.find()
+        && judgesOf(name)
+            .anyMatch(judge -> judge.wasRebuiltAfter(Long.parseLong(forgotten.group(1))))) {
       return true;
     }
     Matcher lost = WRITTEN_OFF.matcher(reason);
@@ -211,6 +224,10 @@ final class NewVersions {
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+  }
+
+  private Stream<Judge> judgesOf(String name) {
+    return judges.stream().filter(judge -> judge.program().name().equals(name));
   }
 
   /** A little before or after the time that the scripts will have reached, or none. */

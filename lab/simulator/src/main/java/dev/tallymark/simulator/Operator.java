@@ -153,7 +153,8 @@ final class Operator {
         .allMatch(
             one -> {
               long since = compiled.map(it -> it.lookBack().earliest()).orElse(one.since());
-              return !fleet.retention().hasAllSince(since)
+              return one.isStranded()
+                  || !fleet.retention().hasAllSince(since)
                   || cluster.readsWrittenOffFacts(one.origin(), since, fleet);
             });
   }

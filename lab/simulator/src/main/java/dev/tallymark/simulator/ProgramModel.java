@@ -129,6 +129,10 @@ final class ProgramModel {
     return oracle.derivations(Revisions.forOracle(version.schemaRevision(), known), horizon);
   }
 
+  Map<String, List<List<Object>>> statics() {
+    return statics;
+  }
+
   List<String> outputs() {
     return oracle.outputs();
   }

@@ -100,7 +100,7 @@ public final class Simulation {
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
-    versions = new NewVersions(seed, cluster, workload, operator, shape, this::tell);
+    versions = new NewVersions(seed, cluster, workload, operator, shape, judges, this::tell);
   }
 
   /**

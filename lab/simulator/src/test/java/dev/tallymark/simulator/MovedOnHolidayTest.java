@@ -7,8 +7,6 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +32,7 @@ class MovedOnHolidayTest {
   @Test
   void aReplacementDoesNotEndTheOldLane() {
     assertThat(admin.replace(admin.now("missing"), MISSING.replace("24h", "25h"), 500 * HOUR))
-        .isEqualTo(new ReplaceOutcome.SwitchedOff(List.of("d001")));
+        .isEqualTo(Reviser.done(500 * HOUR, "missing"));
 
     expectItGoesOn();
   }

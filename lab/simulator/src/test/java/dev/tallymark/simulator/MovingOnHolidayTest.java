@@ -35,7 +35,6 @@ class MovingOnHolidayTest {
   }
 
   @Test
-  @KnownBug("the progress during the holiday")
   void soDoesOneThatIsStillCatchingUp() {
     Runnable mend =
         fleet

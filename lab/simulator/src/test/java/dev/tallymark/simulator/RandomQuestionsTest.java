@@ -69,7 +69,6 @@ class RandomQuestionsTest {
   void askGivesTheAnswersThatAProgressCovers() {
     forEachSeed(Trial::ask);
     assertThat(outcomes.get("answers")).isGreaterThan((int) SEEDS / 2);
-    assertThat(outcomes.getOrDefault("short sums", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
   }
 
   /** The bounds that end this program once made the compiler refuse its tick. */
@@ -177,15 +176,19 @@ class RandomQuestionsTest {
 
     void ask() {
       var source = new Source("p.dl", subject.program());
+      Optional<Deployment> stored = Optional.empty();
       if (!ShortSums.in(Language.check(fleet.schema(), source).orElseThrow()).isEmpty()) {
         assertThatThrownBy(
                 () -> fleet.start(source.text(), Optional.of(startPoint), OptionalLong.empty()))
             .hasMessageContaining("uncounted-wildcard");
-        outcomes.merge("short sums", 1, Integer::sum);
-        return;
+        // Rules that run already can still be asked, as `programs compare` does.
+        stored = Optional.of(fleet.deploy("stored", subject.program(), startPoint));
       }
-      Ask ask = fleet.start(subject.program(), Optional.of(startPoint), OptionalLong.empty());
+      var options =
+          new Ask.Options(stored.map(Deployment::name), Optional.empty(), Optional.empty());
+      var ask = new Ask(fleet, source, Optional.of(startPoint), OptionalLong.empty(), options);
       Set<List<Object>> asked = fleet.finish(ask);
+      stored.ifPresent(program -> fleet.catalog.apply(new Change.RemoveProgram(program.origin())));
       assertThat(fleet.catalog.fleet().programs()).isEmpty();
       assertThat(model(Event.facts(played))).containsAll(asked);
 

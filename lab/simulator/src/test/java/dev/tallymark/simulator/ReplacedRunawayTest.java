@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A program that forgot to join on the parcel is suspended, and its author mends it. */
 class ReplacedRunawayTest {
@@ -54,9 +56,9 @@ class ReplacedRunawayTest {
     assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
   }
 
-  @Test
-  @KnownBug("the mended version's progress")
-  void narrowerRulesCureOneThatHasAnsweredPastItsProgress() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHasAnsweredPastItsProgressIsCuredOnceItsAuthorGivesThatTimeUp(boolean triesHandover) {
     Deployment program = ann.deploy("p", PAIRS.formatted("q", "q", ""));
     fleet.scan("P1", "d000", HOUR, "arrive");
     fleet.close(2 * HOUR, "d000", "d001");
@@ -67,8 +69,21 @@ class ReplacedRunawayTest {
     fleet.world.run(20_000);
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
-    assertThat(ann.replace(program, PAIRS.formatted("p", "p", ""), 3 * HOUR))
-        .isEqualTo(Reviser.done(3 * HOUR, "p"));
+    String mended = PAIRS.formatted("p", "p", "");
+    if (triesHandover) {
+      assertThat(((ReplaceOutcome.Done) ann.replace(program, mended, 3 * HOUR)).warnings())
+          .singleElement()
+          .asString()
+          .contains("`handover=false`");
+      fleet.world.run(20_000);
+      assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(2 * HOUR);
+    }
+    ReplaceOutcome outcome = ann.replaceWithoutHandover(program, mended, OptionalLong.of(3 * HOUR));
+    assertThat(outcome).isEqualTo(Reviser.done(3 * HOUR, "p"));
+    assertThat(((ReplaceOutcome.Done) outcome).warnings())
+        .singleElement()
+        .asString()
+        .contains("after " + 2 * HOUR, "up to " + 3 * HOUR);
     fleet.scan("P7", "d001", 4 * HOUR, "depart");
     fleet.close(20 * HOUR, "d000", "d001");
     fleet.world.run(20_000);

@@ -134,9 +134,14 @@ record Reviser(ScriptedFleet fleet, String node) {
   }
 
   private ReplaceOutcome putRegion(String region, OptionalLong from) {
+    return putRow("region", List.of("d000", region), from, true);
+  }
+
+  /** A table of one row. */
+  ReplaceOutcome putRow(String relation, List<Object> row, OptionalLong from, boolean handover) {
     var outcome = new ArrayList<ReplaceOutcome>();
-    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", region))));
-    var request = new NewTable(rows, from, "admin", 0, false);
+    var rows = StaticTable.Rows.of(relation, List.of(Values.encode(row)));
+    var request = new NewTable(rows, from, "admin", 0, false, handover);
     fleet
         .tally(node)
         .call(tally -> tally.replacements().replace(fleet.catalogOf(node), request, outcome::add));

@@ -13,6 +13,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,37 @@ class StalledProgramBoundTest {
 
     assertThat(ann.replace(program, DEPARTED, stamp - 1)).isEqualTo(Reviser.tooLate("p", stamp));
     assertThat(ann.replace(program, DEPARTED, stamp)).isEqualTo(Reviser.done(stamp, "p"));
+  }
+
+  @Test
+  void aFactThatIsDatedFarAheadDoesNotBarIt() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", DEPARTED);
+    fleet.scan("wrong year", "d000", 900_000 * HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.settle();
+    suspendByRestarts(fleet, program, Machine::crash);
+
+    assertThat(new Reviser(fleet, "t0").replace(program, DEPARTED + " // again"))
+        .isEqualTo(Reviser.done(2 * HOUR, "p"));
+  }
+
+  @Test
+  void norDoesAWriteOffAfterAPowerCutIfTheOldRulesAreGivenUp() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", hits("arrive"));
+    fleet.scan("A", "d001", 5 * HOUR, "depart");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.world.run(15_000);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(30_000);
+    suspendByRestarts(fleet, program, Machine::powerCut);
+
+    assertThat(
+            new Reviser(fleet, "t0")
+                .replaceWithoutHandover(program, hits("depart"), OptionalLong.of(9 * HOUR)))
+        .isEqualTo(Reviser.done(9 * HOUR, "p"));
   }
 
   /** The second restart finds disks that have not gone back since the first. */

@@ -96,7 +96,9 @@ final class Forms {
       case Change.ResumeProgram c ->
           writeCompiled(c.compiled(), out.octet(61).natural(c.id()).natural(c.quotas()));
       case Change.SetPriority c ->
-          writeCompiled(c.compiled(), c.priority().write(out.octet(62).natural(c.id())));
+          writeCompiled(
+              c.compiled(),
+              c.priority().write(out.octet(c.keepsMoves() ? 162 : 62).natural(c.id())));
       case Change.ReplanProgram c -> c.compiled().write(out.octet(60).natural(c.id()));
       case Change.EndPreviousRun c -> out.octet(51).natural(c.id());
       case Change.FenceAnswers c ->
@@ -104,7 +106,7 @@ final class Forms {
               .signed(c.limit());
       case Change.LiftFence c -> out.octet(101).fixed(c.token());
       case Change.ScheduleRuns c -> {
-        out.octet(102)
+        out.octet(c.keepsMoves() ? 202 : 102)
             .list(c.fence().stream().toList(), AnswerFence::write)
             .list(c.table().stream().toList(), StaticTable::write)
             .list(c.schedules(), (one, o) -> one.draft().write(o.natural(one.basis())));
@@ -222,7 +224,7 @@ final class Forms {
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
       case 70 -> new Change.ReportOldCopy(in.text(), LogPoint.read(in));
       case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
-      case 50 -> new Change.SetPriority(in.natural(), Lane.read(in));
+      case 50 -> new Change.SetPriority(in.natural(), Lane.read(in), Optional.empty(), false);
       case 72 -> new Change.CloseAhead(in.text(), ClosedAhead.read(in));
       case 73 -> new Change.Admit(in.text(), in.signed(), in.text());
       case 74 -> new Change.WriteOffSite(in.text(), in.text(), in.text());
@@ -247,15 +249,12 @@ final class Forms {
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
-      case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
+      case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in), false);
+      case 162 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
       case 100 -> new Change.FenceAnswers(in.fixed(), in.text(), readIds(in), in.signed());
       case 101 -> new Change.LiftFence(in.fixed());
-      case 102 ->
-          new Change.ScheduleRuns(
-              in.list(AnswerFence::read).stream().findFirst(),
-              in.list(StaticTable::read).stream().findFirst(),
-              in.list(_ -> new Change.Schedule(in.natural(), Deployment.read(in))),
-              readIds(in));
+      case 102 -> readSchedule(in, false);
+      case 202 -> readSchedule(in, true);
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
       case 121 -> new Change.SkipVersions(in.natural());
@@ -350,5 +349,14 @@ final class Forms {
 
   private static OptionalLong readOptional(In in) {
     return in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
+  }
+
+  private static Change readSchedule(In in, boolean keepsMoves) {
+    return new Change.ScheduleRuns(
+        in.list(AnswerFence::read).stream().findFirst(),
+        in.list(StaticTable::read).stream().findFirst(),
+        in.list(_ -> new Change.Schedule(in.natural(), Deployment.read(in))),
+        readIds(in),
+        keepsMoves);
   }
 }

@@ -191,7 +191,8 @@ final class RestartRecovery {
    * empty while that is not known, and asking again may then help.
    *
    * @param bearable if all that the program could have given is no later than this, it need not
-   *     have given it again. So a stalled one can be replaced.
+   *     have given it again. So a stalled one can be replaced. For ever says that the old rules are
+   *     given up, and then only the progress of a suspended one needs a bound.
    */
   OptionalLong unknownHighWater(Deployment program, long bearable) {
     if (program.origin() > lastDoubtfulOrigin || regained.contains(program.origin())) {
@@ -214,8 +215,13 @@ final class RestartRecovery {
       latest = latestDerivedAgain(program, known.closes());
     }
     // The disk's word comes last, since a rollback that includes its witness would go unseen.
-    if (latest == Time.FOR_EVER && suspended && intactLogs.haveAllOf(program)) {
-      latest = Math.max(newest, answers.highWater(program));
+    if (suspended
+        && latest > Math.max(bearable, known.closes().horizon())
+        && intactLogs.haveAllOf(program)) {
+      latest = Math.max(known.closes().horizon(), answers.highWater(program));
+    }
+    if (suspended && latest == Time.FOR_EVER && bearable == Time.FOR_EVER) {
+      latest = Math.max(newest, target(program, known.closes()));
     }
     if (latest == Time.FOR_EVER) {
       return OptionalLong.empty();

@@ -1,23 +1,46 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 
 /**
  * The least and the greatest number in a column of one table, which goes by the name that a run has
  * for it.
  */
 public record ColumnRange(String table, int column, long least, long greatest) {
-  /** Comparisons that hold wherever the literal does. */
-  Stream<Literal> impliedBy(Literal literal) {
-    return literal instanceof Literal.Atom atom
-            && atom.relation().equals(table)
-            && atom.arguments().get(column) instanceof Term.Variable value
-        ? Stream.of(ImpliedBounds.atLeast(value, least), ImpliedBounds.atMost(value, greatest))
-        : Stream.empty();
+  /**
+   * The program, with each of these tables derived by a rule that states its ranges. It is never
+   * run.
+   */
+  static Program statedIn(Program program, List<ColumnRange> ranges) {
+    var relations = new LinkedHashMap<>(program.relations());
+    var rules = new ArrayList<>(program.rules());
+    for (Relation table : program.relations().values()) {
+      String name = table.name();
+      List<ColumnRange> own = ranges.stream().filter(one -> one.table.equals(name)).toList();
+      if (!own.isEmpty() && table.kind() instanceof Relation.Static) {
+        String rows = "rows/" + name;
+        relations.put(rows, new Relation(rows, table.columns(), table.kind(), table.span()));
+        relations.put(
+            name, new Relation(name, table.columns(), new Relation.Derived(), table.span()));
+        Rule copy = ScopedProgram.copy(table, rows);
+        var body = new ArrayList<>(copy.body());
+        for (ColumnRange range : own) {
+          Term value = copy.head().arguments().get(range.column);
+          body.add(ImpliedBounds.atLeast(value, range.least));
+          body.add(ImpliedBounds.atMost(value, range.greatest));
+        }
+        rules.add(new Rule(copy.head(), body, copy.span()));
+      }
+    }
+    return new Program(program.schema(), relations, rules, program.outputs());
   }
 
   void write(Out out) {

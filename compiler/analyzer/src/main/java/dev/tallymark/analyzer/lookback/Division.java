@@ -127,6 +127,18 @@ public record Division(
     return new Division(clocks, factlessUntil, previousUntil, olderUntil, kept);
   }
 
+  /**
+   * For a change at a time. Earlier versions give nothing after {@code progress}, even before it.
+   */
+  public static Division skipping(long progress, long at) {
+    return new Division(NONE.clocks, Time.NEVER, at, progress);
+  }
+
+  /** For ever, unless no version owes the answers between this time and the change. */
+  public long skipsFrom() {
+    return previousUntil == Time.NEVER ? Time.FOR_EVER : olderUntil;
+  }
+
   public boolean givesUpEarlier() {
     return olderUntil != Time.FOR_EVER;
   }

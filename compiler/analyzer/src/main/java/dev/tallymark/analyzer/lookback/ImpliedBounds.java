@@ -21,16 +21,27 @@ final class ImpliedBounds {
 
   private final Needs needs;
   private final List<Literal> literals;
+  private final boolean isThorough;
   private @Nullable Function<Linear, List<Linear>> above;
 
   ImpliedBounds(Needs needs, List<Literal> literals) {
+    this(needs, literals, false);
+  }
+
+  /** No literals yet. It also bounds {@link NonlinearTerms}, which takes more work. */
+  static ImpliedBounds thorough(Needs needs) {
+    return new ImpliedBounds(needs, List.of(), true);
+  }
+
+  private ImpliedBounds(Needs needs, List<Literal> literals, boolean isThorough) {
+    this.isThorough = isThorough;
     this.needs = needs;
     this.literals = literals;
   }
 
   ImpliedBounds and(List<? extends Literal> more) {
     return new ImpliedBounds(
-        needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList());
+        needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList(), isThorough);
   }
 
   /** With each term at or above its bound as well. */
@@ -93,10 +104,11 @@ final class ImpliedBounds {
 
   private LongStream constantsAbove(Linear term) {
     if (above == null) {
-      above = needs.upperBounds(literals);
+      ImpliedBounds all = isThorough ? and(NonlinearTerms.boundsIn(literals, needs)) : this;
+      above = needs.upperBounds(all.literals);
       List<Literal> dividends = boundsOfDividends();
       if (!dividends.isEmpty()) {
-        above = needs.upperBounds(and(dividends).literals);
+        above = needs.upperBounds(all.and(dividends).literals);
       }
     }
     return above.apply(term).stream().filter(Linear::isConstant).mapToLong(Linear::constant);

@@ -41,7 +41,10 @@ final class LookBackAnalysis {
   private final Needs needs;
   private final Dependencies dependencies;
   private final long start;
-  private final List<ColumnRange> ranges;
+
+  /** For bounds alone, since a point waits as it does whatever the tables hold. */
+  private final ImpliedBounds ofTables;
+
   private final Map<String, RequestedRows> requested = new HashMap<>();
   private final Map<Rule, LowerBounds> candidates = new IdentityHashMap<>();
   private final Map<Literal.Atom, Long> inputAtoms = new LinkedHashMap<>();
@@ -53,7 +56,10 @@ final class LookBackAnalysis {
   private int work;
 
   private LookBackAnalysis(Program program, Needs needs, long start, List<ColumnRange> ranges) {
-    this.ranges = ranges;
+    ofTables =
+        ranges.isEmpty()
+            ? new ImpliedBounds(needs, List.of())
+            : ImpliedBounds.thorough(Needs.of(ColumnRange.statedIn(program, ranges)));
     this.program = program;
     this.needs = needs;
     this.start = start;
@@ -123,13 +129,9 @@ final class LookBackAnalysis {
 
   private void derive(Rule rule, Request request) {
     List<Literal> changing = rule.body().stream().filter(l -> !needs.timeless(l)).toList();
-    List<Literal> ofTables =
-        ranges.stream().flatMap(range -> rule.body().stream().flatMap(range::impliedBy)).toList();
-    ImpliedBounds premises =
-        new ImpliedBounds(needs, rule.body())
-            .and(ofTables)
-            .and(rule.head().arguments(), request.bounds());
-    var windows = new RuleWindows(needs, rule);
+    ImpliedBounds body = ofTables.and(rule.body());
+    ImpliedBounds premises = body.and(rule.head().arguments(), request.bounds());
+    var windows = new RuleWindows(needs, rule, body);
     LowerBounds before = candidates.get(rule);
     if (request.onlyNew()) {
       for (Literal subgoal : changing) {

@@ -14,13 +14,17 @@ final class RuleWindows {
   record Read(Literal.Atom atom, LowerBounds bounds) {}
 
   private final Needs needs;
-  private final Rule rule;
+  private final ImpliedBounds body;
   private final List<Literal.Point> points;
   private final List<Variable> variables;
 
   RuleWindows(Needs needs, Rule rule) {
+    this(needs, rule, new ImpliedBounds(needs, rule.body()));
+  }
+
+  RuleWindows(Needs needs, Rule rule, ImpliedBounds body) {
     this.needs = needs;
-    this.rule = rule;
+    this.body = body;
     points =
         rule.body().stream()
             .filter(literal -> literal instanceof Literal.Point && !needs.timeless(literal))
@@ -45,7 +49,7 @@ final class RuleWindows {
 
   /** All that the points read for the candidates whose {@link #variables} are within the bounds. */
   List<Read> reads(LowerBounds candidates) {
-    ImpliedBounds premises = new ImpliedBounds(needs, rule.body()).and(variables, candidates);
+    ImpliedBounds premises = body.and(variables, candidates);
     var reads = new ArrayList<Read>();
     points.forEach(point -> collect(point, premises, reads));
     return reads;

@@ -104,14 +104,12 @@ final class PriorityCalls {
                 () -> move(session, lane, false)));
   }
 
-  /**
-   * The runs for which no other would answer until they have caught up: those of earlier versions,
-   * and one that goes back to the lane that still answers for it.
-   */
+  /** The runs for which no other would answer, since they go back to the lane that does so now. */
   private static List<Deployment> uncoveredRuns(Deployment program, Lane lane) {
-    boolean goesBack = program.previousRun().filter(run -> run.priority() == lane).isPresent();
-    return program.versionRuns().stream()
-        .filter(run -> run.priority() != lane && (goesBack || run.id() != program.id()))
+    return program
+        .restartable()
+        .filter(run -> run.previousRun().filter(old -> old.priority() == lane).isPresent())
+        .map(Deployment::currentRun)
         .toList();
   }
 

@@ -61,7 +61,7 @@ final class ReplaceProblems {
                   .formatted(String.join(" or ", nodes)));
       case ReplaceOutcome.Unsure _ ->
           throw Problem.unavailable(
-              "a tally node has restarted or was removed, so it is not yet known how far subscribers had come. Every depot must be heard, and the programs must work through what the depots hold, so a suspended one may have to be resumed or deleted. Nothing was changed");
+              "a tally node has restarted or was removed, so it is not yet known how far subscribers had come. Every depot must be heard, and the programs must work through what the depots hold, so a suspended one may need `handover=false`. Nothing was changed");
       case ReplaceOutcome.TooFewDepots _ ->
           throw Problem.unavailable(
               "half of the open depots must take note of the change, and fewer replied. Nothing was changed");

@@ -127,6 +127,9 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
       ObjLongConsumer<Deployment> check,
       String adviceOnExpiry,
       Runnable then) {
+    if (runs.stream().anyMatch(Deployment::isStranded)) {
+      throw new Problem(422, "It cannot be evaluated afresh: " + Deployment.WHY_STRANDED + ".");
+    }
     if (runs.size() < 2) {
       then.run();
       return;

@@ -447,7 +447,9 @@ public final class AnswerLane {
   }
 
   private void suspend(ProgramRun run, Suspended one) {
-    if (run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
+    Deployment program = run.program();
+    String resumable = program.isStranded() ? "" : fleet.retention().resumable(program.since());
+    if (run.stop(one.reason() + resumable)) {
       whenSuspended.accept(one);
       if (run.speaksForProgram()) {
         run.log().setSuspended(run.stopped());

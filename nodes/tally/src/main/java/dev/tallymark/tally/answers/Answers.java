@@ -213,6 +213,8 @@ public final class Answers {
   public List<Long> caughtUpInNewLanes(boolean mayDepotsBeOff) {
     boolean isWhole = !moving.isEmpty() && !mayDepotsBeOff && areWhole();
     return moving.values().stream()
+        .flatMap(Deployment::restartable)
+        .filter(run -> run.previousRun().isPresent())
         .filter(
             program ->
                 in(program.priority())
@@ -374,8 +376,10 @@ public final class Answers {
     if (runs.size() > 1) {
       inTransition.put(program.origin(), program);
     }
-    program.previousRun().ifPresent(run -> in(run.priority()).attachPrevious(run, log));
-    if (program.previousRun().isPresent()) {
+    List<Deployment> previous =
+        program.restartable().flatMap(run -> run.previousRun().stream()).toList();
+    previous.forEach(run -> in(run.priority()).attachPrevious(run, log));
+    if (!previous.isEmpty()) {
       moving.put(program.origin(), program);
     }
   }

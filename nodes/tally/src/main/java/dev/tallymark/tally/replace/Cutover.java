@@ -415,6 +415,12 @@ final class Cutover {
                       .orElseThrow();
               bearable = latestToChoose(progress);
               poll(fence, vote, BOUNDS_POLL_MILLIS, then);
+            } else if (fence.isEmpty()
+                && !revision.handover()
+                && bearable != Time.FOR_EVER
+                && programs.stream().anyMatch(it -> context.answers.suspended(it).isPresent())) {
+              bearable = Time.FOR_EVER;
+              poll(fence, vote, BOUNDS_POLL_MILLIS, then);
             } else {
               finish(new ReplaceOutcome.Unsure());
             }
@@ -511,12 +517,9 @@ final class Cutover {
     if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _, _))) {
       return new Outlook(verdict, List.of());
     }
-    // A run that has yet to catch up in a new lane loses the one that answers for it.
-    Deployment program = subject.program();
-    long moving = program.previousRun().isPresent() ? program.id() : Deployment.NO_ID;
     List<Debt> debts =
         draft.versionRuns().stream()
-            .filter(run -> run.id() == Deployment.NO_ID || run.id() == moving)
+            .filter(run -> run.id() == Deployment.NO_ID)
             .map(run -> Debt.of(Planned.of(run, context.genesis).plan(), run.since()))
             .toList();
     return new Outlook(

@@ -165,7 +165,6 @@ public final class EndlessRuns {
     Fleet fleet = catalog.current();
     if (!(fleet.programs().get(run.name()) instanceof Deployment program)
         || !program.earlierRuns().contains(run)
-        || program.previousRun().isPresent()
         || MissingFacts.ofRun(fleet, run.origin(), firstRead).isPresent()) {
       finish(run);
       return;

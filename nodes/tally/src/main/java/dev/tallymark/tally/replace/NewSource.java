@@ -71,6 +71,7 @@ public record NewSource(
             && program.schemaRevision() == schemaRevision
             && program.options().localWork() == localWork
             && at.orElse(since) == since
+            && !program.isStranded()
             && (handover || hasNothingToGiveUp(program));
     return same ? Optional.of(new ReplaceOutcome.Done(since, List.of(name))) : Optional.empty();
   }
@@ -81,7 +82,7 @@ public record NewSource(
    */
   private static boolean hasNothingToGiveUp(Deployment program) {
     long lastMade = program.history().getLast().madeAt();
-    return (outlasting(program, Time.FOR_EVER).isEmpty()
+    return (program.earlierRuns().isEmpty()
             && program.runs().allMatch(run -> run.startPoint().scope().embedded().isEmpty()))
         || program.history().reversed().stream()
             .filter(version -> version.cause().isReplacement())
@@ -163,10 +164,40 @@ public record NewSource(
             || !subject.healthy().containsAll(outlasting(program, time)))) {
       verdict = planWith(next.withDivision(Division.givingUp(covered)), subject, fleet, planner);
     }
+    if (!handover && covered < time && !canReach(verdict, subject)) {
+      return warnOfGap(
+          planWith(next.withDivision(Division.skipping(covered, time)), subject, fleet, planner),
+          covered,
+          time);
+    }
     return subject.healthy().size() < program.versionRuns().size()
             && verdict instanceof RunPlanner.Draft draft
-        ? warnOfOldRules(draft, covered)
+        ? warnOfOldRules(draft)
         : verdict;
+  }
+
+  /** Whether the time of the change can be reached without rules that have been suspended. */
+  private static boolean canReach(RunPlanner.Verdict verdict, Subject subject) {
+    Set<Integer> stopped =
+        subject.program().versionRuns().stream()
+            .filter(run -> !subject.healthy().contains(run))
+            .map(run -> run.tenure().version())
+            .collect(Collectors.toSet());
+    return verdict instanceof RunPlanner.Draft draft
+        ? draft.program().earlierRuns().stream()
+            .noneMatch(run -> stopped.contains(run.tenure().version()))
+        : stopped.isEmpty();
+  }
+
+  private RunPlanner.Verdict warnOfGap(RunPlanner.Verdict verdict, long covered, long time) {
+    if (!(verdict instanceof RunPlanner.Draft draft)) {
+      return verdict;
+    }
+    var warnings = new ArrayList<>(draft.warnings());
+    warnings.add(
+        "`%s` was suspended, and has given up the answers that it still owed %sup to %d"
+            .formatted(name, covered == Time.NEVER ? "" : "after " + covered + " and ", time));
+    return new RunPlanner.Draft(draft.program(), List.copyOf(warnings), draft.doubts());
   }
 
   private RunPlanner.Verdict planWith(
@@ -192,7 +223,7 @@ public record NewSource(
         fleet);
   }
 
-  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft, long covered) {
+  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft) {
     Deployment program = draft.program();
     if (program.earlierRuns().isEmpty()) {
       return draft;
@@ -200,12 +231,9 @@ public record NewSource(
     var warnings = new ArrayList<>(draft.warnings());
     warnings.add(
         ("`%s` was suspended, and its earlier rules must still be evaluated for the rows that they"
-                + " owe. If they get it suspended again, resume it with larger `quotas`, or %s")
-            .formatted(
-                name,
-                outlasting(program, covered).equals(program.earlierRuns())
-                    ? "give those rows up: make this call again with `handover=false`"
-                    : "remove it and add the new rules with a `start`"));
+                + " owe. If they get it suspended again, resume it with larger `quotas`, or"
+                + " give those rows up: make this call again with `handover=false`")
+            .formatted(name));
     return new RunPlanner.Draft(program, List.copyOf(warnings), draft.doubts());
   }
 

@@ -98,7 +98,8 @@ public record NewTable(
 
   /**
    * No reader may bar a table. One that needs all facts, of which some are gone, is suspended. One
-   * whose old versions cannot go on gives their rows up, if the caller accepts that.
+   * that is suspended and cannot take the table stays so until it is replaced. One whose old
+   * versions cannot go on gives their rows up, if the caller accepts that.
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
@@ -112,7 +113,20 @@ public record NewTable(
       return warned(
           draft, "has given up the rows that its earlier versions were waiting on", whole);
     }
-    if (plan(subject, time, fleet, planner.stranding(), Division.NONE)
+    if (subject.healthy().size() < subject.program().versionRuns().size()) {
+      var stopped =
+          new Subject(subject.program(), List.of(), subject.covered(), subject.expiredThrough());
+      if (plan(stopped, time, fleet, planner.with(RunPlanner.Stranding.ALL), Division.NONE)
+          instanceof RunPlanner.Draft draft) {
+        return warned(draft, "is suspended, and can no longer be resumed", whole);
+      }
+    }
+    if (plan(
+                subject,
+                time,
+                fleet,
+                planner.with(RunPlanner.Stranding.WHERE_FACTS_ARE_GONE),
+                Division.NONE)
             instanceof RunPlanner.Draft draft
         && draft.program().isStranded()
         && (!handover || maySuspendUnasked(draft.program()))) {

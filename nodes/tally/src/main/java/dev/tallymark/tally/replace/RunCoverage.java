@@ -36,14 +36,17 @@ public final class RunCoverage {
     if (start < forgottenUntil) {
       versions.add(new Version(Time.NEVER, forgottenUntil, forgottenUntil, List.of()));
     }
-    var earlier = new HashMap<Integer, List<Deployment>>();
-    program.earlierRuns().forEach(run -> earlier.put(run.tenure().version(), List.of(run)));
+    var byVersion = new HashMap<Integer, List<Deployment>>();
+    program
+        .restartable()
+        .forEach(
+            run ->
+                byVersion.put(
+                    run.tenure().version(),
+                    Stream.concat(run.previousRun().stream(), Stream.of(run)).toList()));
     for (Timeline.Period period : timeline.periods()) {
       Tenure tenure = period.tenure();
-      List<Deployment> runs =
-          period.replacedAt() == Time.FOR_EVER
-              ? Stream.concat(program.previousRun().stream(), Stream.of(program)).toList()
-              : earlier.getOrDefault(tenure.version(), List.of());
+      List<Deployment> runs = byVersion.getOrDefault(tenure.version(), List.of());
       if (start < tenure.until()) {
         versions.add(
             new Version(

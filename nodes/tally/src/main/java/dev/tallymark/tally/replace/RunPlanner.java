@@ -74,6 +74,13 @@ final class RunPlanner {
 
   record Failure(String reason) implements Verdict {}
 
+  /** Which new runs are {@linkplain Deployment#isStranded stranded}. */
+  enum Stranding {
+    NEVER,
+    WHERE_FACTS_ARE_GONE,
+    ALL
+  }
+
   /** Each version that still owes answers is evaluated beside the others. */
   private static final int MAX_RUNS = 64;
 
@@ -98,21 +105,20 @@ final class RunPlanner {
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
   private final TableBounds tableBounds;
 
-  private final boolean strands;
+  private final Stranding stranding;
 
   RunPlanner(Genesis genesis) {
-    this(genesis, new TableBounds(genesis), false);
+    this(genesis, new TableBounds(genesis), Stranding.NEVER);
   }
 
-  private RunPlanner(Genesis genesis, TableBounds tableBounds, boolean strands) {
+  private RunPlanner(Genesis genesis, TableBounds tableBounds, Stranding stranding) {
     this.genesis = genesis;
     this.tableBounds = tableBounds;
-    this.strands = strands;
+    this.stranding = stranding;
   }
 
-  /** One that makes a {@linkplain Deployment#isStranded stranded} run where facts are missing. */
-  RunPlanner stranding() {
-    return new RunPlanner(genesis, tableBounds, true);
+  RunPlanner with(Stranding other) {
+    return new RunPlanner(genesis, tableBounds, other);
   }
 
   /** Plans one program on a worker's thread, and calls back on the node's. */
@@ -199,7 +205,7 @@ final class RunPlanner {
     Timeline timeline =
         divider.divided(undivided, isNew.or(version -> version.from() >= firstEmbedded));
     List<Timeline.Period> owing = owing(timeline, start);
-    if (owing.size() > MAX_RUNS) {
+    if (owing.size() > MAX_RUNS && stranding != Stranding.ALL) {
       long inForce = owing.stream().filter(period -> start < period.replacedAt()).count();
       return new Failure(
           "%d versions of it would run at once, and %d may".formatted(owing.size(), MAX_RUNS)
@@ -545,10 +551,10 @@ final class RunPlanner {
       return new Failure(
           subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
-    long since = compiled.lookBack().earliest();
+    long since = stranding == Stranding.ALL ? Deployment.STRANDED : compiled.lookBack().earliest();
     if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
         instanceof MissingFacts missing) {
-      if (!strands) {
+      if (stranding == Stranding.NEVER) {
         return new Failure(
             "%s, which reads the facts from %s on, but those %s%s"
                 .formatted(subject, timeText(since), missing.describe(), wayOut));

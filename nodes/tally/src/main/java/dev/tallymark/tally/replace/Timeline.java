@@ -30,16 +30,19 @@ public record Timeline(List<ProgramVersion> versions) {
     var periods = new ArrayList<Period>();
     long replacedAt = Time.FOR_EVER;
     long givenUpAt = Time.FOR_EVER;
+    long skippedFrom = Time.FOR_EVER;
     Division end = Division.NONE;
     for (ProgramVersion version : versions.reversed()) {
       if (version.from() < replacedAt) {
-        long until = Math.max(replacedAt, Math.min(end.previousUntil(), givenUpAt));
+        long until =
+            Math.min(skippedFrom, Math.max(replacedAt, Math.min(end.previousUntil(), givenUpAt)));
         periods.add(
             new Period(
                 version, new Tenure(version.number(), version.from(), until), replacedAt, end));
         replacedAt = version.from();
         end = version.division();
         givenUpAt = Math.min(givenUpAt, end.olderUntil());
+        skippedFrom = Math.min(skippedFrom, end.skipsFrom());
       }
     }
     return periods.reversed();

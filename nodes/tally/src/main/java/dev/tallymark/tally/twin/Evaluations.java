@@ -661,11 +661,7 @@ final class Evaluations {
       return;
     }
     if (program.isStranded()) {
-      suspended.put(
-          id,
-          new Suspended(
-              id,
-              "under its new table it would need facts that are gone. Add it again, with a `since` or with rules that look back less"));
+      suspended.put(id, new Suspended(id, Deployment.WHY_STRANDED));
       return;
     }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));

@@ -86,8 +86,15 @@ public sealed interface Change {
    * expired.
    *
    * @param compiled as for {@link ResumeProgram}
+   * @param keepsMoves false only in a log of formats 8 or earlier, which must replay as it did: an
+   *     earlier version then left its old lane at once
    */
-  record SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled) implements Change {
+  record SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled, boolean keepsMoves)
+      implements Change {
+    public SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled) {
+      this(id, priority, compiled, true);
+    }
+
     public SetPriority(long id, Lane priority) {
       this(id, priority, Optional.empty());
     }
@@ -118,13 +125,23 @@ public sealed interface Change {
    * @param fence which every tally node has confirmed. It is lifted. Only a change that moves no
    *     boundary between versions may do without one.
    * @param unaffected the ids of the programs that name the table's relation but do not read it
+   * @param keepsMoves as for {@link SetPriority}
    */
   record ScheduleRuns(
       Optional<AnswerFence> fence,
       Optional<StaticTable> table,
       List<Schedule> schedules,
-      List<Long> unaffected)
-      implements Change {}
+      List<Long> unaffected,
+      boolean keepsMoves)
+      implements Change {
+    public ScheduleRuns(
+        Optional<AnswerFence> fence,
+        Optional<StaticTable> table,
+        List<Schedule> schedules,
+        List<Long> unaffected) {
+      this(fence, table, schedules, unaffected, true);
+    }
+  }
 
   /** Two tally nodes have saved all the answers of these runs of earlier versions. */
   record EndRuns(List<Long> ids) implements Change {}

@@ -43,6 +43,10 @@ public record Deployment(
   /** The {@code since} of a run that {@linkplain #isStranded is stranded}. */
   public static final long STRANDED = LookBack.LAST_CLOCK;
 
+  /** Why such a run is suspended, and what its author can do. */
+  public static final String WHY_STRANDED =
+      "it could not go on under its new table, for facts that are gone or tables that had piled up while it was suspended. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
+
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
   }
@@ -52,8 +56,8 @@ public record Deployment(
   }
 
   /**
-   * A new table began this run, though facts that it needs were gone. It reads none, and is
-   * suspended.
+   * A new table began this run, though it could not be evaluated. It reads no fact, and is
+   * suspended. Later tables pass it by, so only a replacement may revive its program.
    */
   public boolean isStranded() {
     return since == STRANDED
@@ -149,6 +153,11 @@ public record Deployment(
 
   /** The runs of earlier versions that still owe answers, in the order of their tenures. */
   public List<Deployment> earlierRuns() {
+    return earlierWithMoves().stream().map(Deployment::currentRun).toList();
+  }
+
+  /** The same, each with any {@link #previousRun} of its own. */
+  List<Deployment> earlierWithMoves() {
     Versions versions = options.versions();
     return versions.earlier().isEmpty()
         ? List.of()
@@ -178,15 +187,17 @@ public record Deployment(
     return newest.with(newest.options.withVersions(Versions.of(history, runs, tablesKnown)));
   }
 
-  /** For a single run. */
+  /** For the run of one version, and its previous one. */
   public Deployment withTenure(Tenure tenure) {
-    return with(options.withVersions(Versions.ofRun(tenure)));
+    Optional<PreviousRun> previous =
+        previousRun().map(run -> PreviousRun.of(run.withTenure(tenure)));
+    return with(options.withVersions(Versions.ofRun(tenure)).withPrevious(previous));
   }
 
   Deployment withEarlierRuns(List<Deployment> runs) {
     return with(
         options.withVersions(
-            options.versions().withEarlier(runs.stream().map(PreviousRun::of).toList())));
+            options.versions().withEarlier(runs.stream().map(PreviousRun::withItsMove).toList())));
   }
 
   Deployment withId(long newId, long newReign) {
@@ -250,15 +261,15 @@ public record Deployment(
         : with(options.withPrevious(Optional.empty()).withVersions(Versions.ofRun(tenure())));
   }
 
-  /** Its current run, any previous one in another lane, and those of earlier versions. */
+  /** Its current run, those of earlier versions, and any previous one of those in another lane. */
   public Stream<Deployment> runs() {
-    return Stream.concat(
-        Stream.concat(Stream.of(currentRun()), previousRun().stream()), earlierRuns().stream());
+    return restartable()
+        .flatMap(run -> Stream.concat(Stream.of(run.currentRun()), run.previousRun().stream()));
   }
 
   /** What can be evaluated afresh by its id: itself, and each run of an earlier version. */
   public Stream<Deployment> restartable() {
-    return Stream.concat(Stream.of(this), earlierRuns().stream());
+    return Stream.concat(Stream.of(this), earlierWithMoves().stream());
   }
 
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */

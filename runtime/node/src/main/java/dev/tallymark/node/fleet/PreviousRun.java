@@ -10,7 +10,11 @@ import java.util.function.UnaryOperator;
  */
 public record PreviousRun(long id, long reign, int quotas, long since, ProgramOptions options) {
   static PreviousRun of(Deployment program) {
-    Deployment run = program.currentRun();
+    return withItsMove(program.currentRun());
+  }
+
+  /** An earlier version may itself have a run in an old lane. */
+  static PreviousRun withItsMove(Deployment run) {
     return new PreviousRun(run.id(), run.reign(), run.quotas(), run.since(), run.options());
   }
 
@@ -23,7 +27,15 @@ public record PreviousRun(long id, long reign, int quotas, long since, ProgramOp
   }
 
   static PreviousRun read(In in) {
+    return read(in, false);
+  }
+
+  static PreviousRun read(In in, boolean mayBeMoving) {
     return new PreviousRun(
-        in.natural(), in.fixed(), in.index(), in.signed(), ProgramOptions.readOfPreviousRun(in));
+        in.natural(),
+        in.fixed(),
+        in.index(),
+        in.signed(),
+        ProgramOptions.readOfPreviousRun(in, mayBeMoving));
   }
 }

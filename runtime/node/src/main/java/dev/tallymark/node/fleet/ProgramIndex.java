@@ -58,7 +58,9 @@ final class ProgramIndex {
               .previousRun()
               .filter(run -> run.priority() == lane)
               .orElseGet(program::currentRun));
-      program.earlierRuns().forEach(run -> own.put(run.name() + "#" + run.id(), run));
+      program.earlierWithMoves().stream()
+          .flatMap(Deployment::runs)
+          .forEach(run -> own.put(run.name() + "#" + run.id(), run));
     }
     own.values().removeIf(program -> program.priority() != lane);
     return PagedMap.of(own);

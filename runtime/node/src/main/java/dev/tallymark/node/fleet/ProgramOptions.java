@@ -145,12 +145,14 @@ public record ProgramOptions(
     };
   }
 
-  /** A previous run has none of its own, so no input can nest them deeply. */
-  static ProgramOptions readOfPreviousRun(In in) {
+  /** A run in an old lane has none of its own, so no input can nest them deeply. */
+  static ProgramOptions readOfPreviousRun(In in, boolean mayBeMoving) {
     if (in.octet() != TAGGED) {
       throw new In.Malformed("not a run's options");
     }
-    return of(TaggedFields.read(in), Versions::readOfRun);
+    TaggedFields fields = TaggedFields.read(in);
+    return of(fields, Versions::readOfRun)
+        .withPrevious(mayBeMoving ? fields.get(PREVIOUS_TAG, PreviousRun::read) : Optional.empty());
   }
 
   private static ProgramOptions of(TaggedFields fields, Function<In, Versions> readVersions) {

@@ -217,20 +217,21 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return fleet
         .withId(set.id())
         .filter(held -> held.priority() != set.priority())
-        .map(held -> evaluateAfresh(fleet, held, held.quotas(), moved(held, set), reign))
+        .map(held -> evaluateAfresh(fleet, held, held.quotas(), moved(fleet, held, set), reign))
         .orElse(unchanged(fleet, true));
   }
 
   /** If it is moved again before it has caught up, the run that is answering stays, if it can. */
-  private static ProgramOptions moved(Deployment held, Change.SetPriority set) {
+  private static ProgramOptions moved(Fleet fleet, Deployment held, Change.SetPriority set) {
     PreviousRun previous =
         held.options()
             .previous()
             .filter(run -> run.options().priority() != set.priority())
             .orElse(PreviousRun.of(held));
+    boolean isNewest = requireNonNull(fleet.programs().get(held.name())).id() == held.id();
     return optionsOf(held, set.compiled())
         .withPriority(set.priority())
-        .withPrevious(Optional.of(previous));
+        .withPrevious(Optional.of(previous).filter(_ -> isNewest || set.keepsMoves()));
   }
 
   private static ProgramOptions optionsOf(Deployment held, Optional<CompiledProgram> compiled) {
@@ -243,21 +244,14 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return fleet
         .withId(id)
         .filter(held -> held.previousRun().isPresent())
-        .map(
-            held ->
-                withPrograms(
-                    fleet,
-                    fleet
-                        .programs()
-                        .with(
-                            held.name(), held.with(held.options().withPrevious(Optional.empty())))))
+        .map(held -> withRun(fleet, held, held.with(held.options().withPrevious(Optional.empty()))))
         .orElse(unchanged(fleet, true));
   }
 
   private static Transition evaluateAfresh(
       Fleet fleet, Deployment held, int quotas, ProgramOptions options, long reign) {
     long since = options.lookBack().map(LookBack::earliest).orElse(held.since());
-    if (MissingFacts.ofRun(fleet, held.origin(), since).isPresent()) {
+    if (held.isStranded() || MissingFacts.ofRun(fleet, held.origin(), since).isPresent()) {
       return unchanged(fleet, false);
     }
     var program =
@@ -271,9 +265,15 @@ public record Transition(Fleet fleet, Outcome outcome) {
             held.author(),
             reign,
             options);
+    return withRun(fleet, held, program);
+  }
+
+  private static Transition withRun(Fleet fleet, Deployment held, Deployment program) {
     Deployment whole = requireNonNull(fleet.programs().get(held.name()));
     List<Deployment> earlier =
-        whole.earlierRuns().stream().map(run -> run.id() == held.id() ? program : run).toList();
+        whole.earlierWithMoves().stream()
+            .map(run -> run.id() == held.id() ? program : run)
+            .toList();
     return withPrograms(
         fleet,
         fleet

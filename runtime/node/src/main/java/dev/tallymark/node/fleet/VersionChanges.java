@@ -52,7 +52,13 @@ final class VersionChanges {
       if (!(programs.get(draft.name()) instanceof Deployment held)
           || held.id() != schedule.basis()
           || !knowsItsTables(draft, revisions)
-          || !(numbered(draft, held.runs().toList(), fleet, ids, reign).orElse(null)
+          || !(numbered(
+                      draft,
+                      (change.keepsMoves() ? held.restartable() : held.runs()).toList(),
+                      fleet,
+                      ids,
+                      reign)
+                  .orElse(null)
               instanceof Deployment next)) {
         return Transition.unchanged(fleet, false);
       }
@@ -87,7 +93,7 @@ final class VersionChanges {
               instanceof Deployment program
           && program.earlierRuns().stream().anyMatch(run -> run.id() == id)) {
         List<Deployment> left =
-            program.earlierRuns().stream().filter(run -> !ended.contains(run.id())).toList();
+            program.earlierWithMoves().stream().filter(run -> !ended.contains(run.id())).toList();
         programs = programs.with(program.name(), program.withEarlierRuns(left));
         changed = true;
       }

@@ -123,7 +123,7 @@ public record Versions(
     return new Versions(
         Tenure.read(in),
         List.copyOf(in.list(ProgramVersion::read)),
-        List.copyOf(in.list(PreviousRun::read)),
+        List.copyOf(in.list(one -> PreviousRun.read(one, true))),
         in.index());
   }
 

@@ -33,7 +33,7 @@ class PriorityOnHolidayIT {
 
       admin.insist("PUT", "/v1/programs/moved/priority", priority("critical")).is(200);
       admin.call("PUT", "/v1/programs/moved/priority", priority("normal")).is(503);
-      admin.call("PUT", "/v1/programs/scheduled/priority", priority("critical")).is(503);
+      admin.call("PUT", "/v1/programs/scheduled/priority", priority("critical")).is(200);
       admin.call("POST", "/v1/programs/raised/resume?quotas=2", "").is(503);
 
       cluster.node("d000-a").insist("POST", "/v1/close", "{\"through\": " + 2 * DAY + "}").is(200);

@@ -1,0 +1,25 @@
+# N38: a table suspended sound readers, and a suspended reader barred tables
+
+**Found by** an independent, model-written test of the fixes of formats 8. The second half was found by reading.
+
+**How it showed.** After an expiry, a new table suspended a reader whose negation looked back by the table's hours. The reader said that it could be resumed, and `resume` got a false 409, "no room".
+A reader that was suspended got every table a 422, once its look-back had expired or 64 versions had piled up.
+
+**Cause.** The ranges of a table's columns were added to a rule only for an atom at its top level, and not where its windows were read. A stranded run has a `since` beyond all facts, which two messages took for real.
+
+**Fix.** For its bounds, the look-back now goes by a copy of the program in which each table is derived by a rule that states its ranges. The invariants of the analysis of needs then carry them through rules, braces and maxima. The waits still come from the real rules.
+`NonlinearTerms` bounds products, quotients and buckets of such values by their intervals.
+A suspended reader that cannot take a table has all its runs stranded, and later tables pass it by. So the catalog restarts no stranded run, and `resume` gets 422 with the way out. A replacement by the same text now plans it again, which revives the readers that formats 8 stranded.
+
+**A wrong turn.** We first let `resume` revive a stranded run. It would have read its old table, since it gets no version for later ones.
+
+**Tests.** `TablesAfterExpiryTest`.
+
+**Left**, each with a case that is expected to fail:
+
+- A wait until each fact's own deadline gets a table 422 once facts have expired. The old version must be planned again with guards, and an expired fact may still be open. To go on from the facts that are kept would lose that alert in silence. Depots would have to record the greatest deadline that they have dropped.
+- A window that is a `sum` or a `count` of a table has no range. A bound in the rule, such as `h <= 48`, gives it one.
+
+**Checks that were made stricter.** `Judge` excused a stranded reader by its stored look-back. Now its plain text, with the table's rows written in as facts, must need the missing facts too. That still uses the analyzer, but neither the ranges nor the division.
+`NewVersions` allows its two refusals only to a program whose form lets it answer with no fact. `RandomQuestionsTest` checks the answers of a short sum as well as its refusal.
+Seed 950600203 was a false alarm: `NewVersions` now knows that a program which was rebuilt after a write-off has no earlier answers.
