@@ -19,7 +19,11 @@ Adoption stamps only the fleet, or two disks that were swapped during an upgrade
 A node that a new command had placed, but an old build had run, refused its own store. A used permit now shows that it ran there.
 A moved node refused its site's last disk, with no way out. Nothing on that host can tell whose it is, so the refusal stays, and names `restore --adopt`.
 
-**What is left.** If earlier builds made both the foreign store and the node's place, only the host's permit can tell, and `up` refuses if that names another fleet. With no such permit the store is adopted.
+**The first start after the upgrade** still adopted any store. But earlier builds had already noted, in `run/`, the lineage of the store that the node last ran on. A store with another is now refused.
+
+**An upgraded store fitted any site,** as another independent, model-written test found: a new depot took a removed spare's disk, and waited for that site's owner. Such a store has only the fleet's stamp, but it names its pair, and that now tells its site.
+
+**What is left.** One tally node still takes another's upgraded store. If `run/` is lost too, only the host's permit can tell, and `up` refuses if that names another fleet. With no such permit the store is adopted.
 Log points still do not name their log. A foreign one came only from a foreign store.
 
 **Test.** `StoreOwnerTest` and `ForeignDiskIT`. `StoredFleetsIT` covers adoption.

@@ -1,12 +1,33 @@
 # D28: a site and the catalog that both go back
 
-**Found by** a model-written review of the project's records. **It is open.** This entry checks, by argument alone, which of its cases have no fix.
+**Found by** a model-written review of the project's records.
 
-| case | can it be fixed? |
+## What was fixed
+
+**Members that were installed afresh began an empty log,** if the catalog had lost the first. A founder's permit held for ever, and voters that found no copy of the catalog went on without a trace of their loss.
+`accept-loss` now always leaves a gap in the versions. `CreateLog` carries the members' permit, and the catalog refuses a founder's log if its own log was lost since it listed that site (`Site.mayBeginLog`). That replaces the members' own question to the catalog.
+We had thought that this needed one more command at the founding. But the loss already takes a command, and that can leave the mark.
+
+**So did one such member beside a moved one.** A fleet that is founded again lists its first sites, and shows no loss. So moved members now begin a log only at a depot that this catalog has added. There both may be moved.
+We tried to keep that for the first sites too, by the revocation that `move-node` records. But the command can be repeated after the loss, so that proves nothing.
+
+**A stale backup served while every tally node that had seen more was down.** A restored log now waits for every tally node.
+
+**An abandoned disk won by an epoch whose number had recurred.** A change of the pair now names the random id of its asker's last term (`PairOrigin`), and a later epoch decides only for a copy that descends from it. Otherwise the site stops with both logs whole.
+A gap in the versions would not do: voters that are rolled back with everybody else leave none.
+
+**Cost.** A first depot whose member is moved before it has served needs `accept-loss` again. So does any listed site that first starts after the catalog's log was lost. A restore waits until a dead tally node is moved or removed.
+
+**Tests.** `NewSiteTest`, `MovedNewcomerTest`, `EmptyVotersTest.norAreItsSitesOnceThatLossIsAccepted`, `RestoredSiteTest.anOldBackupWaitsForTheOnlyNodeThatKnowsMore`, and `OldDiskAfterRestoreTest.anAbandonedDiskDoesNotWinByAnEpochWhoseNumberHasRecurred`.
+
+## What is left
+
+These rest on argument alone.
+
+| case | why no fix was built |
 | --- | --- |
-| Both machines of a site are rolled back whole, and acknowledge facts while cut off | Not while a site that is cut off must serve after a power cut. Take a run in which the power fails just when the snapshots are made, and returns later with the line down. Its disks, clocks and messages equal those after the rollback, so the nodes do the same in both |
-| Nobody notices, because no tally node had seen the lost facts | No. No state anywhere differs from a run in which those facts were never sent. Only an acknowledgement that waits for another site would leave a trace. Since [W48](w48-new-twins-accepted-a-stale-backup.md), any one tally node's memory is enough |
-| The catalog loses its last changes with several voters' disks | No. A change that was only on lost disks leaves no trace. Voters already take the newest copy of any node |
-| A moved node's old machine serves a removed program while cut off | Not while programs go on without a quorum. No message reaches it, so it cannot tell this from a plain partition. A lease would end both |
-| Both members are installed afresh, and the catalog has lost the site's log | Yes, at a price. The files and commands are those of a founding, so the founding would need a step that an installer does not repeat. We did not add one |
-| An abandoned disk wins over the live log, after the site and the catalog were both rolled back | Probably, with the catalog's reign in each epoch. We did not try. The live log's facts are set aside, and not erased |
+| Both machines of a site are rolled back whole, and acknowledge facts while cut off | A site that is cut off must serve after a power cut. Take a run in which the power fails just when the snapshots are made, and returns later with the line down. Its disks, clocks and messages equal those after the rollback |
+| Nobody notices, because no tally node had seen the lost facts | No state anywhere differs from a run in which they were never sent. Only an acknowledgement that waits for another site would leave a trace |
+| The catalog loses its last changes with several voters' disks | Voters already take the newest copy of any node. A confirmation could wait for depots to save the change, but then no token could be revoked while they are cut off |
+| A moved node's old machine serves a removed program while cut off | No message reaches it, so it cannot tell this from a plain partition, in which programs must go on. A lease would end both |
+| Both members are installed afresh, and the voters too, or those are rolled back to before the site first served | The first is a founding. The second looks like voters that restart while a new site is still being installed |

@@ -13,4 +13,6 @@ A founding permit would not do: it holds after a loss of the catalog too. Nor ca
 
 **Cost.** If every copy of the catalog is lost, at the depots too, that leaves no trace. A lost site then begins an empty log if one member is installed afresh as a founder and the other is moved. Before, both had to be installed afresh.
 
-**Test.** `NewSiteTest.aMemberThatWasMovedBeginsALogOnlyIfTheCatalogHasLostNothing`.
+That cost was too high, and [the rule has since changed](d28-a-site-and-the-catalog-that-both-go-back.md).
+
+**Test.** `MovedNewcomerTest`.

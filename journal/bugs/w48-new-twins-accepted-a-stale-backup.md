@@ -11,7 +11,7 @@ A restored site asks every tally node. It needs every twin and a majority, and w
 
 **What we passed over.** Asking the former twins does not help if their disks were emptied. Waiting for every tally node would keep a good backup from serving beside one dead node whose shard has long been taken over. Sharing on a timer alone misses a site and two twins that are lost just after an answer.
 
-**What is left.** If every node that has heard a point is lost or down, the backup serves until one is back.
+**What was left.** If every node that had heard a point was down, the backup served until one was back. It [now waits for all](d28-a-site-and-the-catalog-that-both-go-back.md).
 
 **Cost.** One more message from a twin to each tally node whenever it saves points, and a new topic on the wire.
 

@@ -65,6 +65,8 @@ public final class FakeDisk {
   /** Null stands for an operator who accepts each loss at once. */
   private @Nullable Permit permit;
 
+  private Permit unasked = Permit.FOUNDING;
+
   /** A real host is sure of this until its machine restarts, or the store is exchanged. */
   private boolean knownToBeCurrent = true;
 
@@ -290,6 +292,11 @@ public final class FakeDisk {
     permit = granted;
   }
 
+  /** Also one that comes before this node has had any log. */
+  public void acceptEveryLoss() {
+    unasked = Permit.LOSS_ACCEPTED;
+  }
+
   Disk open(Clock clock) {
     var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity, () -> freeBytes);
     scratch = fresh;
@@ -317,11 +324,12 @@ public final class FakeDisk {
 
       @Override
       public Permit permit() {
-        return permit == null ? Permit.LOSS_ACCEPTED : permit;
+        return permit == null ? unasked : permit;
       }
 
       @Override
       public void usePermit() {
+        acceptEveryLoss();
         if (permit != null) {
           permit = Permit.NONE;
         }

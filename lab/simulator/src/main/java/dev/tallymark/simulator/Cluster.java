@@ -90,6 +90,7 @@ final class Cluster {
                   node.log().watch(() -> record.follow(node.log()));
                   return new Node.AtDepot(catalog, node);
                 }));
+    record.machines().getLast().disk().acceptEveryLoss();
     return record.machines().getLast();
   }
 

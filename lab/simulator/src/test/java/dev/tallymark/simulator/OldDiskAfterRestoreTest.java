@@ -417,6 +417,39 @@ class OldDiskAfterRestoreTest {
             List.of("early", "d000", HOUR), List.of("late", "d000", 3 * HOUR));
   }
 
+  /** The catalog goes back too, and a failover then gives the abandoned epoch's number again. */
+  @Test
+  void anAbandonedDiskDoesNotWinByAnEpochWhoseNumberHasRecurred() {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    FakeDisk.Copy image = backUp();
+    var catalog = fleet.catalog.fleet();
+    fleet.catalog.apply(new Change.ChangePair("d000", 1, "d000-a", "d000-b"));
+    fleet.settle();
+    Runnable connect =
+        fleet.world.network().cut(List.of("d000-a", "d000-b", "d000-c"), List.of("t0", "t1"));
+    fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
+    FakeDisk.Copy abandoned = fleet.member("d000-b").disk().copy();
+    site("d000").forEach(member -> fleet.member(member).restore(image));
+    fleet.catalog.loseChangesSince(catalog);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.startDepotNode("d000-c");
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.settle();
+
+    fleet.member("d000-b").crash();
+    fleet.world.runUntil(
+        () -> fleet.catalog.fleet().sites().firstEntry().getValue().epoch() == 2, 60_000);
+    fleet.member("d000-a").crash();
+    fleet.member("d000-c").restore(asRestored(abandoned));
+    List.of("d000-a", "d000-b", "d000-c").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    connect.run();
+    fleet.world.run(20_000);
+
+    assertThat(parcelsInTheLogOf("d000-a")).containsExactly("early", "late");
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("two histories");
+  }
+
   /** A mutant can name only a test with no parameters. */
   @Test
   void aDescendantWinsOnceEveryTwinHasBeenAsked() {

@@ -354,6 +354,21 @@ class RestoredSiteTest {
   }
 
   @Test
+  void anOldBackupWaitsForTheOnlyNodeThatKnowsMore() {
+    FakeDisk.Copy backup = loseTheSiteAsAThirdNodeGetsAnAnswer();
+    fleet.tally("t2").crash();
+    TALLIES.forEach(fleet::wipeAndStart);
+    restore(backup, "d000-a");
+    fleet.world.run(60_000);
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("t2");
+    fleet.tally("t2").start();
+    fleet.settle();
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
   void soAreRolledBackMachinesOnceTheOnlyNodeThatKnowsMoreIsBack() {
     FakeDisk.Copy old = loseTheSiteAsAThirdNodeGetsAnAnswer();
     fleet.tally("t2").crash();

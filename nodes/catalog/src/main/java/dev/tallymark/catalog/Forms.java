@@ -1,5 +1,6 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
@@ -117,9 +118,14 @@ final class Forms {
       case Change.SkipVersions c -> out.octet(121).natural(c.after());
       case Change.BeginMerge c -> out.octet(147).natural(c.backup());
       case Change.NarrowGap c -> c.gap().write(out.octet(140));
-      case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
+      case Change.CreateLog c -> c.permit().write(out.octet(224).text(c.depot()).fixed(c.log()));
       case Change.ChangePair c ->
-          out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
+          out.octet(225)
+              .text(c.depot())
+              .natural(c.epoch())
+              .text(c.owner())
+              .text(c.replica())
+              .fixed(c.termId());
       case Change.AddSite c ->
           out.octet(4)
               .text(c.depot())
@@ -241,6 +247,8 @@ final class Forms {
       case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
       case 223 -> new Change.OfferJoin(in.text(), JoinOffer.read(in));
       case 211 -> new Change.SealRoster(in.signed());
+      case 224 -> new Change.CreateLog(in.text(), in.fixed(), Permit.read(in));
+      case 225 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text(), in.fixed());
       case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));

@@ -27,6 +27,7 @@ final class LedgerMachine implements StateMachine {
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
   private final OptionalLong doubtfulAfter;
+  private final boolean followsALoss;
   private final SnapshotSchedule snapshots;
   private final LongFunction<List<Image.Entry>> entriesAfter;
   private Ledger ledger;
@@ -38,12 +39,14 @@ final class LedgerMachine implements StateMachine {
       Copy copy,
       RandomGenerator random,
       OptionalLong doubtfulAfter,
+      boolean followsALoss,
       SnapshotSchedule snapshots,
       LongFunction<List<Image.Entry>> entriesAfter,
       Consumer<Fleet> committed) {
     this.entriesAfter = entriesAfter;
     this.snapshots = snapshots;
     this.doubtfulAfter = doubtfulAfter;
+    this.followsALoss = followsALoss;
     this.random = random;
     this.copy = copy;
     this.committed = committed;
@@ -122,6 +125,10 @@ final class LedgerMachine implements StateMachine {
     out.fixed(random.nextLong());
     if (!logReachesCopy()) {
       copy.whole().write(out);
+    } else if (followsALoss && ledger.fleet().version() == 0) {
+      // No copy is left, and yet the loss must leave its gap.
+      Fleet genesis = copy.genesis();
+      Delta.whole(genesis, genesis.with(1, genesis.retention())).write(out);
     }
     return out.toBytes();
   }
@@ -161,7 +168,13 @@ final class LedgerMachine implements StateMachine {
       Ledger from, Image image, Copy copy, RandomGenerator random, Consumer<Fleet> each) {
     var replay =
         new LedgerMachine(
-            copy, random, OptionalLong.empty(), new SnapshotSchedule(), _ -> List.of(), each);
+            copy,
+            random,
+            OptionalLong.empty(),
+            false,
+            new SnapshotSchedule(),
+            _ -> List.of(),
+            each);
     replay.ledger = from;
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));

@@ -59,6 +59,7 @@ final class Rejoin {
   private boolean awaitsPermit;
   private Optional<String> trouble = Optional.empty();
   private boolean running;
+  private boolean followsALoss;
 
   Rejoin(
       Host host,
@@ -171,6 +172,10 @@ final class Rejoin {
             return;
           }
           running = true;
+          followsALoss =
+              image.last().index() == 0
+                  && (host.disk().permit() == Permit.LOSS_ACCEPTED
+                      || permits.containsValue(Permit.LOSS_ACCEPTED));
           done.accept(image.last().index() == 0 ? startedAnew(image) : image);
         };
     // Two old disks are a majority, and a third voter that stayed up may have been cut off.
@@ -190,6 +195,11 @@ final class Rejoin {
     Permit own = host.disk().permit();
     boolean foundsAgain = own == Permit.FOUNDING && copy.version() > 0;
     return Permit.allowsBeginning(foundsAgain ? Permit.NONE : own, permits.values());
+  }
+
+  /** Whether the voters began a log anew, by the operator's word that the old one is lost. */
+  boolean followsALoss() {
+    return followsALoss;
   }
 
   private void awaitPermit() {

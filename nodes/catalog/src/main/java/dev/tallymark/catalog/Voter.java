@@ -259,6 +259,7 @@ final class Voter implements Transport {
             copy,
             host.random(),
             survey.doubtfulAfter(),
+            rejoin.followsALoss(),
             snapshots,
             store::entriesAfter,
             fleet -> turns.whenDurable(() -> learn(fleet)));

@@ -7,6 +7,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,19 @@ class EmptyVotersTest {
     lose(cluster.all());
 
     assertThatTheyWait(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void norAreItsSitesOnceThatLossIsAccepted(int tallies) {
+    Cluster cluster = found(tallies);
+    assertThat(cluster.newest().membership().gaps()).isEmpty();
+    lose(cluster.all());
+    cluster.voters().getLast().disk().grant(Permit.LOSS_ACCEPTED);
+    cluster.world.run(10_000);
+    cluster.commit(Cluster.add("later"));
+
+    assertThat(cluster.newest().membership().gaps()).anyMatch(VersionGap::followsALostLog);
   }
 
   @Test

@@ -5,13 +5,13 @@ import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Permit;
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog knows no log of the depot, and both members have empty disks. */
@@ -56,22 +56,21 @@ class NewSiteTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMemberThatWasMovedBeginsALogOnlyIfTheCatalogHasLostNothing(boolean hasLostChanges) {
+  @EnumSource(names = {"FOUNDING", "MOVED"})
+  void norBesideAMovedOneThoughTheCatalogShowsNoLoss(Permit owners) {
+    rig.a.disk().grant(owners);
     rig.b.disk().grant(Permit.MOVED);
-    if (hasLostChanges) {
-      rig.catalog.loseChangesSince(
-          founding.withGap(VersionGap.between(founding, founding, Change.SkipVersions.COUNT, 1)));
-    }
     rig.world.run(20_000);
 
-    assertThat(rig.listed(Rig.DEPOT).log().isEmpty()).isEqualTo(hasLostChanges);
+    assertThat(rig.listed(Rig.DEPOT).log()).isEmpty();
+    assertThat(rig.a.node().health().toString()).contains("accept-loss");
   }
 
   @Test
-  @KnownBug("the log of a site that was installed afresh")
-  void norIfBothAre() {
+  void norIfBothAreInstalledAfresh() {
     loseEveryTraceOfTheLog();
+    rig.catalog.loseChangesSince(
+        founding.withGap(VersionGap.between(founding, founding, VersionGap.LEAP, 1)));
     List.of(rig.a, rig.b).forEach(member -> member.disk().grant(Permit.FOUNDING));
     rig.world.run(20_000);
 

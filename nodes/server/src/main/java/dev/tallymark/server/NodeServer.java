@@ -90,7 +90,7 @@ final class NodeServer {
     genesis = Inputs.genesis(dir, config, self);
     listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
-    witness = new StoreWitness(dir.run(name + ".witness"));
+    witness = StoreWitness.of(dir, name);
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);

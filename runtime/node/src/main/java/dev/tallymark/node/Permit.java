@@ -27,6 +27,17 @@ public enum Permit {
         || (own == FOUNDING && others.stream().allMatch(other -> other == FOUNDING));
   }
 
+  /** What the two members of a site may do together. */
+  public Permit and(Permit partners) {
+    if (this == LOSS_ACCEPTED || partners == LOSS_ACCEPTED) {
+      return LOSS_ACCEPTED;
+    }
+    if (this == NONE || partners == NONE) {
+      return NONE;
+    }
+    return this == MOVED ? MOVED : partners;
+  }
+
   public void write(Out out) {
     out.octet(
         switch (this) {

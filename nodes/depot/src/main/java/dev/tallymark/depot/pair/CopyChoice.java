@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.node.fleet.PairOrigin;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
@@ -40,7 +41,7 @@ record CopyChoice(Copy mine, Copy theirs) {
    * @param twinsWereAsked both copies have been held against the twins, as an earlier verdict asked
    * @param catalogEpoch the site's epoch, in a catalog that is fresh if every twin was asked
    */
-  Verdict verdict(boolean twinsWereAsked, long catalogEpoch) {
+  Verdict verdict(boolean twinsWereAsked, long catalogEpoch, Optional<PairOrigin> origin) {
     if (!mayHaveParted()) {
       return theOneThat((one, _) -> areWhole() && one.holdsOthersEnd)
           .orElse(
@@ -57,7 +58,8 @@ record CopyChoice(Copy mine, Copy theirs) {
                   theOneThat(
                       (one, other) ->
                           other.claim.epoch() < one.claim.epoch()
-                              && one.claim.epoch() <= catalogEpoch))
+                              && one.claim.epoch() <= catalogEpoch
+                              && origin.map(it -> wentOnWithout(one, other, it)).orElse(true)))
           .orElse(Verdict.FORKED);
     }
     if (heir.isEmpty()) {
@@ -87,6 +89,12 @@ record CopyChoice(Copy mine, Copy theirs) {
     Ancestry ancestry = one.claim.ancestry();
     return ancestry.descendsFrom(other.claim.ancestry())
         || (ancestry.endsInSameTermAs(other.claim.ancestry()) && hasExpiredPast(one, other));
+  }
+
+  /** Whether the catalog's last pair began from the one copy, after the other had ended. */
+  private static boolean wentOnWithout(Copy one, Copy other, PairOrigin origin) {
+    return other.claim.epoch() < origin.epoch()
+        && one.claim.ancestry().termIds().contains(origin.termId());
   }
 
   private static boolean hasExpiredPast(Copy one, Copy other) {

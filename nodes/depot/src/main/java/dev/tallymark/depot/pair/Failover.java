@@ -322,7 +322,7 @@ final class Failover {
 
   private void fence(String spare) {
     self.note("fences the pair, to go on with " + spare);
-    change = new Change.ChangePair(self.depot, self.pair().epoch(), self.name(), spare);
+    change = self.pairChange(self.pair().epoch(), self.name(), spare);
     self.save(self.standing().fence());
     sessions.reset();
     fenceDurable = false;
@@ -341,7 +341,7 @@ final class Failover {
 
       asking = true;
       self.catalog.propose(
-          change == null || !lostChanges.areRuledOut() ? self.pair().renewed(self.depot) : change,
+          change == null || !lostChanges.areRuledOut() ? self.renewal() : change,
           _ -> asking = false);
     }
   }

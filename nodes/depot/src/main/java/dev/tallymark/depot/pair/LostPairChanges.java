@@ -72,8 +72,7 @@ final class LostPairChanges {
             if (fresh && pair.equals(self.pair()) && catalogLacksThePair()) {
               self.warn("tells the catalog of the pair that it has lost");
               self.catalog.propose(
-                  new Change.ChangePair(
-                      self.depot, self.site().epoch(), pair.owner(), pair.replica()),
+                  self.pairChange(self.site().epoch(), pair.owner(), pair.replica()),
                   _ -> asking = false);
             } else if (fresh && self.site().log().isEmpty()) {
               // Otherwise two empty disks would later pass for a new site.

@@ -1,8 +1,6 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.node.Permit;
-import java.util.EnumSet;
-import java.util.List;
 
 /**
  * Keeps a site that has lost every disk from passing for a new one. The catalog knows of its log,
@@ -16,10 +14,6 @@ final class NewLogGuard {
   private final Peers peers;
   private boolean hasUsedPermit;
   private long waitedMillis;
-  private boolean asking;
-
-  /** A quorum has said that the catalog never lost a change, so it would know of any log. */
-  private boolean catalogVouches;
 
   NewLogGuard(Self self, Peers peers) {
     this.self = self;
@@ -35,32 +29,14 @@ final class NewLogGuard {
     if (knowsOfALog() || !self.isMember()) {
       return false;
     }
-    Peers.Peer partner = peers.get(self.partner());
-    return partner.answered
-        && !Permit.allowsBeginning(ownPermit(), List.of(partner.permit))
-        && !(catalogVouches && isFounderBesideMovedNode())
+    return peers.get(self.partner()).answered
+        && !self.site().mayBeginLog(pairsPermit(), self.catalog.current())
         && !peers.anyHadLog()
         && !self.hasHadALog();
   }
 
-  private boolean isFounderBesideMovedNode() {
-    return EnumSet.of(ownPermit(), peers.get(self.partner()).permit)
-        .equals(EnumSet.of(Permit.FOUNDING, Permit.MOVED));
-  }
-
-  private void askCatalog() {
-    if (!asking && isFounderBesideMovedNode() && hasLostNothing()) {
-      asking = true;
-      self.catalog.refresh(
-          fresh -> {
-            asking = false;
-            catalogVouches = fresh && hasLostNothing();
-          });
-    }
-  }
-
-  private boolean hasLostNothing() {
-    return self.catalog.current().membership().gaps().isEmpty();
+  Permit pairsPermit() {
+    return ownPermit().and(peers.get(self.partner()).permit);
   }
 
   String reason() {
@@ -80,9 +56,7 @@ final class NewLogGuard {
     usePermitIfLogExists();
     long before = waitedMillis;
     waitedMillis = awaitsPermit() ? before + passedMillis : 0;
-    if (waitedMillis > 0) {
-      askCatalog();
-    }
+
     if (before < QUIET_MILLIS && waitedMillis >= QUIET_MILLIS) {
       self.warn("will not serve: " + reason());
     }

@@ -50,7 +50,7 @@ final class Orientation {
           });
     } else if (self.host.clock().steadyMillis() - started >= PATIENCE_MILLIS) {
       asking = true;
-      self.catalog.propose(self.pair().renewed(self.depot), _ -> answered());
+      self.catalog.propose(self.renewal(), _ -> answered());
     }
   }
 

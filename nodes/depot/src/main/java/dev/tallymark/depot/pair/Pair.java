@@ -1,6 +1,5 @@
 package dev.tallymark.depot.pair;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -31,11 +30,6 @@ record Pair(long epoch, String owner, String replica, long sparesSince) {
 
   static long epochOf(long term) {
     return term >>> Integer.SIZE;
-  }
-
-  /** A new epoch for the same members, which makes void any other change that was asked for. */
-  Change.ChangePair renewed(String depot) {
-    return new Change.ChangePair(depot, epoch, owner, replica);
   }
 
   void write(Out out) {

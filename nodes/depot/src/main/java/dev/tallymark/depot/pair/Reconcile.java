@@ -4,6 +4,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.PairOrigin;
 import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -139,7 +140,8 @@ final class Reconcile extends Session {
                 state.lacksLastCommit(),
                 state.lacking().isPresent(),
                 state.restored()));
-    switch (choice.verdict(self.hasAskedTwinsAbout(theirs.end()), self.site().epoch())) {
+    Optional<PairOrigin> origin = self.site().status().history().pairOrigin();
+    switch (choice.verdict(self.hasAskedTwinsAbout(theirs.end()), self.site().epoch(), origin)) {
       case MINE -> goOnFrom(choice, false, state);
       case THEIRS -> goOnFrom(choice, true, state);
       case ASK_TWINS_BRIEFLY -> askTwins(theirs.end(), false);
@@ -277,7 +279,7 @@ final class Reconcile extends Session {
     // The catalog may have lost epochs too, and takes only the next one.
     long epoch = Math.min(self.site().epoch(), self.pair().epoch());
     self.catalog.propose(
-        new Change.ChangePair(self.depot, epoch, self.name(), peer),
+        self.pairChange(epoch, self.name(), peer),
         _ -> after(RESEND_MILLIS, this::offerInANewEpoch));
   }
 
@@ -305,7 +307,7 @@ final class Reconcile extends Session {
   /** Only now that it is on both disks: a log that the catalog knows must be findable. */
   private void register() {
     self.catalog.propose(
-        new Change.CreateLog(self.depot, self.log.name()),
+        new Change.CreateLog(self.depot, self.log.name(), newLog.pairsPermit()),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             after(RESEND_MILLIS, this::register);

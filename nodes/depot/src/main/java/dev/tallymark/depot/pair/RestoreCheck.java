@@ -27,8 +27,8 @@ import java.util.stream.Stream;
  * open one, and serves none of them. The log passes once no twin, and no close that the catalog
  * holds, has named a point that it lacks.
  *
- * <p>The twins may all be new, so it also asks every tally node what earlier twins had seen. They
- * share that, so it does not wait long for a minority.
+ * <p>The twins may all be new, so it also asks every tally node what earlier twins had seen. Any
+ * one may be the last that remembers.
  *
  * <p>A log that bears no mark is checked too when both members have just started. But such a site
  * must serve while it is cut off, so it goes by the twins that answer within a moment.
@@ -38,9 +38,6 @@ final class RestoreCheck {
 
   /** How long a log with no mark waits for the first twin. */
   private static final long BRIEF_MILLIS = 1_400;
-
-  /** How long a restored log waits for a few tally nodes that are no twins. */
-  private static final long MINORITY_MILLIS = 10_000;
 
   private static final Comparator<LogPoint> BY_POSITION =
       Comparator.comparingLong(LogPoint::position);
@@ -105,7 +102,7 @@ final class RestoreCheck {
         self.site().status().closedAhead().map(ClosedAhead::end).filter(self.oldCopies::isLacking);
     boolean passes =
         needsEveryTwin
-            ? catalogIsFresh && unheard.isEmpty() && awaitedNodes().isEmpty()
+            ? catalogIsFresh && unheard.isEmpty() && unheardNodes.isEmpty()
             : unheard.isEmpty() || !agreed.isEmpty() || waitedMillis >= BRIEF_MILLIS;
     waitedMillis += Session.RESEND_MILLIS;
     if (lacking.isPresent() || passes) {
@@ -162,16 +159,10 @@ final class RestoreCheck {
 
   /** The tally nodes that it still waits for. */
   List<String> awaited() {
-    return Stream.concat(unheard().stream().map(Twin::node), awaitedNodes().stream())
+    return Stream.concat(unheard().stream().map(Twin::node), unheardNodes().stream())
         .distinct()
         .sorted()
         .toList();
-  }
-
-  private List<String> awaitedNodes() {
-    List<String> unheard = unheardNodes();
-    boolean areFew = 2 * unheard.size() < self.catalog.current().tallies().size();
-    return areFew && waitedMillis >= MINORITY_MILLIS ? List.of() : unheard;
   }
 
   private List<String> unheardNodes() {

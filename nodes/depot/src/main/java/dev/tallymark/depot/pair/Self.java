@@ -11,6 +11,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Invariant;
 import java.util.List;
@@ -260,5 +261,14 @@ final class Self {
 
   void note(String event) {
     LOGGER.info("{} (epoch {}, {} entries) {}", name(), pair().epoch(), log.length(), event);
+  }
+
+  Change.ChangePair pairChange(long epoch, String owner, String replica) {
+    return new Change.ChangePair(depot, epoch, owner, replica, standing().ancestry().lastTermId());
+  }
+
+  /** A new epoch for the same members, which makes void any other change that was asked for. */
+  Change.ChangePair renewal() {
+    return pairChange(pair().epoch(), pair().owner(), pair().replica());
   }
 }

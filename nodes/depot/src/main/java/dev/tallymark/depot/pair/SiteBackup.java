@@ -2,6 +2,7 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.SetAsideFacts;
 import dev.tallymark.node.Batch;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,13 @@ public final class SiteBackup {
    */
   public static Batch restoringFromDamagedStores() {
     return new Batch().put(Mending.CONSENT, new byte[0]);
+  }
+
+  /** The pair that this store last knew. Empty unless a node of a site has used it. */
+  public static List<String> membersIn(Function<byte[], byte @Nullable []> store) {
+    return standingIn(store)
+        .map(it -> List.of(it.pair().owner(), it.pair().replica()))
+        .orElse(List.of());
   }
 
   private static Optional<Standing> standingIn(Function<byte[], byte @Nullable []> store) {

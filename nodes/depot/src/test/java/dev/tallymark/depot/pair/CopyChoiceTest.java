@@ -7,6 +7,7 @@ import dev.tallymark.depot.pair.CopyChoice.Copy;
 import dev.tallymark.depot.pair.CopyChoice.Verdict;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Two whole copies, of which no digest shows that one holds the other. No twin refutes either. */
@@ -15,17 +16,17 @@ class CopyChoiceTest {
   void aDescendantWinsThoughItIsShorter() {
     var choice = new CopyChoice(copy(0, 0, 90, 11L), copy(0, 0, 20, 11L, 13L));
 
-    assertThat(choice.verdict(false, 0)).isEqualTo(Verdict.ASK_TWINS_BRIEFLY);
-    assertThat(choice.verdict(true, 0)).isEqualTo(Verdict.THEIRS);
+    assertThat(choice.verdict(false, 0, Optional.empty())).isEqualTo(Verdict.ASK_TWINS_BRIEFLY);
+    assertThat(choice.verdict(true, 0, Optional.empty())).isEqualTo(Verdict.THEIRS);
   }
 
   @Test
   void anOldDiskGivesWayAtOnceToALogOfItsOwnHistoryThatHasExpiredPastIt() {
     Copy old = copy(0, 0, 20, 11L);
 
-    assertThat(new CopyChoice(old, copy(0, 50, 90, 11L)).verdict(false, 0))
+    assertThat(new CopyChoice(old, copy(0, 50, 90, 11L)).verdict(false, 0, Optional.empty()))
         .isEqualTo(Verdict.THEIRS);
-    assertThat(new CopyChoice(copy(0, 50, 90, 11L, 13L), old).verdict(false, 0))
+    assertThat(new CopyChoice(copy(0, 50, 90, 11L, 13L), old).verdict(false, 0, Optional.empty()))
         .isEqualTo(Verdict.MINE);
   }
 
@@ -33,9 +34,9 @@ class CopyChoiceTest {
   void onlyAnEpochThatTheCatalogHasReachedDecidesAFork() {
     var choice = new CopyChoice(copy(1, 0, 20, 11L, 13L), copy(2, 50, 90, 11L, 15L));
 
-    assertThat(choice.verdict(false, 2)).isEqualTo(Verdict.ASK_EVERY_TWIN);
-    assertThat(choice.verdict(true, 2)).isEqualTo(Verdict.THEIRS);
-    assertThat(choice.verdict(true, 1)).isEqualTo(Verdict.FORKED);
+    assertThat(choice.verdict(false, 2, Optional.empty())).isEqualTo(Verdict.ASK_EVERY_TWIN);
+    assertThat(choice.verdict(true, 2, Optional.empty())).isEqualTo(Verdict.THEIRS);
+    assertThat(choice.verdict(true, 1, Optional.empty())).isEqualTo(Verdict.FORKED);
   }
 
   @Test

@@ -12,9 +12,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A file, apart from the data, that names the first store which a node has claimed on this host.
  * The node's upgrade is then over. A store with no stamp is its own only if it is an earlier state
- * of that one.
+ * of that one. Until then it is its own unless the {@link StoreWitness} names another store.
  */
-public record FirstStore(Path file, String fleet) {
+public record FirstStore(Path file, String fleet, StoreWitness witness) {
   void noteOnce(Path data) {
     try {
       if (!textOf(file).startsWith(fleet)) {
@@ -29,7 +29,9 @@ public record FirstStore(Path file, String fleet) {
   boolean couldBe(Path data) {
     try {
       String noted = textOf(file);
-      return !noted.startsWith(fleet) || noted.equals(nameOf(data));
+      return noted.startsWith(fleet)
+          ? noted.equals(nameOf(data))
+          : !witness.namesAnotherThan(data.resolve("store"));
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -9,7 +10,9 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.PermitFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Whose a store is. Every fleet names its nodes alike, so a store's place says nothing of that. A
@@ -18,20 +21,27 @@ import java.util.Optional;
  * @param holder a tally node, or a site, whose nodes may use each other's disks
  * @param adoptsUnstamped whether the node may have run here under a build that stamped nothing
  * @param first what this host remembers of the node's first store with a stamp
+ * @param sites by node, its depot
  */
 public record StoreOwner(
-    String fleet, String holder, boolean adoptsUnstamped, Optional<FirstStore> first) {
+    String fleet,
+    String holder,
+    boolean adoptsUnstamped,
+    Optional<FirstStore> first,
+    Map<String, String> sites) {
   /** Above every {@code Space}. */
   static final byte[] KEY = {-1, -1, 4};
 
   private static final String ANY_HOLDER = "";
 
   StoreOwner(String fleet, String holder, boolean adoptsUnstamped) {
-    this(fleet, holder, adoptsUnstamped, Optional.empty());
+    this(fleet, holder, adoptsUnstamped, Optional.empty(), Map.of());
   }
 
   public static StoreOwner of(FleetDir dir, FleetConfig config, Endpoint node) {
     PermitFile permit = PermitFile.of(dir, config, node.name());
+    var sites = new TreeMap<String, String>();
+    config.nodes().forEach(one -> one.depot().ifPresent(depot -> sites.put(one.name(), depot)));
     // The command that placed the node may have been of a later build than the node.
     return new StoreOwner(
         config.fingerprint(),
@@ -39,17 +49,20 @@ public record StoreOwner(
         node.mayHaveUnstampedData() || permit.isUsed(),
         Optional.of(
             new FirstStore(
-                permit.file().resolveSibling(node.name() + ".store"), config.fingerprint())));
+                permit.file().resolveSibling(node.name() + ".store"),
+                config.fingerprint(),
+                StoreWitness.of(dir, node.name()))),
+        sites);
   }
 
   /** For a store that is not known to be, or not meant to be, one holder's alone. */
   public StoreOwner wholeFleet() {
-    return new StoreOwner(fleet, ANY_HOLDER, adoptsUnstamped, first);
+    return new StoreOwner(fleet, ANY_HOLDER, adoptsUnstamped, first, sites);
   }
 
   /** For a store that the operator vouches for. Another's stamp is still refused. */
   public StoreOwner adoptingAny() {
-    return new StoreOwner(fleet, holder, true);
+    return new StoreOwner(fleet, holder, true, Optional.empty(), sites);
   }
 
   public Batch stamp(Batch batch) {
@@ -74,6 +87,12 @@ public record StoreOwner(
       var in = new In(stamp);
       throw refusal(
           data, in.text().equals(fleet) ? in.text() + ", not of " + holder : "another fleet");
+    }
+    // A store from before stamps names no holder, but a site's names its pair.
+    for (String member : SiteBackup.membersIn(store::get)) {
+      if (sites.get(member) instanceof String depot && !depot.equals(holder)) {
+        throw refusal(data, depot + ", not of " + holder);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.server.host;
 
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
+import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,15 @@ public record StoreWitness(Path directory) {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private record Testimony(String lineage, long lastWrite, boolean isOriginal) {}
+
+  public static StoreWitness of(FleetDir dir, String node) {
+    return new StoreWitness(dir.run(node + ".witness"));
+  }
+
+  boolean namesAnotherThan(Path store) {
+    Optional<String> last = StoreOrigin.read(directory).map(StoreOrigin::lineage);
+    return last.isPresent() && !last.equals(StoreOrigin.read(store).map(StoreOrigin::lineage));
+  }
 
   /** Before the node writes to the store. Returns the marks that each sync is to raise. */
   List<SyncMark> examine(RocksStore opened, Path store) throws IOException {

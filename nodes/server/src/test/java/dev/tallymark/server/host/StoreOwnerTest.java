@@ -48,9 +48,7 @@ class StoreOwnerTest {
   @Test
   void afterItsUpgradeANodeAdoptsOnlyAnEarlierStateOfItsOwnStore(@TempDir Path host)
       throws IOException {
-    var upgraded =
-        new StoreOwner(
-            "ours", "d000", true, Optional.of(new FirstStore(host.resolve("first"), "ours")));
+    var upgraded = upgradedOn(host);
     Path store = data.resolve("store");
     Path snapshot = Files.createDirectory(host.resolve("snapshot"));
     fill(place());
@@ -68,6 +66,36 @@ class StoreOwnerTest {
     Files.move(store, host.resolve("lost too"));
     Files.move(snapshot, store);
     assertFilled(upgraded);
+  }
+
+  @Test
+  void atItsUpgradeItAdoptsOnlyTheStoreThatItLastRanOn(@TempDir Path host, @TempDir Path other)
+      throws IOException {
+    Path store = data.resolve("store");
+    fill(witnessedOn(host));
+    Files.move(store, host.resolve("own"));
+    fill(witnessedOn(other));
+
+    assertThatThrownBy(place().ownedBy(upgradedOn(host))::open).hasMessageContaining("--adopt");
+
+    Files.move(store, other.resolve("own"));
+    Files.move(host.resolve("own"), store);
+    assertFilled(upgradedOn(host));
+  }
+
+  private static StoreOwner upgradedOn(Path host) {
+    var first = new FirstStore(host.resolve("first"), "ours", new StoreWitness(host));
+    return new StoreOwner("ours", "d000", true, Optional.of(first), Map.of());
+  }
+
+  private RocksPlace witnessedOn(Path host) {
+    return new RocksPlace(
+        data,
+        RocksSettings.DEPOT,
+        _ -> Optional.empty(),
+        Optional.of(new StoreWitness(host)),
+        Optional.empty(),
+        Optional.empty());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.link.ModuleText;
+import dev.tallymark.node.Permit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -169,13 +170,25 @@ public sealed interface Change {
   /** Refused if no admin's token would be left that never expires. */
   record RevokeToken(String hash) implements Change {}
 
-  /** Refused if the depot has had another log. */
-  record CreateLog(String depot, long log) implements Change {}
+  /** Refused if the depot has had another log, or may have: see {@link Site#mayBeginLog}. */
+  record CreateLog(String depot, long log, Permit permit) implements Change {
+    /** For a log that has served, or whose beginning needs no check. */
+    public CreateLog(String depot, long log) {
+      this(depot, log, Permit.LOSS_ACCEPTED);
+    }
+  }
 
   /**
    * Refused unless the site is still at {@code epoch}. A member that is left out becomes a spare.
+   *
+   * @param termId see {@link PairOrigin}. 0 if the asker has no whole log
    */
-  record ChangePair(String depot, long epoch, String owner, String replica) implements Change {}
+  record ChangePair(String depot, long epoch, String owner, String replica, long termId)
+      implements Change {
+    public ChangePair(String depot, long epoch, String owner, String replica) {
+      this(depot, epoch, owner, replica, 0);
+    }
+  }
 
   /** A restored log is about to be used, and has forgotten terms of epochs up to this one. */
   record ReportRestore(String depot, long epoch) implements Change {}

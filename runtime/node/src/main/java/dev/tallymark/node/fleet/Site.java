@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.node.Permit;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,20 @@ public record Site(
                 .filter(offer -> offer.streams().contains(stream))
                 .map(JoinOffer::at)
                 .orElse(Time.NEVER));
+  }
+
+  /** Whether the catalog, which knows no log of the site, can be sure enough that it had none. */
+  public boolean mayBeginLog(Permit permit, Fleet fleet) {
+    Stream<VersionGap> losses =
+        fleet.membership().gaps().stream().filter(gap -> gap.after() >= status.history().addedIn());
+    return switch (permit) {
+      case NONE -> false;
+      case LOSS_ACCEPTED -> true;
+      // A lesser gap follows any start of the voters that some node has missed.
+      case FOUNDING -> losses.noneMatch(VersionGap::followsALostLog);
+      // A fleet that is founded again lists its first sites too, and shows no loss.
+      case MOVED -> !joinedAt.equals(OptionalLong.of(Time.NEVER)) && losses.findAny().isEmpty();
+    };
   }
 
   /** The offer on which it was admitted. */

@@ -9,28 +9,41 @@ import java.util.Optional;
  * Rare events in a site's life.
  *
  * @param restoredBefore its log was last restored in an earlier epoch than this. 0 if it never was
+ * @param addedIn the version of the catalog that added it. 0 for a founder, or if formats 8 did
  */
 public record SiteHistory(
-    Optional<JoinOffer> offer, Optional<EndedFacts> ended, long restoredBefore) {
-  static final SiteHistory NONE = new SiteHistory(Optional.empty(), Optional.empty(), 0);
+    Optional<JoinOffer> offer,
+    Optional<EndedFacts> ended,
+    long restoredBefore,
+    long addedIn,
+    Optional<PairOrigin> pairOrigin) {
+  static final SiteHistory NONE = beginningIn(0);
+
+  static SiteHistory beginningIn(long version) {
+    return new SiteHistory(Optional.empty(), Optional.empty(), 0, version, Optional.empty());
+  }
+
+  SiteHistory withPairOrigin(Optional<PairOrigin> origin) {
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, origin);
+  }
 
   SiteHistory with(JoinOffer made) {
-    return new SiteHistory(Optional.of(made), ended, restoredBefore);
+    return new SiteHistory(Optional.of(made), ended, restoredBefore, addedIn, pairOrigin);
   }
 
   SiteHistory withoutOffer() {
-    return new SiteHistory(Optional.empty(), ended, restoredBefore);
+    return new SiteHistory(Optional.empty(), ended, restoredBefore, addedIn, pairOrigin);
   }
 
   /** Reports may come in any order, and the first about some streams is the most exact. */
   SiteHistory with(EndedFacts told) {
     return knowsEndOf(told.streams())
         ? this
-        : new SiteHistory(offer, Optional.of(told), restoredBefore);
+        : new SiteHistory(offer, Optional.of(told), restoredBefore, addedIn, pairOrigin);
   }
 
   SiteHistory restoredIn(long epoch) {
-    return new SiteHistory(offer, ended, Math.max(restoredBefore, epoch + 1));
+    return new SiteHistory(offer, ended, Math.max(restoredBefore, epoch + 1), addedIn, pairOrigin);
   }
 
   public boolean knowsEndOf(List<Integer> streams) {
@@ -42,13 +55,17 @@ public record SiteHistory(
     offer.ifPresent(it -> it.write(out));
     out.flag(ended.isPresent());
     ended.ifPresent(it -> it.write(out));
-    out.natural(restoredBefore);
+    out.natural(restoredBefore).natural(addedIn);
+    pairOrigin.ifPresent(it -> it.write(out));
   }
 
   static SiteHistory read(In in) {
     return new SiteHistory(
         in.flag() ? Optional.of(JoinOffer.read(in)) : Optional.empty(),
         in.flag() ? Optional.of(EndedFacts.read(in)) : Optional.empty(),
-        in.natural());
+        in.natural(),
+        // Formats 8 end here.
+        in.hasMore() ? in.natural() : 0,
+        in.hasMore() ? Optional.of(PairOrigin.read(in)) : Optional.empty());
   }
 }

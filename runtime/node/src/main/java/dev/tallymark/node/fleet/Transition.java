@@ -293,6 +293,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (site == null || site.log().isPresent()) {
       return unchanged(fleet, site != null && site.log().equals(log));
     }
+    if (!site.mayBeginLog(create.permit(), fleet)) {
+      return unchanged(fleet, false);
+    }
     return withSite(fleet, site.with(log, site.joinedAt()), fleet.tokens());
   }
 
@@ -314,8 +317,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
         Stream.concat(site.spares().stream(), Stream.of(site.owner(), site.replica()))
             .filter(node -> !pair.contains(node))
             .toList();
-    return withSite(
-        fleet, site.withNextPair(change.owner(), change.replica(), spares), fleet.tokens());
+    Site next = site.withNextPair(change.owner(), change.replica(), spares);
+    Optional<PairOrigin> origin =
+        Optional.of(new PairOrigin(next.epoch(), change.termId())).filter(it -> it.termId() != 0);
+    SiteStatus status = site.status().with(site.status().history().withPairOrigin(origin));
+    return withSite(fleet, next.with(status), fleet.tokens());
   }
 
   private static Transition addSite(Fleet fleet, Change.AddSite add) {
@@ -345,7 +351,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             add.nodes().get(1),
             spares,
             OptionalLong.empty(),
-            OptionalLong.empty()),
+            OptionalLong.empty(),
+            SiteStatus.ORDINARY.with(SiteHistory.beginningIn(fleet.version() + 1))),
         with(fleet.tokens(), add.tokenHash(), grant));
   }
 

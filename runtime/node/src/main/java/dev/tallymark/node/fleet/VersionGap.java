@@ -11,8 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * Versions that the catalog left out, because its voters may have lost changes that used them. A
- * copy with such a version holds those changes. The outcome of no change depends on this record,
- * since older builds do not keep it.
+ * copy with such a version holds those changes.
  *
  * @param after the last version whose changes the catalog has
  * @param resumedAt the version that it went on with

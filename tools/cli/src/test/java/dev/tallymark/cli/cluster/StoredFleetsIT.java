@@ -67,6 +67,31 @@ class StoredFleetsIT {
     }
   }
 
+  /** A site's disk and a tally node's are first put into other nodes by mistake. */
+  @Test
+  void aStoreThatAnotherNodeWasToldToAdoptCanStillGoBackToItsOwn() throws Exception {
+    Path dir = unpack("7/all-facts");
+    Path data = dir.resolve("data");
+    Files.move(data.resolve("d000-b"), temp.resolve("lost"));
+    Files.move(data.resolve("d001-a"), temp.resolve("lost too"));
+    Files.move(data.resolve("d000-a"), data.resolve("d001-a"));
+    assertThat(Shell.tallymark("restore", "--dir", dir, "d001-a", "--adopt").output())
+        .contains("data of d000, not of d001");
+    Files.move(data.resolve("d001-a"), data.resolve("d000-a"));
+    Shell.succeed(Shell.tallymark("restore", "--dir", dir, "d000-a", "--adopt"));
+    Files.move(data.resolve("t2"), temp.resolve("t2"));
+    Files.move(data.resolve("t1"), data.resolve("t2"));
+    Shell.succeed(Shell.tallymark("restore", "--dir", dir, "t2", "--adopt"));
+    Files.move(data.resolve("t2"), data.resolve("t1"));
+    Files.move(temp.resolve("t2"), data.resolve("t2"));
+    try {
+      Shell.succeed(Shell.tallymark("up", "--dir", dir, "--tally-heap", "1g"));
+      checkFacts(new Cluster(dir), Json.MAPPER.readTree(dir.resolve("record.json")));
+    } finally {
+      Shell.tallymark("down", "--dir", dir);
+    }
+  }
+
   private static void checkFacts(Cluster cluster, JsonNode record) throws Exception {
     for (var depot : record.get("facts").properties()) {
       for (var stream : depot.getValue().properties()) {

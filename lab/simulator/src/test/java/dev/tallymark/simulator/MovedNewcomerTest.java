@@ -1,0 +1,50 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Permit;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.VersionGap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A new depot's first machines may have been replaced, and the catalog may have lost its log. */
+class MovedNewcomerTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "MOVED, MOVED, never",
+    "FOUNDING, MOVED, never",
+    "MOVED, MOVED, before",
+    "FOUNDING, MOVED, before",
+    "FOUNDING, FOUNDING, before",
+    "MOVED, MOVED, since",
+    "FOUNDING, MOVED, since",
+    "FOUNDING, FOUNDING, since"
+  })
+  void itBeginsALogUnlessTheCatalogWasLostSinceItWasAdded(
+      Permit owners, Permit replicas, String lost) {
+    if (lost.equals("before")) {
+      loseTheCatalogsLog();
+    }
+    fleet.catalog.apply(new Change.AddSite("d001", ScriptedFleet.site("d001"), "a hash"));
+    if (lost.equals("since")) {
+      loseTheCatalogsLog();
+    }
+    fleet.startDepot("d001");
+    fleet.member("d001-a").disk().grant(owners);
+    fleet.member("d001-b").disk().grant(replicas);
+    fleet.world.run(20_000);
+
+    assertThat(fleet.catalog.fleet().sites().lastEntry().getValue().log().isEmpty())
+        .isEqualTo(lost.equals("since"));
+  }
+
+  private void loseTheCatalogsLog() {
+    Fleet last = fleet.catalog.fleet();
+    var gap = VersionGap.between(last, last, last.version() + VersionGap.LEAP, 1);
+    fleet.catalog.loseChangesSince(last.withGap(gap));
+  }
+}
