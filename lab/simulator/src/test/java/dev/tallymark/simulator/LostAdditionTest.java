@@ -127,6 +127,22 @@ class LostAdditionTest {
   }
 
   @Test
+  void butItDoesAfterTheVotersWentBackToOldDisks() {
+    var fleet = ScriptedFleet.withRealCatalog(2, 3);
+    crash(fleet, "d001");
+    var old = TALLIES.stream().map(node -> fleet.tally(node).disk().copy()).toList();
+    fleet.propose(new Change.ExtendSchema(WEIGHT));
+    weigh(fleet);
+    crash(fleet, "d000");
+    TALLIES.forEach(node -> fleet.tally(node).restore(old.get(TALLIES.indexOf(node))));
+    TALLIES.forEach(node -> fleet.tally(node).start());
+    start(fleet, "d001");
+    fleet.world.run(30_000);
+
+    assertThat(objectionsTo(FEE, fleet)).isEqualTo(new Objections(List.of(), List.of("d000")));
+  }
+
+  @Test
   void aDepotWithTheLostAdditionPassesNoValueOffAsTheOthers() {
     for (String text : List.of(FEES, LAST_FEES)) {
       ScriptedFleet fleet = withBothAdditions();

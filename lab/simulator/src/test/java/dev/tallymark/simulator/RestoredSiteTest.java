@@ -200,8 +200,20 @@ class RestoredSiteTest {
 
   @Test
   void andThoughItHasClosedForEverAndSavedAProgramsState() {
+    restoreARetiredSiteAfterAnExpiry(1);
+  }
+
+  @Test
+  void howeverManyProgramsKeptStateThere() {
+    restoreARetiredSiteAfterAnExpiry(1_000);
+  }
+
+  private void restoreARetiredSiteAfterAnExpiry(int programs) {
     fleet = new ScriptedFleet(2, 2, 1);
-    fleet.deploy("dwell", ExpiryTest.DWELL);
+    for (int i = 1; i < programs; i++) {
+      fleet.catalog.apply(new Change.AddProgram("dwell" + i, ExpiryTest.DWELL, 0, true));
+    }
+    Deployment dwell = fleet.deploy("dwell", ExpiryTest.DWELL);
     fleet.scan("old", "d000", 1, "arrive");
     fleet.scan("later", "d001", 50 * HOUR, "arrive");
     fleet.world.setWallMillis(100 * HOUR);
@@ -218,6 +230,10 @@ class RestoredSiteTest {
     assertThat(health("d000-a"))
         .as("the site that had saved a program's state")
         .isInstanceOf(Health.Serving.class);
+    fleet.close(100 * HOUR, "d001");
+    fleet.settle();
+    assertThat(fleet.progressOf("t0", dwell)).isEqualTo(100 * HOUR);
+    assertThat(fleet.tally("t0").node().suspended(dwell)).isEmpty();
   }
 
   @Test

@@ -82,6 +82,18 @@ class ReusedIdTest {
   }
 
   @Test
+  void alsoAfterAWriteOffThatTheProgramHasAccepted() {
+    fleet.propose(new Change.AddSite("d002", site("d002"), "a hash"));
+    fleet.startDepot("d002");
+    fleet.world.run(10_000);
+    site("d002").forEach(node -> fleet.member(node).crash());
+    fleet.propose(new Change.WriteOffSite("d002", "fire", "admin"));
+    fleet.world.run(20_000);
+
+    aSecondStartFromTheSameOldDiskHealsByItselfToo();
+  }
+
+  @Test
   void aLostRemovalHealsThoughTheProgramWasChangingItsLane() {
     Deployment departed = add("departed", "depart");
     fleet.scan("gone", "d001", 2, "depart");

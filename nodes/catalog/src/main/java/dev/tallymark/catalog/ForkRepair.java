@@ -5,7 +5,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,12 +94,10 @@ final class ForkRepair {
         });
   }
 
-  /** A run that is evaluated afresh after a write-off would lose that site's facts. */
+  /** The catalog refuses to evaluate a run afresh if its facts are expired or written off. */
   private List<Cure> toRenumber(Message.Have have) {
     Fleet fleet = catalog.current();
-    if (have.refusedIds().isEmpty()
-        || fleet.membership().gaps().isEmpty()
-        || fleet.sites().values().stream().anyMatch(Site::isWrittenOff)) {
+    if (have.refusedIds().isEmpty() || fleet.membership().gaps().isEmpty()) {
       return List.of();
     }
     Set<Long> refused = new HashSet<>(have.refusedIds());

@@ -143,6 +143,9 @@ final class Herald {
 
   void heard(String from, Message.Have have) {
     long version = have.version();
+    if (copy.fleet().membership().removed().contains(from)) {
+      include(from); // it has missed its farewell
+    }
     Hearer hearer = audience.get(from);
     if (hearer != null) {
       hearer.has = version;

@@ -62,6 +62,20 @@ class CatalogTest {
   }
 
   @Test
+  void aNodeThatWasAwayDuringItsRemovalHearsOfItLater() {
+    var cluster = new Cluster(1, 4, 1);
+    cluster.commit(add("a"));
+    Runnable mend = cluster.world.network().isolate(List.of("t3"));
+    assertThat(cluster.propose(cluster.tallies.getFirst(), new Change.RemoveTally("t3")))
+        .isEqualTo(Outcome.CHANGED);
+    cluster.world.run(120_000);
+    mend.run();
+    cluster.world.run(30_000);
+
+    assertThat(cluster.tallies.getLast().node().current().membership().removed()).contains("t3");
+  }
+
+  @Test
   void aNewLeaderTakesOverInAboutASecond() {
     var waits = new ArrayList<Long>();
     for (int seed = 0; seed < 200; seed++) {

@@ -71,7 +71,10 @@ public sealed interface Entry {
    */
   record State(
       long program, long position, boolean last, List<Long> earlier, byte[] piece, long salt)
-      implements Entry {}
+      implements Entry {
+    /** Nothing more follows from a log that has ended, so one empty state serves every program. */
+    public static final long EVERY_PROGRAM = Long.MAX_VALUE - 2;
+  }
 
   /**
    * The offsets and notes of the depot's sources. It follows the facts that it speaks of, so any

@@ -376,7 +376,18 @@ final class Reaper {
 
   private void saveNext(Deque<Deployment> programs, long atLeast) {
     writing = !programs.isEmpty();
-    if (programs.poll() instanceof Deployment program) {
+    if (writing && closes.report().closes().through() == Time.FOR_EVER) {
+      lead.append(
+          List.of(
+              new Entry.State(
+                  Entry.State.EVERY_PROGRAM,
+                  log.committed(),
+                  true,
+                  List.of(),
+                  new byte[0],
+                  host.random().nextLong())));
+      lead.whenCommitted(() -> writing = false);
+    } else if (programs.poll() instanceof Deployment program) {
       Runnable next = () -> saveNext(programs, atLeast);
       lanes
           .apply(program.priority())

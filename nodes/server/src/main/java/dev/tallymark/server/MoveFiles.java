@@ -66,12 +66,15 @@ final class MoveFiles {
     }
   }
 
-  /** It goes by the last {@code up --host} on this machine. */
+  /** It goes by each {@code up --host} on this machine. */
   private static boolean isAnotherHost(FleetDir dir, String host) throws IOException {
     if (!Files.exists(dir.shareFile())) {
       return false;
     }
-    JsonNode here = FleetDir.read(dir.shareFile(), JsonNode.class).path("host");
-    return here.isString() && !here.asString().equals(host);
+    JsonNode share = FleetDir.read(dir.shareFile(), JsonNode.class);
+    JsonNode here = share.path("host");
+    return here.isString()
+        && !here.asString().equals(host)
+        && share.path("otherHosts").valueStream().map(JsonNode::asString).noneMatch(host::equals);
   }
 }

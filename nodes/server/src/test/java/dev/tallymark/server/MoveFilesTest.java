@@ -9,6 +9,7 @@ import dev.tallymark.server.config.MovedNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,6 +40,13 @@ class MoveFilesTest {
     FleetDir.writeJson(dir.shareFile(), Map.of("host", "old"));
 
     assertThat(startsRetired()).isTrue();
+  }
+
+  @Test
+  void aLaterUpForAnotherHostInTheSameDirectoryDoesNotRetireIt() throws IOException {
+    FleetDir.writeJson(dir.shareFile(), Map.of("host", "third", "otherHosts", List.of("new")));
+
+    assertThat(startsRetired()).isFalse();
   }
 
   @Test

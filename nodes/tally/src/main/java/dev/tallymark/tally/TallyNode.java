@@ -182,7 +182,8 @@ public final class TallyNode implements Tally {
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
     witnesses = new Witnesses(host, catalog, wasMoved);
-    lostAdditions = new LostAdditions(catalog, witnesses);
+    var intact = new IntactLogs(host.disk());
+    lostAdditions = new LostAdditions(catalog, witnesses, intact::reachBackTo);
     recovery =
         new RestartRecovery(
             host.clock(),
@@ -192,7 +193,7 @@ public final class TallyNode implements Tally {
             this::replacements,
             this::planOf,
             answers,
-            new IntactLogs(host.disk()));
+            intact);
     replacements =
         new Replacements(
             host,

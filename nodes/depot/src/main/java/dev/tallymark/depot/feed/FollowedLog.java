@@ -59,7 +59,10 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Optional<Readers.Snapshot> state(long program) {
-    return follower.state(program).map(last -> Readers.Snapshot.of(last, follower::read));
+    return follower
+        .state(program)
+        .or(() -> follower.state(Entry.State.EVERY_PROGRAM))
+        .map(last -> Readers.Snapshot.of(last, follower::read));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +204,8 @@ public final class Log {
 
   /** The last piece of a program's earliest committed state that is of a position from this on. */
   public Optional<Entry.State> state(long program, long position) {
-    return states.earliest(program, position).stream()
+    return LongStream.of(program, Entry.State.EVERY_PROGRAM)
+        .flatMap(whose -> states.earliest(whose, position).stream())
         .filter(at -> at < committed)
         .mapToObj(at -> (Entry.State) read(at))
         .findFirst();

@@ -50,6 +50,12 @@ final class RosterCalls {
 
   private void add(Exchange exchange, Change.AddSite change) {
     var session = new Session<>(exchange, supervisor);
+    var listed = session.ask(machines -> machines.catalog().current().sites());
+    if (!listed.containsKey(change.depot()) && listed.values().stream().noneMatch(Site::isOpen)) {
+      throw new Problem(
+          409,
+          "No depot can join, since every other has left or is written off. Answers are final for all time, and a new fact could refute them. Found a new fleet.");
+    }
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {

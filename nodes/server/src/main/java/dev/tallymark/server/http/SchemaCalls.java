@@ -122,7 +122,7 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
           } else {
             throw new Problem(
                 503,
-                "Nothing was changed. The catalog was rebuilt, and may have lost an addition to the schema that one of these depots has: %s. Try again once each has replied or is written off."
+                "Nothing was changed. The catalog may have lost an addition to the schema that one of these depots has: %s. Try again once each has replied or is written off."
                     .formatted(String.join(", ", objections.unheard())));
           }
         });

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps an addition to the schema from taking the number of one that the catalog has lost. A depot
@@ -28,6 +29,7 @@ public final class LostAdditions {
 
   private final Catalog catalog;
   private final Witnesses witnesses;
+  private final LongPredicate isIntactSince;
 
   /** The digests that each node has told, so that not all sites need be up at once. */
   private Map<String, List<Long>> told = new HashMap<>();
@@ -37,7 +39,9 @@ public final class LostAdditions {
 
   private List<Long> toldAtGaps = List.of();
 
-  public LostAdditions(Catalog catalog, Witnesses witnesses) {
+  /** {@code isIntactSince} says whether this node's disk has not gone back since a version. */
+  public LostAdditions(Catalog catalog, Witnesses witnesses, LongPredicate isIntactSince) {
+    this.isIntactSince = isIntactSince;
     this.catalog = catalog;
     this.witnesses = witnesses;
   }
@@ -74,7 +78,7 @@ public final class LostAdditions {
         _ -> done.accept(judge(next, gaps, sites, heard)));
   }
 
-  private static Objections judge(
+  private Objections judge(
       SchemaChanges next, List<VersionGap> gaps, List<Site> sites, Map<String, List<Long>> heard) {
     List<Long> wanted = next.digests();
     int present = next.revision() - 1;
@@ -90,9 +94,12 @@ public final class LostAdditions {
     if (ahead.containsValue(wanted.getLast())) {
       return Objections.NONE;
     }
-    // A lesser gap follows any start of the voters that some node has missed, so nobody waits.
+    // A lesser gap follows any start of the voters that some node has missed. It counts only if
+    // they may have started from old disks.
     boolean wasLost =
-        gaps.stream().anyMatch(gap -> gap.followsALostLog() && gap.schemaRevision() == present);
+        gaps.stream()
+            .filter(gap -> gap.schemaRevision() == present)
+            .anyMatch(gap -> gap.followsALostLog() || !isIntactSince.test(gap.after()));
     return new Objections(
         ahead.keySet().stream().sorted().toList(),
         sites.stream()

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * This machine's part of a fleet. It is remembered, so that an {@code up} that leaves out {@code
@@ -19,16 +20,23 @@ import java.util.Optional;
  *
  * @param host empty if the whole fleet is here
  * @param data where the nodes' data directories are, if not in the fleet's own
+ * @param otherHosts those that were started from this directory before
  */
 record Share(
     Optional<String> host,
     Optional<String> data,
     Optional<String> depotHeap,
     Optional<String> tallyHeap,
-    Optional<Boolean> busyDepots) {
+    Optional<Boolean> busyDepots,
+    Optional<List<String>> otherHosts) {
   private static final Share ALL =
       new Share(
-          Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty());
 
   static Share remembered(FleetDir dir) throws IOException {
     return Files.exists(file(dir)) ? FleetDir.read(file(dir), Share.class) : ALL;
@@ -42,13 +50,18 @@ record Share(
           "The nodes' data is in %s. If you have moved it, change %s."
               .formatted(last.dataRoot(dir), file(dir)));
     }
+    List<String> others =
+        Stream.concat(last.otherHosts.orElse(List.of()).stream(), last.host.stream())
+            .filter(name -> !host.or(last::host).equals(Optional.of(name)))
+            .toList();
     var share =
         new Share(
             host.or(last::host),
             data.or(last::data),
             depotHeap.or(last::depotHeap),
             tallyHeap.or(last::tallyHeap),
-            busyDepots.or(last::busyDepots));
+            busyDepots.or(last::busyDepots),
+            Optional.of(others).filter(names -> !names.isEmpty()));
     var hosts = config.nodes().stream().map(Endpoint::host).distinct().toList();
     if (share.host.map(name -> !hosts.contains(name)).orElse(hosts.size() > 1)) {
       throw new BadConfig(

@@ -202,7 +202,8 @@ public final class UpCommand extends FleetCommand {
         Optional.ofNullable(data).map(path -> path.toAbsolutePath().normalize().toString()),
         heap(depotHeap),
         heap(tallyHeap),
-        Optional.ofNullable(busyDepots));
+        Optional.ofNullable(busyDepots),
+        Optional.empty());
   }
 
   private static Optional<String> heap(@Nullable String size) {
