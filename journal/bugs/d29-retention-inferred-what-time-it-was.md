@@ -15,6 +15,7 @@ A depot that decides alone never counts past the time of day, so nothing of it e
 | --- | --- |
 | Hold every close to the time of day (reasoned) | Played traffic that is dated in the future would never expire |
 | Let the only depot's closes count only up to its last fact (built) | About 65 tests failed. Loading a history, and closing some days past it, is ordinary use |
+| Believe a lone close that is near the time of day (built) | D27's own script broke again: it closes last year's history through today |
 | Mark the close in the log (reasoned) | Tally nodes would still need a report, and with that the mark only hastens expiry after a failover |
 
 **What is left.** Where the only depot holds an old history, a wrong close that is at most 180 days past its last fact looks like a quiet spell, and ages that history. If most depots are given the same wrong close, it looks like played traffic.

@@ -83,6 +83,19 @@ class WrongTimeTest {
   }
 
   @Test
+  void norOneThatClosesLastYearsHistoryThroughToday() {
+    fleet.world.setWallMillis(YEAR);
+    retain(7 * DAY);
+    fleet.world.run(10_000);
+    fleet.scan("P", "d000", HOUR, "arrive");
+
+    fleet.close(YEAR, "d000");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+  }
+
+  @Test
   void norInAFleetOfOneDepot() {
     fleet = new ScriptedFleet(1, 2, 1);
     fleet.world.setWallMillis(50 * YEAR);

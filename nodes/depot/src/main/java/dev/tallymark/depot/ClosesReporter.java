@@ -13,15 +13,11 @@ import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Tells the catalog of the depot's committed closes, where the other depots must go by them. */
 final class ClosesReporter {
   private static final long RETRY_MILLIS = 2_000;
-
-  /** Closes that are this near the time of day keep pace with it, so it bears them out. */
-  private static final long IN_PACE_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final String depot;
   private final Catalog catalog;
@@ -69,16 +65,8 @@ final class ClosesReporter {
                         marks.get(stream).through(), plainCloses.getOrDefault(stream, Time.NEVER)))
             .min()
             .orElse(Time.NEVER);
-    SiteCloses closes = known().and(new SiteCloses(through, ended, true, plain, Time.NEVER));
     return new Change.ReportCloses(
-        depot, new SiteCloses(through, ended, true, plain, witnessed(closes)));
-  }
-
-  private long witnessed(SiteCloses closes) {
-    long now = lead.now();
-    long reached = closes.reached(now);
-    boolean inPace = now - IN_PACE_MILLIS <= reached && reached <= now + IN_PACE_MILLIS;
-    return Math.max(log.index().newestClock(), inPace ? Math.min(reached, now) : Time.NEVER);
+        depot, new SiteCloses(through, ended, true, plain, log.index().newestClock()));
   }
 
   static List<Integer> endedStreams(List<Mark> marks) {

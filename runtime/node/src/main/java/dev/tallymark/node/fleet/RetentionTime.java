@@ -19,7 +19,7 @@ public final class RetentionTime {
    * On the wall clock, it is the time of day. Under a manual clock, it is the time that more than
    * half of the open depots have {@link SiteCloses#reached}. Those that are known to have neither
    * closes nor facts have no say. Nobody can contradict one that is left alone, so its closes never
-   * count past the time of day, and need a witness.
+   * count past the time of day, and its facts must bear them out.
    */
   public static long of(Fleet fleet, boolean onWallClock, long timeOfDay) {
     if (onWallClock) {
@@ -29,19 +29,19 @@ public final class RetentionTime {
     long[] times = voters.stream().mapToLong(one -> one.reached(timeOfDay)).sorted().toArray();
     return switch (times.length) {
       case 0 -> Time.NEVER;
-      case 1 -> Math.min(timeOfDay, borneOut(fleet, times[0], voters.getFirst().witnessed()));
+      case 1 -> Math.min(timeOfDay, borneOut(fleet, times[0], voters.getFirst().latestFact()));
       default -> times[(times.length - 1) / 2];
     };
   }
 
-  /** Whether {@link SiteCloses#witnessed} counts. */
+  /** Whether {@link SiteCloses#latestFact} counts. */
   public static boolean isDecidedByOne(Fleet fleet) {
     return voters(fleet).size() == 1;
   }
 
-  private static long borneOut(Fleet fleet, long reached, long witnessed) {
+  private static long borneOut(Fleet fleet, long reached, long latestFact) {
     long quiet = fleet.sites().size() == 1 ? QUIET_MILLIS : 0;
-    return reached <= Saturating.add(witnessed, quiet) ? reached : witnessed;
+    return reached <= Saturating.add(latestFact, quiet) ? reached : latestFact;
   }
 
   private static List<SiteCloses> voters(Fleet fleet) {

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
  * @param endedStreams those that it has closed for ever, in ascending order
  * @param reported false if the depot itself has said nothing yet
  * @param plain how far it has closed every stream by calls that did not say `ahead`
- * @param witnessed a time that something besides its closes bears out: a fact, or its own clock
+ * @param latestFact the latest clock of a fact that it has had
  */
 public record SiteCloses(
-    long through, List<Integer> endedStreams, boolean reported, long plain, long witnessed) {
+    long through, List<Integer> endedStreams, boolean reported, long plain, long latestFact) {
   public static final SiteCloses UNKNOWN = unreported(List.of());
 
   /** The {@code through} of a depot that has facts to lose, but has not closed yet. */
@@ -50,12 +50,12 @@ public record SiteCloses(
             .toList(),
         reported || other.reported,
         Math.max(plain, other.plain),
-        Math.max(witnessed, other.witnessed));
+        Math.max(latestFact, other.latestFact));
   }
 
   public void write(Out out) {
     out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream));
-    out.octet(HAS_TIMES | (reported ? REPORTED : 0)).signed(plain).signed(witnessed);
+    out.octet(HAS_TIMES | (reported ? REPORTED : 0)).signed(plain).signed(latestFact);
   }
 
   public static SiteCloses read(In in) {
