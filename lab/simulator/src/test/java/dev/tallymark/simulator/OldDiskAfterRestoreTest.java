@@ -423,16 +423,18 @@ class OldDiskAfterRestoreTest {
     fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
     FakeDisk.Copy image = backUp();
     var catalog = fleet.catalog.fleet();
-    fleet.catalog.apply(new Change.ChangePair("d000", 1, "d000-a", "d000-b"));
+    fleet.startDepotNode("d000-c");
+    fleet.settle();
+    fleet.member("d000-b").crash();
     fleet.settle();
     Runnable connect =
         fleet.world.network().cut(List.of("d000-a", "d000-b", "d000-c"), List.of("t0", "t1"));
     fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
-    FakeDisk.Copy abandoned = fleet.member("d000-b").disk().copy();
+    FakeDisk.Copy abandoned = fleet.member("d000-c").disk().copy();
     site("d000").forEach(member -> fleet.member(member).restore(image));
+    fleet.member("d000-c").wipe();
     fleet.catalog.loseChangesSince(catalog);
-    site("d000").forEach(member -> fleet.member(member).start());
-    fleet.startDepotNode("d000-c");
+    List.of("d000-a", "d000-b", "d000-c").forEach(node -> fleet.member(node).start());
     fleet.scan("late", "d000", 3 * HOUR, "arrive");
     fleet.settle();
 

@@ -503,6 +503,11 @@ class RestoredSiteTest {
     }
     restore(backup, "d000-a");
     fleet.world.run(120_000);
+    if (how.equals("with a twin lost")) {
+      assertThat(health("d000-a")).asString().contains("the tally nodes [t1]");
+      fleet.wipeAndStart("t1");
+      fleet.settle();
+    }
 
     assertThat(health("d000-a")).isEqualTo(new Health.Serving());
   }

@@ -92,7 +92,7 @@ public record Site(
       // A lesser gap follows any start of the voters that some node has missed.
       case FOUNDING -> losses.noneMatch(VersionGap::followsALostLog);
       // A fleet that is founded again lists its first sites too, and shows no loss.
-      case MOVED -> !joinedAt.equals(OptionalLong.of(Time.NEVER)) && losses.findAny().isEmpty();
+      case MOVED -> status.history().addedIn() > 0 && losses.findAny().isEmpty();
     };
   }
 
