@@ -34,7 +34,8 @@ So an answer from their closes alone would break B4.
 
 It would not help to put the news in two logs. A rule can exclude any set of depots, so the news would have to be in every log. One silent depot would then stop each join, and with it the newcomer's streamed answers, which breaks B7 too.
 
-What is left is to wait for the catalog in place of d001: a twin would have it record that nobody may join below a time. That is a write to the catalog for each close, and a new kind of need in all that nodes store, send and show.
+What is left is to wait for the catalog in place of d001. [That half is built](n41-a-planned-depot-makes-its-group-wait.md): a cut now says how far the depots that it does not list are.
+The other half is a wait for "all but these". The planner's passes, the sifting of stored rows, the division of versions and the recovery after a restart each take a wait that names no depot to be for all. If one of them still waited for d001 beneath a rule that did not, that rule would answer early.
 We did not build it, and the test stays marked `@KnownBug`. A table of the other depots avoids the wait.
 
 ## `hop` waited up to one step too long

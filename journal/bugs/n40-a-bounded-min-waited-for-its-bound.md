@@ -6,18 +6,21 @@
 
 **Cause.** `BoundedMinima` rewrote only a narrow shape, for fear of the cost. And one refused rewrite undid all the others.
 
-**Fix.** It takes any minimum about one subject, and any whose window looks ahead from a fact's own clock. If the program is then refused, it adds the minima one at a time. The needs are still derived from the rewritten rules, so no new proof is involved.
+**A first fix was undone** (91203c375). An independent, model-written test found two faults in it. A route's next scan was suspended, at 204 MiB for 23,760 scans, since the rewrite pairs each row with each member. And a new table lost the open rows of a minimum up to `due`, since the join that the rewrite makes has no constant span.
 
-Earlier stamps would make a resumed run lose the rows that its stored plan was still holding. The one flag of format 7 cannot say that some minima were early and others not. So a plan has a second, `moreEarlyMinima`, and a program without it keeps its waits in all its later runs.
+**Fix.** The rewrite takes more minima about one parcel, and none by route or depot. A named parcel counts only if the rule's own rows are that parcel's too. A window that ends at its row's clock is left alone, since it is final with the row. If the program is then refused, the minima are added one at a time.
 
-**Tests.** Six more rules in `BoundedMinTest`, `NeedlessWaitsTest.soDoesOneOverAWholeRoute`, `PlanConventionsTest.norOneThatWaitedBesideAnotherThatDidNot`, and a mutant.
+**Why no answer comes early.** The needs are derived from the rewritten rules, as for any negation, so no new proof is involved.
 
-**Cost.** We had expected the rewrite to turn a route's linear fold into a quadratic search. But a window that differs from row to row was quadratic already. For the next scan after each of one route's 2,000, a simulated fleet took 26.1 million steps in place of 10.0 million. One engine took four to five times the steps for 2,000 scans of one parcel, with about the same state.
+**Why no row is lost.** Earlier stamps would make a resumed run lose the rows that its stored plan was still holding. The one flag of formats 7 and 8 cannot say that some minima were early and others not. So a plan has a second, `moreEarlyMinima`, and a program without it keeps its waits in all its later runs.
+A further minimum is rewritten only if constants bound the time between its row and its members, so a change divides that join like any bounded one.
+
+**Tests.** Five more rules in `BoundedMinTest`, and three that must not be paired; `PlanConventionsTest.norOneThatWaitedBesideAnotherThatDidNot`, and a mutant.
+Two assertions of `BoundedMinTest` read a flag that its plans never had. They now read the analysis, each beside a case that has the flag. One then failed: its `max` was a threshold that streams, so the rewrite was right, and the case now has one that waits.
 
 **Left.** These still wait for their bound:
 
-- A route's or a depot's first scan of a fixed period. Each depot sends one minimum, and the rewrite would send every scan's time. `soDoesARoutesFirstScanOfADay` shows it.
+- A minimum by route or depot (`NeedlessWaitsTest`). We worked out two ways without pairs, on paper only. One gives each member the gap since the one before, and joins a row to the gap that it lies in. But then every scan of every route is a candidate, where the fold has only the few rows that ask. The other folds over windows that double in length, which takes some 16 rules for 30 days and still waits up to twice too long.
+- One up to `due`, unless the rule also bounds `due` by a constant after the scan. We rewrote it again, and a real fleet again lost its five open rows at a new table.
 - The minimum of a rule that must wait for its tick, and one in a recursive rule.
 - A computed target under a computed bound. We first rewrote that too, and a small program of `LookBackTest` passed the compiler's budget.
-
-**This fix was undone, and the bug is open.** An independent, model-written test found that it loses the open rows of a minimum up to `due` at a new table, since the join that it makes has no constant span. It also got a route's next scan suspended, at 204 MiB for 23,760 scans. Both are worse than a wait. The code is in commit 91203c375.

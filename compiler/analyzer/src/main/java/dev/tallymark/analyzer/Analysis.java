@@ -14,11 +14,18 @@ import java.util.stream.Stream;
  *
  * @param points in the order of the rules. A point inside a waiting point is part of that one.
  * @param earlyMinima whether some minimum waits for less than its bound, as {@link MinWaits} says
+ * @param moreEarlyMinima whether one does that would not under {@link
+ *     MinWaits#FOR_PLAIN_FIRST_FACT}
  */
 public record Analysis(
-    Program program, Needs needs, Strata strata, List<Verdict> points, boolean earlyMinima) {
-  Analysis withEarlyMinima() {
-    return new Analysis(program, needs, strata, points, true);
+    Program program,
+    Needs needs,
+    Strata strata,
+    List<Verdict> points,
+    boolean earlyMinima,
+    boolean moreEarlyMinima) {
+  Analysis withEarlyMinima(boolean more) {
+    return new Analysis(program, needs, strata, points, true, more);
   }
 
   /** What one point does. */

@@ -58,9 +58,10 @@ public final class Analyzer {
         .flatMap(
             it ->
                 BoundedMinima.rewrite(
-                    it, name -> feedingOutputs(it.program(), it.needs()).contains(name)))
-        .flatMap(sooner -> new Analyzer(sooner).run(true).value())
-        .map(sooner -> Result.of(sooner.withEarlyMinima(), plain.diagnostics()))
+                    it,
+                    name -> feedingOutputs(it.program(), it.needs()).contains(name),
+                    sooner -> new Analyzer(sooner).run(true).value()))
+        .map(sooner -> Result.of(sooner, plain.diagnostics()))
         .orElse(plain);
   }
 
@@ -153,7 +154,8 @@ public final class Analyzer {
         .map(
             order ->
                 Result.of(
-                    new Analysis(program, needs, order, List.copyOf(verdicts), false), diagnostics))
+                    new Analysis(program, needs, order, List.copyOf(verdicts), false, false),
+                    diagnostics))
         .orElseGet(() -> Result.refused(diagnostics));
   }
 

@@ -1,10 +1,14 @@
 package dev.tallymark.analyzer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
@@ -15,20 +19,38 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Applies {@link EarliestByNegation} to each minimum with a bound that it settles sooner. A parcel
  * that turns up on day 3 is then found on day 3, and not when its 30 days are over.
  */
 final class BoundedMinima {
+  /** Each try analyzes the whole program again. */
+  private static final int MOST_SINGLE_TRIES = 16;
+
+  /** A longer one follows only from the range of all clocks. */
+  private static final long LONGEST_SPAN_MILLIS = TimeUnit.DAYS.toMillis(3_660);
+
   private final Analysis analysis;
   private final Program program;
-  private final Set<Aggregate> chosen = new HashSet<>();
+  private final Set<Aggregate> candidates = new LinkedHashSet<>();
+
+  /** Those of {@link MinWaits#FOR_PLAIN_FIRST_FACT}. */
+  private final Set<Aggregate> plain = new HashSet<>();
+
+  private final Map<Aggregate, Rule> ruleOf = new HashMap<>();
 
   private BoundedMinima(Analysis analysis, Predicate<String> feedsAnOutput) {
     this.analysis = analysis;
@@ -38,35 +60,86 @@ final class BoundedMinima {
           && least.fold() == Literal.Fold.MIN
           && Linear.isInteger(least.result().type())
           && rule.body().contains(least)
-          && isPlainSum(least.target().orElseThrow())
-          && isOfOneSubject(least)
-          && !isOnACycle(rule)
-          && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
-          && !looksOnlyBack(least)
-          && !isAwaitedAnyway(rule, need)
-          && settlesSooner(least)) {
-        chosen.add(least);
+          && !isOnACycle(rule)) {
+        boolean isPlain = isPlain(least);
+        if ((isPlain
+                || (takesMore()
+                    && isCheapToBound(least, need)
+                    && isOfOneSubject(rule, least)
+                    && !looksOnlyBack(rule, least)
+                    && hasConstantSpan(rule, least)))
+            && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
+            && !isAwaitedAnyway(rule, need)
+            && settlesSooner(least)) {
+          candidates.add(least);
+          if (isPlain) {
+            plain.add(least);
+          }
+          ruleOf.put(least, rule);
+        }
       }
     }
   }
 
-  /** Empty if it has no such minimum. */
-  static Optional<Program> rewrite(Analysis analysis, Predicate<String> feedsAnOutput) {
-    var minima = new BoundedMinima(analysis, feedsAnOutput);
-    return minima.chosen.isEmpty() ? Optional.empty() : Optional.of(minima.rewritten());
+  /** Empty if it has no such minimum, or {@code analyze} accepts the rewrite of none. */
+  static Optional<Analysis> rewrite(
+      Analysis analysis,
+      Predicate<String> feedsAnOutput,
+      Function<Program, Optional<Analysis>> analyze) {
+    return new BoundedMinima(analysis, feedsAnOutput).choose(analyze);
   }
 
-  private Program rewritten() {
+  /** A rule may need its whole bound to wait for its tick. That holds no other minimum back. */
+  private Optional<Analysis> choose(Function<Program, Optional<Analysis>> analyze) {
+    var tried = new HashMap<Set<Aggregate>, Optional<Analysis>>();
+    tried.put(Set.of(), Optional.empty());
+    Function<Set<Aggregate>, Optional<Analysis>> with =
+        some -> tried.computeIfAbsent(some, _ -> analyze.apply(rewritten(some)));
+    Set<Aggregate> chosen = candidates;
+    if (with.apply(chosen).isEmpty() && takesMore()) {
+      chosen = with.apply(plain).isPresent() ? plain : Set.of();
+      for (Aggregate least : candidates.stream().limit(MOST_SINGLE_TRIES).toList()) {
+        var more = new HashSet<>(chosen);
+        more.add(least);
+        chosen =
+            hasConstantSpan(requireNonNull(ruleOf.get(least)), least)
+                    && with.apply(more).isPresent()
+                ? more
+                : chosen;
+      }
+    }
+    boolean isMore = !chosen.equals(plain);
+    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(isMore));
+  }
+
+  private static boolean takesMore() {
+    return MinWaits.current() == MinWaits.FOR_FIRST_FACT;
+  }
+
+  private boolean isPlain(Aggregate least) {
+    return isPlainSum(least.target().orElseThrow())
+        && least.outer().stream().anyMatch(one -> isSubject(one, least))
+        && !endsAtAnOuterTime(least);
+  }
+
+  private Program rewritten(Set<Aggregate> chosen) {
     List<Rule> rules =
         program.rules().stream()
-            .map(this::withRefutations)
+            .map(rule -> withRefutations(rule, chosen))
             .map(rule -> EarliestByNegation.rewrite(rule, chosen))
             .toList();
     return new Program(
         program.schema(), program.relations(), rules, program.outputs(), program.directives());
   }
 
-  /** All the members of the least bucket would be candidates. */
+  /** The lesser of two computed times can use up the compiler's budget. */
+  private static boolean isCheapToBound(Aggregate least, List<Wait> need) {
+    return isPlainSum(least.target().orElseThrow())
+        || need.stream()
+            .flatMap(wait -> wait.through().stream())
+            .allMatch(BoundedMinima::isPlainSum);
+  }
+
   private static boolean isPlainSum(Term target) {
     return Linear.of(target).parts().keySet().stream()
         .allMatch(unit -> unit instanceof Linear.Leaf(Variable _));
@@ -96,8 +169,7 @@ final class BoundedMinima {
     return all.recursive(all.components().get(all.componentOf(rule.head().relation())));
   }
 
-  /** "The first scan up to this one" is final with its row, and would pair it with all its past. */
-  private boolean looksOnlyBack(Aggregate least) {
+  private boolean endsAtAnOuterTime(Aggregate least) {
     Term target = least.target().orElseThrow();
     return least.outer().stream()
         .anyMatch(
@@ -111,7 +183,7 @@ final class BoundedMinima {
   }
 
   /** If the rule wants a late minimum, one early member refutes it, before any pair is formed. */
-  private Rule withRefutations(Rule rule) {
+  private Rule withRefutations(Rule rule, Set<Aggregate> chosen) {
     List<Literal> tests =
         rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
     var body = new ArrayList<Literal>();
@@ -135,18 +207,84 @@ final class BoundedMinima {
   }
 
   /** The many members of a depot or a route are folded, and would be too costly to pair (I1). */
-  private boolean isOfOneSubject(Aggregate least) {
-    return least.outer().stream().anyMatch(one -> isSubject(one, least.body(), new HashSet<>()));
+  private boolean isOfOneSubject(Rule rule, Aggregate least) {
+    Stream<Term> named =
+        Literals.atoms(least.body()).stream()
+            .flatMap(atom -> atom.arguments().stream())
+            .filter(one -> one instanceof Term.Symbol && hasOnlyRowsOf(one, rule));
+    return Stream.concat(least.outer().stream(), named).anyMatch(one -> isSubject(one, least));
   }
 
-  /** Whether the body takes it from the first ordinary symbol of a stream, such as a parcel. */
-  private boolean isSubject(Term term, List<Literal> body, Set<List<Object>> visited) {
+  /** If not, each of a named parcel's scans would be paired with those of all other parcels. */
+  private boolean hasOnlyRowsOf(Term subject, Rule rule) {
+    return rule.body().stream()
+        .allMatch(
+            one ->
+                !(one instanceof Atom atom)
+                    || analysis.needs().timeless(atom)
+                    || atom.arguments().contains(subject));
+  }
+
+  /** "The first scan up to this one" is final with its row, and would pair it with all its past. */
+  private boolean looksOnlyBack(Rule rule, Aggregate least) {
+    return least.outer().stream()
+        .filter(one -> comesFrom(BoundedMinima::isClock, one, rule.body(), new HashSet<>()))
+        .anyMatch(one -> analysis.needs().proves(least.body(), least.target().orElseThrow(), one));
+  }
+
+  /** The rewrite joins a row with a member. With no such span, a new table would lose that pair. */
+  private boolean hasConstantSpan(Rule rule, Aggregate least) {
+    List<Literal> both =
+        Stream.concat(
+                rule.body().stream().filter(one -> !(one instanceof Literal.Point)),
+                least.body().stream())
+            .toList();
+    var clocks = new ArrayList<Linear>();
+    for (Literal literal : both) {
+      if (literal instanceof Atom atom && !analysis.needs().timeless(atom)) {
+        Optional<Term> clock =
+            atom.arguments().stream()
+                .filter(
+                    one -> comesFrom(BoundedMinima::isClock, one, List.of(atom), new HashSet<>()))
+                .findFirst();
+        if (clock.isEmpty()) {
+          return false;
+        }
+        clocks.add(Linear.of(clock.get()));
+      }
+    }
+    return clocks.stream()
+        .map(one -> one.plus(LONGEST_SPAN_MILLIS).toTerm())
+        .allMatch(
+            limit ->
+                clocks.stream()
+                    .allMatch(one -> analysis.needs().proves(both, one.toTerm(), limit)));
+  }
+
+  private static boolean isClock(Relation stream, int column) {
+    return stream.columns().get(column).role() == Column.Role.CLOCK;
+  }
+
+  /** Whether it takes the term from the first ordinary symbol of a stream, such as a parcel. */
+  private boolean isSubject(Term term, Aggregate least) {
+    return comesFrom(
+        (stream, column) -> Subjects.columnOf(stream) == column,
+        term,
+        least.body(),
+        new HashSet<>());
+  }
+
+  private boolean comesFrom(
+      BiPredicate<Relation, Integer> source,
+      Term term,
+      List<Literal> body,
+      Set<List<Object>> visited) {
     for (Literal literal : body) {
       if (literal instanceof Atom atom && atom.arguments().contains(term)) {
         Relation relation = program.relation(atom.relation());
         int column = atom.arguments().indexOf(term);
         if (visited.add(List.of(relation.name(), column))
-            && holdsSubjects(relation, column, visited)) {
+            && holds(source, relation, column, visited)) {
           return true;
         }
       }
@@ -154,11 +292,16 @@ final class BoundedMinima {
     return false;
   }
 
-  private boolean holdsSubjects(Relation relation, int column, Set<List<Object>> visited) {
+  private boolean holds(
+      BiPredicate<Relation, Integer> source,
+      Relation relation,
+      int column,
+      Set<List<Object>> visited) {
     if (relation.kind() instanceof Relation.Stream) {
-      return Subjects.columnOf(relation) == column;
+      return source.test(relation, column);
     }
     return analysis.needs().dependencies().rules(relation.name()).stream()
-        .anyMatch(rule -> isSubject(rule.head().arguments().get(column), rule.body(), visited));
+        .anyMatch(
+            rule -> comesFrom(source, rule.head().arguments().get(column), rule.body(), visited));
   }
 }

@@ -130,7 +130,9 @@ public final class Compiler {
                     new Compiled(
                         made.analysis,
                         made.plan.stating(
-                            RangeEnds.mustBeStated(run.analysis.program()), run.own.earlyMinima()),
+                            RangeEnds.mustBeStated(run.analysis.program()),
+                            run.own.earlyMinima(),
+                            run.own.moreEarlyMinima()),
                         made.lookBack,
                         made.mayWaitLonger),
                     List.of()));

@@ -10,6 +10,12 @@ public enum MinWaits {
   /** For its whole bound, as in the plans of earlier builds. */
   FOR_BOUND,
 
+  /**
+   * As in the plans of format 7, which wait for the bound if the subject is a constant, the target
+   * is computed, the bound is a time of the row, or some other minimum of the program must.
+   */
+  FOR_PLAIN_FIRST_FACT,
+
   /** Until the depots have closed up to the fact that it found. */
   FOR_FIRST_FACT;
 

@@ -199,6 +199,7 @@ public final class Planner {
         ticks,
         dependsOnEmptyGroups(stages, ticks),
         false,
+        false,
         false);
   }
 

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -76,6 +77,30 @@ class NeedlessWaitsTest {
 
     assertThat(fleet.answers("t0", program))
         .as("before the route's bound is closed")
+        .containsExactly(List.of(HOUR));
+  }
+
+  @Test
+  @KnownBug("before the deadline is closed")
+  void soDoesOneUpToADeadlineOfItsRow() {
+    Deployment program =
+        fleet.deploy(
+            "next",
+            """
+            .decl next(at: time) .output next
+            next(m) :- scan{parcel: p, at: t, due: due},
+                       m = min u : { scan{parcel: p, at: u}, t < u, u <= due }.
+            """);
+    byte[] row = Values.encode(List.of("P", "d000", 1L, "r", "arrive", 99 * HOUR, "a signer"));
+    fleet
+        .member(site("d000").getFirst())
+        .call(node -> node.append(0, List.of(row), false, _ -> {}));
+    fleet.settle();
+    fleet.scan("P", "d001", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("before the deadline is closed")
         .containsExactly(List.of(HOUR));
   }
 

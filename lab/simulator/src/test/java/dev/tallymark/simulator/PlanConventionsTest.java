@@ -61,6 +61,38 @@ class PlanConventionsTest {
   }
 
   @Test
+  void norOneThatWaitedBesideAnotherThatDidNot() {
+    String named =
+        """
+        next("named", m) :- scan{parcel: "P", at: t},
+                            m = min u : { scan{parcel: "P", at: u}, t < u, u <= t + 10h }.
+        """;
+    for (MinWaits before : MinWaits.values()) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN + named));
+      fleet.scan("P", "d000", 1, "arrive");
+      fleet.scan("P", "d001", HOUR, "arrive");
+      fleet.close(2 * HOUR, "d000", "d001");
+      assertThat(fleet.answers("t0", program))
+          .hasSize(
+              switch (before) {
+                case FOR_BOUND -> 0;
+                case FOR_PLAIN_FIRST_FACT -> 1;
+                case FOR_FIRST_FACT -> 2;
+              });
+
+      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
+      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
+      fleet.close(20 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program))
+          .containsExactlyInAnyOrder(List.of("P", HOUR), List.of("named", HOUR));
+      assertIsPlannedAlike(program, fleet.genesis());
+    }
+  }
+
+  @Test
   void norDoesAReplacementThatChangesTheBound() {
     for (String bound : List.of("5h", "20h")) {
       var fleet = new ScriptedFleet(2, 2, 1);

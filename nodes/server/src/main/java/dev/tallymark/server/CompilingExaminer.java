@@ -345,9 +345,14 @@ public final class CompilingExaminer implements Examiner {
           () -> acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
       Result<Accepted> result = passes.get();
       // Rules that settle a minimum sooner can take more planning, or more rows off site.
-      return result.value().isEmpty() && settlesAMinimumSooner(genesis.schema(), source, poll)
-          ? MinWaits.FOR_BOUND.during(passes)
-          : result;
+      if (result.value().isPresent()
+          || MinWaits.current() == MinWaits.FOR_BOUND
+          || !source.text().contains("min")) {
+        return result;
+      }
+      return longerWaits(genesis.schema(), source, poll)
+          .map(way -> way.during(() -> compile(genesis, source, startPoint, localWork, poll)))
+          .orElse(result);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -372,7 +377,7 @@ public final class CompilingExaminer implements Examiner {
     }
     Result<Accepted> small =
         acceptWithin(SMALL_PERCENT, genesis, source, startPoint, localWork, poll);
-    if (small.diagnostics().stream().noneMatch(found -> found.code().equals("too-large"))) {
+    if (!isTooLarge(small)) {
       return small;
     }
     Result<Accepted> draft =
@@ -382,14 +387,20 @@ public final class CompilingExaminer implements Examiner {
         : acceptWithin(percentFor(startPoint), genesis, source, startPoint, localWork, poll);
   }
 
-  private static boolean settlesAMinimumSooner(Schema schema, Source source, Runnable poll) {
-    return MinWaits.current() == MinWaits.FOR_FIRST_FACT
-        && source.text().contains("min")
-        && new CompileBudget(CompileBudget.STEPS, poll)
-            .limit(source, () -> Language.check(schema, source).then(Analyzer::analyze))
-            .value()
-            .filter(Analysis::earlyMinima)
-            .isPresent();
+  /** The next way to try, unless each would give the same rules. */
+  private static Optional<MinWaits> longerWaits(Schema schema, Source source, Runnable poll) {
+    Result<Analysis> analysis =
+        new CompileBudget(CompileBudget.STEPS, poll)
+            .limit(source, () -> Language.check(schema, source).then(Analyzer::analyze));
+    if (MinWaits.current() == MinWaits.FOR_FIRST_FACT
+        && analysis.value().map(Analysis::moreEarlyMinima).orElse(isTooLarge(analysis))) {
+      return Optional.of(MinWaits.FOR_PLAIN_FIRST_FACT);
+    }
+    return analysis.value().filter(Analysis::earlyMinima).map(_ -> MinWaits.FOR_BOUND);
+  }
+
+  private static boolean isTooLarge(Result<?> result) {
+    return result.diagnostics().stream().anyMatch(found -> found.code().equals("too-large"));
   }
 
   /** The run of a version is resumed with the budget that its replacement had. */

@@ -174,7 +174,7 @@ class CompilingExaminerTest {
 
     assertThat(resumed.compiled().plan()).isEqualTo(first.plan());
     assertThat(fresh.compiled().plan().equals(first.plan()))
-        .isEqualTo(before == MinWaits.FOR_FIRST_FACT);
+        .isEqualTo(before != MinWaits.FOR_BOUND);
   }
 
   private static Examiner.Verdict verdict(Examiner chosen, Source source) {

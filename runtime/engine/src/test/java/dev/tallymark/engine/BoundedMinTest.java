@@ -20,6 +20,20 @@ class BoundedMinTest {
         "out(t + g) :- scan(p, _, t), t < 2, g = min u - t : { scan(p, _, u), t < u, u <= t + 30d }.",
         "out(m) :- scan(p, _, _), m = min u : { scan(p, _, u), 1 < u, u < 30d }.",
         "out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }, m - t > 48.",
+        "out(m) :- scan(\"P\", _, t), t < 2, m = min u : { scan(\"P\", _, u), t < u, u <= t + 30d }.",
+        "out(m) :- scan(p, _, t), t < 2, m = min bucket(u, 25) : { scan(p, _, u), t < u, u <= t + 30d }.",
+        "out(m) :- m = min u : { scan(\"P\", _, u), 1 < u, u < 30d }.",
+        """
+        .decl due(p: symbol, t: time, e: time)
+        due(p, t, t + 30d) :- scan(p, _, t), t < 2.
+        out(m) :- due(p, t, e), m = min u : { scan(p, _, u), t < u, u <= e }.
+        """,
+        """
+        out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }.
+        .decl one(p: symbol)
+        one("Q").
+        out(m) :- one(p), tick(1000d, w), m = min u : { scan(p, _, u), w <= u, u < w + 1d }.
+        """,
         FIRST_OF_DAY
       })
   void itWaitsForNoMoreAndNoLess(String rule) {
@@ -42,11 +56,36 @@ class BoundedMinTest {
     assertThat(rig.answers()).containsExactly(List.of(50L));
   }
 
+  /** As pairs, the 1,000 scans would be half a million candidates. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(t + m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }.",
+        "out(t + m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }.",
+        "out(t + m) :- scan(p, _, t), m = min u : { scan(p, _, u), t - 1d < u, u <= t }."
+      })
+  void manyMembersAreNotPaired(String rule) {
+    var rig = new Rig(OUT + rule);
+    for (int at = 1; at <= 1_000; at++) {
+      rig.scan("P", "d0", at);
+    }
+
+    assertThat(rig.finish(1_000)).as("steps a scan").isLessThan(50);
+  }
+
+  @Test
+  void aJoinThatANewTableWouldCutIsNotMade() {
+    String rule =
+        OUT + "out(m) :- scan(\"P\", _, t), m = min u : { scan(\"P\", _, u), t < u, u <= %s }.";
+    assertThat(Rig.analyze(rule.formatted("t + 1d")).earlyMinima()).isTrue();
+    assertThat(Rig.analyze(rule.formatted("t + t")).earlyMinima()).isFalse();
+  }
+
   @Test
   void besideAnAggregateThatWaitsAsLongItStaysAFold() {
-    String rule = FIRST_OF_DAY.replace("}.", "}, l = max v : { scan(p, _, v), %s }, l >= m.");
-    var sameDay = new Rig(OUT + rule.formatted("bucket(v, 1d) = w"));
-    assertThat(sameDay.plan.earlyMinima()).isFalse();
+    String rule = FIRST_OF_DAY.replace("}.", "}, l = max v : { scan(p, _, v), %s }, l != m + 1.");
+    assertThat(Rig.analyze(OUT + rule.formatted("bucket(v, 1d) = w")).earlyMinima()).isFalse();
+    assertThat(Rig.analyze(OUT + rule.formatted("v <= w + 60")).earlyMinima()).isTrue();
 
     var rig = new Rig(OUT + rule.formatted("v <= w + 60"));
     rig.scan("P", "d0", 50);
@@ -75,8 +114,10 @@ class BoundedMinTest {
 
   @Test
   void aDepotsFirstScanOfADayStaysAFold() {
-    var rig = new Rig(OUT + FIRST_OF_DAY.replace("p, _", "_, d"));
-    assertThat(rig.plan.earlyMinima()).isFalse();
+    String ofDepot = OUT + FIRST_OF_DAY.replace("p, _", "_, d");
+    assertThat(Rig.analyze(OUT + FIRST_OF_DAY).earlyMinima()).isTrue();
+    assertThat(Rig.analyze(ofDepot).earlyMinima()).isFalse();
+    var rig = new Rig(ofDepot);
     for (int at = 5_000; at > 1; at--) {
       rig.scan("P" + at, "d0", at);
     }

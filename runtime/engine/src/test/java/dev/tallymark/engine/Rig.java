@@ -1,5 +1,7 @@
 package dev.tallymark.engine;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -43,6 +45,12 @@ final class Rig {
             .orElseThrow();
     setup = new Engine.Setup(SCHEMA, plan.stages().getFirst(), Map.of(), 0);
     engine = Engines.create(setup, sink, pages);
+  }
+
+  static Analysis analyze(String program) {
+    return Language.check(SCHEMA, new Source("program", program))
+        .then(Analyzer::analyze)
+        .orElseThrow();
   }
 
   void scan(String parcel, String depot, long at) {

@@ -99,7 +99,8 @@ final class MarkTokens {
         plan.ticks(),
         plan.emptyGroups(),
         plan.lastValues(),
-        plan.earlyMinima());
+        plan.earlyMinima(),
+        plan.moreEarlyMinima());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param lastValues whether its program's waits go by the last value of each range with a step.
  *     Earlier builds do not run such a plan either, since their next run would have later stamps.
  * @param earlyMinima whether a bounded minimum of its rules waits only for the fact that it found
+ * @param moreEarlyMinima whether one does that would not in a plan of format 7
  */
 public record Plan(
     Schema schema,
@@ -28,7 +29,8 @@ public record Plan(
     boolean ticks,
     boolean emptyGroups,
     boolean lastValues,
-    boolean earlyMinima) {
+    boolean earlyMinima,
+    boolean moreEarlyMinima) {
 
   public Plan(
       Schema schema,
@@ -36,13 +38,21 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false, false, false);
+    this(schema, stages, outputs, streams, ticks, false, false, false, false);
   }
 
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
     return new Plan(
-        schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues, earlyMinima);
+        schema,
+        otherStages,
+        outputs,
+        streams,
+        ticks,
+        emptyGroups,
+        lastValues,
+        earlyMinima,
+        moreEarlyMinima);
   }
 
   /**
@@ -64,9 +74,17 @@ public record Plan(
   }
 
   /** With what the later runs of its program must know of its waits. */
-  public Plan stating(boolean byLastValues, boolean withEarlyMinima) {
+  public Plan stating(boolean byLastValues, boolean withEarlyMinima, boolean withMore) {
     return new Plan(
-        schema, stages, outputs, streams, ticks, emptyGroups, byLastValues, withEarlyMinima);
+        schema,
+        stages,
+        outputs,
+        streams,
+        ticks,
+        emptyGroups,
+        byLastValues,
+        withEarlyMinima,
+        withMore);
   }
 
   /**

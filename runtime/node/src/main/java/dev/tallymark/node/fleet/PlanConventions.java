@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -34,8 +35,13 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
     for (Deployment run : program.runs().filter(one -> one.outline().isPresent()).toList()) {
       Schema schema = genesis.atRevision(run.schemaRevision()).schema();
       Optional<StoredPlan> stored = run.options().plan();
-      if (stored.filter(StoredPlan::hasEarlyMinima).isEmpty() && mayHaveEarlyMinima(run, schema)) {
+      if (stored.filter(StoredPlan::hasEarlyMinima).isEmpty()
+          && mayHave(Analysis::earlyMinima, MinWaits.FOR_PLAIN_FIRST_FACT, run, schema)) {
         minima = MinWaits.FOR_BOUND;
+      } else if (minima == MinWaits.FOR_FIRST_FACT
+          && stored.filter(StoredPlan::hasMoreEarlyMinima).isEmpty()
+          && mayHave(Analysis::moreEarlyMinima, minima, run, schema)) {
+        minima = MinWaits.FOR_PLAIN_FIRST_FACT;
       }
       if (run.schemaRevision() < firstNumbered && run.options().localWork().offloads()) {
         // A catalog that was salvaged from the depots has only digests.
@@ -62,17 +68,16 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
         () -> minima.during(() -> NumberFacts.fromRevision(firstNumberedRevision, passes)));
   }
 
-  private static boolean mayHaveEarlyMinima(Deployment run, Schema schema) {
+  private static boolean mayHave(
+      Predicate<Analysis> early, MinWaits way, Deployment run, Schema schema) {
     var source = new Source("program", run.source());
     return run.source().contains("min")
         && new CompileBudget()
             .limit(
                 source,
-                () ->
-                    MinWaits.FOR_FIRST_FACT.during(
-                        () -> Language.check(schema, source).then(Analyzer::analyze)))
+                () -> way.during(() -> Language.check(schema, source).then(Analyzer::analyze)))
             .value()
-            .map(Analysis::earlyMinima)
+            .map(early::test)
             .orElse(true);
   }
 

@@ -86,11 +86,10 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    boolean early = program.options().plan().filter(StoredPlan::hasEarlyMinima).isPresent();
     return storedPlanWith(
         new PlanConventions(
             RangeEnds.AT_LAST_VALUE_AS_BEFORE,
-            early ? MinWaits.FOR_FIRST_FACT : MinWaits.FOR_BOUND,
+            program.options().plan().map(StoredPlan::minWaits).orElse(MinWaits.FOR_BOUND),
             0));
   }
 

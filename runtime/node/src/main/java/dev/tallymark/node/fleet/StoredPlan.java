@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.language.core.Schema;
@@ -21,15 +22,17 @@ public final class StoredPlan {
   /** Added to the schema's revision. */
   private static final int HAS_EARLY_MINIMA = 1 << 30;
 
+  private static final int HAS_MORE_EARLY_MINIMA = 1 << 29;
+
   private final long digest;
   private final int schemaRevision;
-  private final boolean earlyMinima;
+  private final int flags;
 
   /** Empty if only the digest is here. */
   private final byte[] body;
 
-  private StoredPlan(long digest, int schemaRevision, boolean earlyMinima, byte[] body) {
-    this.earlyMinima = earlyMinima;
+  private StoredPlan(long digest, int schemaRevision, int flags, byte[] body) {
+    this.flags = flags;
     this.schemaRevision = schemaRevision;
     this.digest = digest;
     this.body = body;
@@ -37,7 +40,7 @@ public final class StoredPlan {
 
   /** From the bytes of {@link PlanCodec#encode}, as earlier builds stored them. */
   public static StoredPlan of(byte[] encoded, int schemaRevision) {
-    return new StoredPlan(digestOf(encoded), schemaRevision, false, Squeeze.pack(encoded));
+    return new StoredPlan(digestOf(encoded), schemaRevision, 0, Squeeze.pack(encoded));
   }
 
   /**
@@ -46,7 +49,10 @@ public final class StoredPlan {
    */
   static StoredPlan ofThisBuild(byte[] encoded, Plan plan) {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
-    return new StoredPlan(digestOf(encoded), plan.schema().revision(), plan.earlyMinima(), marked);
+    int flags =
+        (plan.earlyMinima() ? HAS_EARLY_MINIMA : 0)
+            | (plan.moreEarlyMinima() ? HAS_MORE_EARLY_MINIMA : 0);
+    return new StoredPlan(digestOf(encoded), plan.schema().revision(), flags, marked);
   }
 
   /** For the founding schema. */
@@ -82,12 +88,24 @@ public final class StoredPlan {
   }
 
   StoredPlan digestOnly() {
-    return new StoredPlan(digest, schemaRevision, earlyMinima, new byte[0]);
+    return new StoredPlan(digest, schemaRevision, flags, new byte[0]);
   }
 
   /** As its plan says. It is kept with the digest, so a salvaged catalog has it too. */
   boolean hasEarlyMinima() {
-    return earlyMinima;
+    return (flags & HAS_EARLY_MINIMA) != 0;
+  }
+
+  boolean hasMoreEarlyMinima() {
+    return (flags & HAS_MORE_EARLY_MINIMA) != 0;
+  }
+
+  /** The way in which this very plan is made again. */
+  MinWaits minWaits() {
+    if (hasMoreEarlyMinima()) {
+      return MinWaits.FOR_FIRST_FACT;
+    }
+    return hasEarlyMinima() ? MinWaits.FOR_PLAIN_FIRST_FACT : MinWaits.FOR_BOUND;
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */
@@ -101,14 +119,14 @@ public final class StoredPlan {
   }
 
   void write(Out out) {
-    out.fixed(digest).natural(schemaRevision | (earlyMinima ? HAS_EARLY_MINIMA : 0)).bytes(body);
+    out.fixed(digest).natural(schemaRevision | flags).bytes(body);
   }
 
   static StoredPlan read(In in) {
     long digest = in.fixed();
     int flagged = in.index();
-    int revision = flagged & ~HAS_EARLY_MINIMA;
-    return new StoredPlan(digest, revision, flagged != revision, in.bytes());
+    int revision = flagged & ~(HAS_EARLY_MINIMA | HAS_MORE_EARLY_MINIMA);
+    return new StoredPlan(digest, revision, flagged - revision, in.bytes());
   }
 
   static long digestOf(byte[] encoded) {
