@@ -31,3 +31,6 @@ These rest on argument alone.
 | The catalog loses its last changes with several voters' disks | Voters already take the newest copy of any node. A confirmation could wait for depots to save the change, but then no token could be revoked while they are cut off |
 | A moved node's old machine serves a removed program while cut off | No message reaches it, so it cannot tell this from a plain partition, in which programs must go on. A lease would end both |
 | Both members are installed afresh, and the voters too, or those are rolled back to before the site first served | The first is a founding. The second looks like voters that restart while a new site is still being installed |
+
+**The gap caused a new stop,** whose cause was only read. After `accept-loss` with no copy left, the empty catalog now outranks voters' disks that come back later. A site that has only a damaged store then never hears of its log, and is not mended.
+We kept the gap, since an empty log gave wrong answers. Leaving it only with the first change should cure that. `MendingTest.aSiteThatWasTakenForNoNewOneIsMendedOnceTheCatalogKnowsItsLog` is expected to fail.
