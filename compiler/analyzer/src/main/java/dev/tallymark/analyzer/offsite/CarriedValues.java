@@ -174,7 +174,7 @@ final class CarriedValues {
     private final List<Atom> atoms = new ArrayList<>();
     private final List<AtMost> stated = new ArrayList<>();
     private final Map<Term, List<Term>> equals = new HashMap<>();
-    private final Set<Variable> tellers;
+    private final FactColumns.Tellers tellers;
 
     Body(Rule rule) {
       head = rule.head();

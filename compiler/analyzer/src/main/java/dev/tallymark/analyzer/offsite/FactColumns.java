@@ -34,7 +34,8 @@ import java.util.regex.Pattern;
 /**
  * Follows the facts of one stream through a plan. A table has rows for single facts if a column
  * tells facts apart: it comes from a blinded column, from the stream's first ordinary symbol, or
- * from a time that has not been rounded. Of aggregates, only a minimum or a maximum hands that on.
+ * from a time that has not been rounded. So does whatever is computed from one of those, unless it
+ * is known to be coarse.
  */
 final class FactColumns {
   /** A recursion whose bounds still grow after so many rounds has none. */
@@ -51,11 +52,17 @@ final class FactColumns {
    */
   private final Map<String, long[]> leads = new HashMap<>();
 
+  /** Those of them that no rounding hides, as a time that has been multiplied. */
+  private final Map<String, BitSet> magnified = new HashMap<>();
+
+  /** The same two for the variables of a body. */
+  record Tellers(Set<Variable> all, Set<Variable> magnified) {}
+
   private final long leastRounding;
 
   /**
    * A bucket that may be narrower than {@code leastRounding} milliseconds does not count as
-   * rounded.
+   * rounded. With 1 it is the lenient check, which every deployed program has passed.
    */
   FactColumns(Plan plan, Relation stream, long leastRounding) {
     this.leastRounding = leastRounding;
@@ -141,7 +148,8 @@ final class FactColumns {
           .noneMatch(l -> l instanceof Atom atom && leads.containsKey(atom.relation()))) {
         continue;
       }
-      Set<Variable> tellers = tellingIn(body);
+      Tellers tellers = tellingIn(body);
+      BitSet large = magnified.computeIfAbsent(step.head().relation(), _ -> new BitSet());
       Map<Variable, Long> known = leadsIn(body);
       List<Term> head = step.head().arguments();
       BitSet columns = telling.computeIfAbsent(step.head().relation(), _ -> new BitSet());
@@ -150,6 +158,10 @@ final class FactColumns {
       for (int i = 0; i < after.length; i++) {
         if (!columns.get(i) && tells(head.get(i), tellers)) {
           columns.set(i);
+          changed = true;
+        }
+        if (!large.get(i) && magnifies(head.get(i), tellers)) {
+          large.set(i);
           changed = true;
         }
         long lead = lead(head.get(i), known);
@@ -162,29 +174,55 @@ final class FactColumns {
     return changed;
   }
 
-  Set<Variable> tellingIn(List<Literal> body) {
-    var found = new HashSet<Variable>();
-    for (int before = -1; before != found.size(); ) {
-      before = found.size();
+  Tellers tellingIn(List<Literal> body) {
+    return tellingIn(body, new Tellers(Set.of(), Set.of()));
+  }
+
+  private Tellers tellingIn(List<Literal> body, Tellers outer) {
+    var found = new Tellers(new HashSet<>(outer.all), new HashSet<>(outer.magnified));
+    for (int before = -1; before != found.all.size() + found.magnified.size(); ) {
+      before = found.all.size() + found.magnified.size();
       for (Literal literal : body) {
-        if (literal instanceof Atom atom && telling.get(atom.relation()) instanceof BitSet some) {
-          some.stream().forEach(column -> found.addAll(Variables.of(atom.arguments().get(column))));
-        } else if (literal instanceof Literal.Range range && tells(range.from(), found)) {
-          found.add(range.value());
-        } else if (literal instanceof Literal.Aggregate extreme && Points.isExtreme(extreme)) {
-          if (tells(extreme.target().orElseThrow(), tellingIn(extreme.body()))) {
-            found.add(extreme.result());
+        if (literal instanceof Atom atom) {
+          addColumns(atom, telling, found.all);
+          addColumns(atom, magnified, found.magnified);
+        } else if (literal instanceof Literal.Range range) {
+          define(range.value(), range.from(), found, found);
+          if (isStrict()) {
+            define(range.value(), range.to(), found, found);
+            range.step().ifPresent(step -> define(range.value(), step, found, found));
+          }
+        } else if (literal instanceof Literal.Aggregate fold && fold.target().isPresent()) {
+          if (isStrict() && fold.fold() != Literal.Fold.COUNT) {
+            define(fold.result(), fold.target().get(), tellingIn(fold.body(), found), found);
+          } else if (Points.isExtreme(fold)) {
+            define(fold.result(), fold.target().get(), tellingIn(fold.body()), found);
           }
         } else if (literal instanceof Comparison test && test.operator() == Operator.EQUAL) {
-          if (test.left() instanceof Variable left && tells(test.right(), found)) {
-            found.add(left);
-          } else if (test.right() instanceof Variable right && tells(test.left(), found)) {
-            found.add(right);
-          }
+          define(test.left(), test.right(), found, found);
+          define(test.right(), test.left(), found, found);
         }
       }
     }
     return found;
+  }
+
+  private static void addColumns(Atom atom, Map<String, BitSet> columns, Set<Variable> found) {
+    columns.getOrDefault(atom.relation(), new BitSet()).stream()
+        .forEach(column -> found.addAll(Variables.of(atom.arguments().get(column))));
+  }
+
+  private void define(Term name, Term value, Tellers ofValue, Tellers found) {
+    if (name instanceof Variable variable && tells(value, ofValue)) {
+      found.all.add(variable);
+      if (magnifies(value, ofValue)) {
+        found.magnified.add(variable);
+      }
+    }
+  }
+
+  private boolean isStrict() {
+    return leastRounding > 1;
   }
 
   private static boolean showsSeconds(Term.Call call) {
@@ -199,16 +237,45 @@ final class FactColumns {
       return !showsSeconds(call);
     }
     return call.functor() == Functor.BUCKET
-        && (leastRounding == 1
+        && (!isStrict()
             || Order.atMost(Linear.of(leastRounding), Linear.of(call.arguments().get(1))));
   }
 
-  boolean tells(Term term, Set<Variable> tellers) {
-    return term instanceof Term.Call call
-        ? !rounds(call)
-            && call.functor() != Functor.SHARD_OF
-            && call.arguments().stream().anyMatch(argument -> tells(argument, tellers))
-        : term instanceof Variable variable && tellers.contains(variable);
+  boolean tells(Term term, Tellers tellers) {
+    if (!(term instanceof Term.Call call)) {
+      return term instanceof Variable variable && tellers.all.contains(variable);
+    }
+    return rounds(call)
+        ? magnifies(call.arguments().getFirst(), tellers)
+        : !tellingArguments(call, tellers).isEmpty();
+  }
+
+  /** A condition gives only one of two values. */
+  private List<Term> tellingArguments(Term.Call call, Tellers tellers) {
+    Functor functor = call.functor();
+    return functor == Functor.SHARD_OF || (isStrict() && functor.comparison().isPresent())
+        ? List.of()
+        : call.arguments().stream()
+            .skip(isStrict() && functor == Functor.IF ? 1 : 0)
+            .filter(argument -> tells(argument, tellers))
+            .toList();
+  }
+
+  private boolean magnifies(Term term, Tellers tellers) {
+    if (!(term instanceof Term.Call call)) {
+      return term instanceof Variable variable && tellers.magnified.contains(variable);
+    }
+    if (!isStrict() || rounds(call)) {
+      return isStrict() && magnifies(call.arguments().getFirst(), tellers);
+    }
+    List<Term> parts = tellingArguments(call, tellers);
+    boolean keepsScale =
+        switch (call.functor()) {
+          case SUBTRACT, MIN, MAX, IF, ABS, WRAPPING, AT_PERCENTILE, TO_NUMBER, TO_FLOAT -> true;
+          case ADD -> parts.size() == 1;
+          default -> false;
+        };
+    return parts.stream().anyMatch(part -> !keepsScale || magnifies(part, tellers));
   }
 
   private Map<Variable, Long> leadsIn(List<Literal> body) {

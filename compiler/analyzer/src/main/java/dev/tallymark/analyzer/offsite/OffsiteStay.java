@@ -144,7 +144,7 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
   private Diagnostic refusalOfKeptValue() {
     return refusal()
         .note(
-            "a recursion hands a value of an earlier fact on from row to row, or a `bucket` of under 1m keeps its time")
+            "a recursion hands a value of an earlier fact on from row to row, or a value that is computed from its time, such as a median or a `bucket` of under 1m, keeps that")
         .help(
             ("keep that fact's time beside the value and bound the whole recursion by it, as in `u <="
                     + " first + %s`, or round that time with a `bucket` of at least 1m")

@@ -151,6 +151,45 @@ class OffsiteStayTest {
     }
   }
 
+  private static final String OF_HOUR = " : { scan{at: u, due: x}, bucket(u, 1h) = h }";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m = median u" + OF_HOUR,
+        "m = percentile(100) u" + OF_HOUR,
+        "m = sum u" + OF_HOUR,
+        "k = mean u" + OF_HOUR + ", m = to_number(k)",
+        "m = range(bucket(t, 1m), t + 1, 1000)",
+        "m = bucket(t * 60000, 1m)",
+        "k = t * 60000, m = bucket(k, 1m)",
+        "k = max u * 1000" + OF_HOUR + ", m = bucket(k, 1m)"
+      })
+  void whateverIsComputedFromATimeCountsAsThatTime(String value) {
+    assertThat(OffsiteStay.ofKeptValues(keepingForEver(value))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m = count" + OF_HOUR,
+        "m = sum if(u <= x, 1, 0)" + OF_HOUR,
+        "m = bucket(t + 2h, 1d) - 2h",
+        "m = bucket(t, 1h) * 2",
+        "k = median u" + OF_HOUR + ", m = bucket(k, 1m)"
+      })
+  void unlessItIsKnownToBeCoarse(String value) {
+    assertThat(OffsiteStay.ofKeptValues(keepingForEver(value))).isEmpty();
+  }
+
+  private static Plan keepingForEver(String value) {
+    return compile(
+            "a(\"\", d, m) :- scan{depot: d, at: t}, h = bucket(t, 1h), %s. r(d, m) :- a(_, d, m), hold{depot: e}, e != d."
+                .formatted(value),
+            new Layout.Fleet(2))
+        .orElseThrow();
+  }
+
   @Test
   void aDepotKeepsItsOwnWorkIfTheShardsWouldKeepTheRowsTooLong() {
     String rule =
