@@ -70,6 +70,27 @@ class WhyOfEarlierRowsTest {
   }
 
   @Test
+  void aRowWhoseFactsLieOnBothSidesOfATableFromBeforeTheStart() {
+    String pairs =
+        LISTED.replace("listed(p)", "listed(p), scan{parcel: p, at: u}, t < u, u <= t + 9h");
+    scanBoth();
+    listOnlyB();
+    for (String parcel : List.of("A", "B")) {
+      fleet.play(new Fact("scan", "d000", 7 * HOUR, List.of(parcel, "d000", 7 * HOUR)));
+    }
+    close(100 * HOUR);
+    var add =
+        new Change.AddProgram("p", pairs, 0, true)
+            .with(fleet.compile(pairs, after(50 * HOUR)).orElseThrow());
+    fleet.<Replacements.Added>await((node, done) -> node.tally().add(node.catalog(), add, done));
+    fleet.world.run(5_000);
+
+    Deployment program = requireNonNull(fleet.catalog.fleet().programs().get("p"));
+    assertThat(fleet.why(program, "o", Map.of("parcel", "A")).verdict())
+        .isEqualTo(Explanation.Verdict.DERIVED);
+  }
+
+  @Test
   void aLaterStreamWithTheNameOfARelationHidesNoFactThatCameTooLate() {
     String scan = ".stream scan(parcel: symbol, depot: symbol owner, at: time clock) late 1h\n";
     var late = new QuestionFleet(1, scan, Map.of(), 1);

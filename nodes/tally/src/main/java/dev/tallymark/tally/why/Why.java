@@ -150,7 +150,9 @@ public final class Why {
     // Present while the last version that was asked leaves the row, of this stamp, to another.
     OptionalLong leftAt = OptionalLong.empty();
     List<Timeline.Period> periods =
-        new Timeline(JudgingVersions.of(deployment, fleet.revisions())).periods();
+        new Timeline(
+                dividing(divider -> JudgingVersions.of(deployment, fleet.revisions(), divider)))
+            .periods();
     for (Timeline.Period period : periods.reversed()) {
       boolean isNewest = period.replacedAt() == Time.FOR_EVER;
       boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
@@ -350,9 +352,13 @@ public final class Why {
   }
 
   private RunScope scopeOf(Timeline.Period period) {
+    return dividing(divider -> divider.scopeOf(period, version.from(), List.of()));
+  }
+
+  private <T> T dividing(Function<VersionDivider, T> work) {
     var divider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
     try {
-      return probes.conventions().during(() -> divider.scopeOf(period, version.from(), List.of()));
+      return probes.conventions().during(() -> work.apply(divider));
     } catch (VersionDivider.Refused refused) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
