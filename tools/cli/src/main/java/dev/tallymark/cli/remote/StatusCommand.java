@@ -112,7 +112,10 @@ public final class StatusCommand extends RemoteCommand {
         report.put("healthy", well),
         () -> {
           summary.print(out());
-          printNodes(nodes.stream().filter(node -> all || !fine.test(node)).toList());
+          printNodes(
+              nodes.stream()
+                  .filter(node -> all || node.has("warning") || !fine.test(node))
+                  .toList());
           new LatenessReport(report.path("lateness")).print(out(), all);
           troubles.forEach(trouble -> say("\n" + WaitingCommand.describe(trouble)));
           suspended.forEach(
@@ -186,8 +189,12 @@ public final class StatusCommand extends RemoteCommand {
   private static ObjectNode probe(Fleet fleet, JsonNode node) throws InterruptedException {
     ObjectNode json = node.asObject().deepCopy().retain("name", "depot", "url");
     try {
-      new Calls(List.of(Fleet.url(node)), "none", ONCE, fleet.trust(), (_, _) -> {})
-          .get("/v1/health");
+      JsonNode health =
+          new Calls(List.of(Fleet.url(node)), "none", ONCE, fleet.trust(), (_, _) -> {})
+              .get("/v1/health");
+      if (health.has("warning")) {
+        json.set("warning", health.get("warning"));
+      }
       return json.put("serving", true);
     } catch (IOException e) {
       return json.put("serving", false)
@@ -204,7 +211,9 @@ public final class StatusCommand extends RemoteCommand {
                   node.get("name").asString(),
                   node.path("build").asString("?"),
                   node.get("url").asString(),
-                  node.path("reason").asString("serving")));
+                  node.has("warning")
+                      ? "serving, but " + node.get("warning").asString()
+                      : node.path("reason").asString("serving")));
       out().println();
       table.print(out());
     }

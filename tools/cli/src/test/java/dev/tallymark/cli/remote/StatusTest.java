@@ -51,6 +51,15 @@ class StatusTest {
     }
   }
 
+  @Test
+  void aNodeThatHasSetFactsAsideIsShown() throws IOException {
+    try (var nodes = new FakeNodes()) {
+      var url = nodes.start(_ -> Reply.ok("{'warning': 'it has set aside acknowledged facts'}"));
+      assertThat(InProcess.run("status", "--url", url, "--token", "t").exits(0))
+          .contains("serving, but it has set aside acknowledged facts");
+    }
+  }
+
   private static Reply mixed(Request request) {
     return Reply.ok(
         !request.target().equals("/v1/fleet")
