@@ -294,11 +294,14 @@ final class ProgramCalls {
                   // Rules that will not run are not charged their guesses.
                   throw holdsAnother(name);
                 }
+                Change.AddProgram compiled = change.with(accepted.compiled());
+                RetentionCalls.requireFacts(
+                    managing(exchange, supervisor), compiled, adviceOnExpiry(compiled));
                 GuessGate.pass(
                     managing(exchange, supervisor),
                     name,
                     accepted.guesses(),
-                    () -> add(exchange, change.with(accepted.compiled()), priority, accepted));
+                    () -> add(exchange, compiled, priority, accepted));
               },
               refused -> refuseIfSure(refused, fresh));
         });
@@ -430,7 +433,6 @@ final class ProgramCalls {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
     Session<Tally> session = managing(exchange, supervisor);
-    RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
     session.<Replacements.Added>await(
         (machines, done) -> machines.role().add(machines.catalog(), change, done),
         added -> {

@@ -11,7 +11,6 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.LinkedText;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Deployment;
@@ -31,11 +30,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -205,14 +202,25 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           if (!same) {
             programs.planRoom().require(session, accepted.compiled().plan());
           }
-          if (!accepted.guesses().equals(Guesses.NONE)) {
-            requireSameOutputs(session, program, accepted.outputs());
+          Runnable replace =
+              () ->
+                  GuessGate.pass(
+                      session,
+                      program.name(),
+                      accepted.guesses(),
+                      () -> propose(session, request, accepted.analysis()));
+          if (accepted.guesses().equals(Guesses.NONE)) {
+            replace.run();
+            return;
           }
-          GuessGate.pass(
-              session,
-              program.name(),
-              accepted.guesses(),
-              () -> propose(session, request, accepted.analysis()));
+          // Rules that cannot take over never run, so they are refused before their guesses count.
+          session.<ReplaceOutcome>await(
+              (machines, then) ->
+                  machines.role().replacements().rehearse(machines.catalog(), request, then),
+              outcome -> {
+                ReplaceProblems.requireDone(session.exchange(), outcome, "start");
+                replace.run();
+              });
         },
         otherwise);
   }
@@ -224,17 +232,6 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   private static Optional<LocalWork> keptLocalWork(Deployment program, boolean sameText) {
     return Optional.of(program.options().localWork())
         .filter(where -> sameText || where == LocalWork.AT_DEPOTS || where == LocalWork.ON_SHARDS);
-  }
-
-  /** Rules that cannot take over never run, so they are refused before their guesses count. */
-  private static void requireSameOutputs(
-      Session<Tally> session, Deployment program, List<Relation> outputs) {
-    List<Relation> before = session.ask(machines -> machines.role().outputs(program));
-    if (!before.isEmpty()
-        && NewSource.objection(before, outputs).orElse(null) instanceof String reason) {
-      var refusal = new ReplaceOutcome.CannotStart(new TreeMap<>(Map.of(program.name(), reason)));
-      var _ = ReplaceProblems.requireDone(session.exchange(), refusal, "start");
-    }
   }
 
   private void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {

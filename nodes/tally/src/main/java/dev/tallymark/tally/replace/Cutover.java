@@ -114,6 +114,7 @@ final class Cutover {
   private final List<String> warnings = new ArrayList<>();
 
   private int attempts;
+  private boolean isRehearsal;
 
   /** How long the planning took, if that was too long to hold the answers back for. */
   private OptionalLong planningMillis = OptionalLong.empty();
@@ -145,6 +146,12 @@ final class Cutover {
     keeping = new Alarm(context.host.clock(), this::keepFence);
     fleet = catalog.current();
     bearable = revision.at().orElse(Time.NEVER);
+  }
+
+  /** Goes as far as the plans, and changes nothing. It is done if it has met no refusal by then. */
+  void rehearse() {
+    isRehearsal = true;
+    start();
   }
 
   void start() {
@@ -259,6 +266,9 @@ final class Cutover {
       finish(made);
     } else if (isInClosedPast()) {
       finish(new ReplaceOutcome.Closed(past.closed()));
+    } else if (isRehearsal) {
+      long at = revision.at().orElseGet(() -> chosenTime(first));
+      plan(first, at, _ -> finish(new ReplaceOutcome.Done(at, List.of())));
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
       plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));

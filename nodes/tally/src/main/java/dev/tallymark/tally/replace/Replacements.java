@@ -209,7 +209,12 @@ public final class Replacements {
     new Cutover(context, asCaller, request, done).start();
   }
 
-  /** The same for all the programs that read a static relation. */
+  /** Says whether that would be refused, and changes nothing. */
+  public void rehearse(Catalog asCaller, NewSource request, Consumer<ReplaceOutcome> done) {
+    new Cutover(context, asCaller, request, done).rehearse();
+  }
+
+  /** Gives new versions to all the programs that read a static relation. */
   public void replace(Catalog asCaller, NewTable request, Consumer<ReplaceOutcome> done) {
     Fleet fleet = catalog.current();
     StaticTable table = request.table(0, fleet).orElseThrow();

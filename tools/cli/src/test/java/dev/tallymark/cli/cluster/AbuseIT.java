@@ -62,6 +62,20 @@ class AbuseIT {
   }
 
   @Test
+  void aReplacementThatIsRefusedCostsNoGuesses() throws Exception {
+    Node kim = admin.as(token("kim", "\"analyst\""));
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"kim\", \"guesses\": 70}").is(200);
+    kim.insist("PUT", "/v1/programs/seen", HEAD + "o(t, d) :- scan{depot: d, at: t}.").is(201);
+    cluster.node("d000-a").insist("POST", "/v1/facts/scan", Cluster.scan("P", "d000", 500)).is(200);
+    Shell.eventually(
+        "an answer", () -> kim.insist("GET", "/v1/programs/seen/rows", "").text().contains("d000"));
+
+    kim.insist("PUT", "/v1/programs/seen?replace=true&start=100", pins(0, 64)).is(409);
+
+    kim.insist("POST", "/v1/ask", pins(64, 128)).is(200);
+  }
+
+  @Test
   void withNoCapEveryRecordShowsWhatRulesCanLearn() throws Exception {
     Node sam = admin.as(token("sam", "\"analyst\""));
     String prefix = HEAD + "o(t, \"\") :- scan{parcel: p, at: t}, substr(p, 0, 1) = \"P\".";
