@@ -19,6 +19,9 @@ We first meant to drop strangers from a need inside the engine. But the notary's
 **Cost.** Such an answer comes one or two heartbeats after its close. While a depot lags and answers need a stranger, each twin proposes up to one change a second. A newcomer then takes no fact up to that close, though a slow sponsor would have let it. A seal lists only real depots, so an answer that needs only a stranger has no needs.
 
 **Left.** If the group's own depots have all closed ahead and every other is silent, the answer waits until the time of day has passed that close. A program that never rests asks for no seal.
-If the catalog loses a seal with every copy of it, and a depot is added through a sponsor that still lags, it can join below an answer that was given. After any loss of changes, a twin seals only once it has heard every depot, whose logs may name a newcomer that the catalog forgot.
 
-**Tests.** `SealedRosterTest` (7 of its 10 cases failed first, and the others guard against an early answer or a late join), `NeedlessWaitsTest`, `CutLawsTest` and three mutants. The promise check no longer excuses a wait for a stranger. `KnownNeed` expected every depot for the constant `"nowhere"`, and now expects that name alone.
+**A lost seal.** As first landed, a catalog that lost a seal let a lagging sponsor admit a newcomer below an answer. That traded a wait for a wrong answer. Every seal is some depot's close, so after a loss of changes no depot now sponsors a newcomer until each open one has sealed the list through its own closes. A silent depot then delays that join, and under a manual clock a close ahead passes to the newcomer.
+Two cases are not covered, and were only reasoned about: the depot whose close was sealed has left or is written off while all others still lag, or an admission was already on its way at the loss.
+After any loss of changes, a twin seals only once it has heard every depot, whose logs may name a newcomer that the catalog forgot.
+
+**Tests.** `SealedRosterTest` (7 cases failed first, and the others each have a mutant or guard against a late join), `NeedlessWaitsTest`, `CutLawsTest` and four mutants. The promise check no longer excuses a wait for a stranger. `KnownNeed` expected every depot for the constant `"nowhere"`, and now expects that name alone.

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,23 @@ class SealedRosterTest {
   }
 
   @Test
+  void andSoItDoesIfTheCatalogHasLostTheSeal() {
+    Deployment program = fleet.deploy("out", HEAD + UNSEEN);
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(HOUR, "d001");
+    Fleet old = fleet.catalog.fleet();
+    fleet.close(30 * HOUR, "d000");
+    assertThat(answersOf(program)).containsExactly(List.of("lost"));
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).crash());
+    fleet.catalog.loseChangesSince(
+        old.withGap(
+            VersionGap.between(
+                old, old, fleet.catalog.fleet().version() + Change.SkipVersions.COUNT, 1)));
+
+    assertThat(joinThroughD001()).isEqualTo(30 * HOUR);
+  }
+
+  @Test
   void twinsThatHearNeitherTheCatalogNorTheSponsorWait() {
     Deployment program = fleet.deploy("out", HEAD + UNSEEN);
     List.of("t0", "t1").forEach(tally -> fleet.catalog.setCutOff(tally, true));
@@ -142,6 +161,7 @@ class SealedRosterTest {
     fleet.startDepot("d002");
     fleet.world.run(10_000);
     site("d000").forEach(member -> fleet.catalog.setCutOff(member, false));
+    fleet.settle();
     return requireNonNull(fleet.catalog.fleet().sites().get("d002")).joinedAt().orElseThrow();
   }
 }

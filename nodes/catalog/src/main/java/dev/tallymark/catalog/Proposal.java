@@ -82,6 +82,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportEndedFacts _,
           Change.OfferJoin _,
           Change.SealRoster _,
+          Change.ResealRoster _,
           Change.Admit _ ->
           Optional.empty();
     };

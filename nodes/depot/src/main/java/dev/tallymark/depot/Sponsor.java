@@ -82,6 +82,10 @@ final class Sponsor {
       underWay.remove(newcomer); // the catalog may lose it, and then be given it again
       return;
     }
+    if (!makeGoodLostSeals()) {
+      lead.later(TURN_MILLIS, () -> sponsor(newcomer));
+      return;
+    }
     CommittedLog.Prefix all = log.prefix(log.length());
     if (newsIn(all, newcomer).isEmpty()) {
       int ended = ClosesReporter.endedStreams(all.marks()).size();
@@ -120,6 +124,24 @@ final class Sponsor {
         .filter(Site::isOpen)
         .filter(site -> site.status().closes().endedStreams().size() <= endedStreams)
         .anyMatch(site -> Math.max(opensAt(site), lead.now()) < opens);
+  }
+
+  /**
+   * The catalog may have lost a seal of the roster that an answer relied on. Each was through some
+   * depot's close, so nobody joins until every depot has sealed it through its own.
+   */
+  private boolean makeGoodLostSeals() {
+    Fleet fleet = catalog.current();
+    if (fleet.membership().mayHaveLostSealOf(depot)) {
+      long latest = lead.now() + (limits.followsTimeOfDay() ? 0 : ClosedAhead.FAR_MILLIS);
+      long through = Math.min(log.prefix(log.length()).horizon(), latest);
+      catalog.propose(new Change.ResealRoster(depot, through, fleet.version()), _ -> {});
+      return false;
+    }
+    return others()
+        .filter(Site::isOpen)
+        .map(Site::depot)
+        .noneMatch(fleet.membership()::mayHaveLostSealOf);
   }
 
   private static long opensAt(Site site) {

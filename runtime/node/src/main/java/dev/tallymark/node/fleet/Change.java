@@ -198,6 +198,11 @@ public sealed interface Change {
   /** No depot that is admitted from now on may have a fact up to this time (I7). */
   record SealRoster(long through) implements Change {}
 
+  /**
+   * As of that version, no seal of the roster through a close of this depot can have been later.
+   */
+  record ResealRoster(String depot, long through, long version) implements Change {}
+
   record OfferJoin(String depot, JoinOffer offer) implements Change {}
 
   /** A new depot, which takes no facts until it is admitted. */

@@ -21,20 +21,23 @@ import java.util.stream.Stream;
  * @param addedIn by tally node: the {@linkplain Deployment#reign reign} that added it, unless it is
  *     a founder or an older build did that
  * @param rosterSealedThrough no further depot is admitted below this time (I7)
+ * @param resealedBy the depots whose closes that time has been raised to since the last gap
  */
 public record Membership(
     SortedSet<String> removed,
     SortedMap<String, Long> certifiedSince,
     List<VersionGap> gaps,
     SortedMap<String, Long> addedIn,
-    long rosterSealedThrough) {
+    long rosterSealedThrough,
+    SortedSet<String> resealedBy) {
   public static final Membership NONE =
       new Membership(
           Collections.emptySortedSet(),
           Collections.emptySortedMap(),
           List.of(),
           Collections.emptySortedMap(),
-          Time.NEVER);
+          Time.NEVER,
+          Collections.emptySortedSet());
 
   private static final int GAPS_KEPT = 8;
 
@@ -50,14 +53,20 @@ public record Membership(
         certifiedSince,
         gaps,
         addedIn,
-        rosterSealedThrough);
+        rosterSealedThrough,
+        resealedBy);
   }
 
   Membership revoking(String node, long issuedBefore) {
     var since = new TreeMap<>(certifiedSince);
     since.merge(node, issuedBefore, Math::max);
     return new Membership(
-        removed, Collections.unmodifiableSortedMap(since), gaps, addedIn, rosterSealedThrough);
+        removed,
+        Collections.unmodifiableSortedMap(since),
+        gaps,
+        addedIn,
+        rosterSealedThrough,
+        resealedBy);
   }
 
   Membership withGap(VersionGap gap) {
@@ -67,7 +76,8 @@ public record Membership(
         certifiedSince,
         Stream.concat(kept, Stream.of(gap)).toList(),
         addedIn,
-        rosterSealedThrough);
+        rosterSealedThrough,
+        Collections.emptySortedSet());
   }
 
   Membership adding(String tally, long reign) {
@@ -78,11 +88,29 @@ public record Membership(
         certifiedSince,
         gaps,
         Collections.unmodifiableSortedMap(more),
-        rosterSealedThrough);
+        rosterSealedThrough,
+        resealedBy);
   }
 
   Membership sealingRoster(long through) {
-    return new Membership(removed, certifiedSince, gaps, addedIn, through);
+    return new Membership(removed, certifiedSince, gaps, addedIn, through, resealedBy);
+  }
+
+  Membership resealingRoster(String depot, long through) {
+    var more = new TreeSet<>(resealedBy);
+    more.add(depot);
+    return new Membership(
+        removed,
+        certifiedSince,
+        gaps,
+        addedIn,
+        Math.max(rosterSealedThrough, through),
+        Collections.unmodifiableSortedSet(more));
+  }
+
+  /** Whether a gap may have had a seal of the roster through a close of this depot. */
+  public boolean mayHaveLostSealOf(String depot) {
+    return !gaps.isEmpty() && !resealedBy.contains(depot);
   }
 
   /** The reign that added a tally node, or 0 if that is not known. */
@@ -104,7 +132,7 @@ public record Membership(
     List<VersionGap> next = gaps.stream().map(change).toList();
     return next.equals(gaps)
         ? this
-        : new Membership(removed, certifiedSince, next, addedIn, rosterSealedThrough);
+        : new Membership(removed, certifiedSince, next, addedIn, rosterSealedThrough, resealedBy);
   }
 
   /** Whether it may have had this gap, and dropped it for newer ones. */
@@ -119,8 +147,8 @@ public record Membership(
       out.list(gaps, VersionGap::write);
       out.list(addedIn.entrySet(), (one, o) -> o.text(one.getKey()).fixed(one.getValue()));
     }
-    if (rosterSealedThrough != Time.NEVER) {
-      out.signed(rosterSealedThrough);
+    if (rosterSealedThrough != Time.NEVER || !resealedBy.isEmpty()) {
+      out.signed(rosterSealedThrough).list(resealedBy, (depot, o) -> o.text(depot));
     }
   }
 
@@ -136,6 +164,11 @@ public record Membership(
       addedIn.put(in.text(), in.fixed());
     }
     return new Membership(
-        removed, certifiedSince, gaps, addedIn, in.hasMore() ? in.signed() : Time.NEVER);
+        removed,
+        certifiedSince,
+        gaps,
+        addedIn,
+        in.hasMore() ? in.signed() : Time.NEVER,
+        new TreeSet<>(in.hasMore() ? in.list(In::text) : List.<String>of()));
   }
 }

@@ -64,6 +64,18 @@ final class MembershipChanges {
     return Transition.changed(next.with(fleet.membership().sealingRoster(through)));
   }
 
+  static Transition resealRoster(Fleet fleet, Change.ResealRoster seal) {
+    Membership held = fleet.membership();
+    if (!held.mayHaveLostSealOf(seal.depot())) {
+      return Transition.unchanged(fleet, true);
+    }
+    if (seal.through() == Time.FOR_EVER || seal.version() < held.gaps().getLast().resumedAt()) {
+      return Transition.unchanged(fleet, false);
+    }
+    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
+    return Transition.changed(next.with(held.resealingRoster(seal.depot(), seal.through())));
+  }
+
   /** Like {@link #narrowGap}, it always takes a version. */
   static Transition beginMerge(Fleet fleet, long backup) {
     Fleet next = fleet.with(fleet.version() + 1, fleet.retention());

@@ -105,6 +105,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
       case Change.NoteInferences(InferenceAccount more) -> Blinding.note(fleet, more);
       case Change.SealRoster(long through) -> MembershipChanges.sealRoster(fleet, through);
+      case Change.ResealRoster seal -> MembershipChanges.resealRoster(fleet, seal);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
