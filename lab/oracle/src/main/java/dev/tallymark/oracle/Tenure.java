@@ -1,10 +1,12 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.oracle.naive.Derivations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Which derivations one version of a program gives: those that have a positive fact in its stretch,
@@ -34,15 +36,49 @@ public record Tenure(
     }
   }
 
+  /** The rows with these values in these columns, whose deadlines are from one time to another. */
+  public record Deadlines(Map<Integer, Object> row, long first, long last) {
+    boolean mayHave(List<Object> values, FinalTime time) {
+      return time.mayBeWithin(first - 1, last)
+          && row.entrySet().stream()
+              .allMatch(one -> one.getValue().equals(values.get(one.getKey())));
+    }
+  }
+
+  /** Picks the entries, or else all others, among the deadlines up to {@code last}. */
+  public record Listed(List<Deadlines> entries, boolean isOfExceptions, long last) {
+    boolean mayHave(List<Object> row, FinalTime time) {
+      boolean isNamed = entries.stream().anyMatch(one -> one.mayHave(row, time));
+      return time.earliest() <= last && (isOfExceptions ? !(isNamed && time.isExact()) : isNamed);
+    }
+  }
+
   /**
    * What a version keeps because the next would pass it over.
    *
    * @param lastTick it gives the ticks up to this one
-   * @param lastDeadline it may give derivations from tables and ticks that are final by then
+   * @param listed it gives these derivations from tables and ticks
    * @param windows if present, it gives just these, wherever their facts lie
+   * @param endsTicks whether it leaves the other open derivations from ticks to the next version
+   * @param readsBack whether the next version gives all its open derivations
+   * @param subject the columns in which a row must agree with one that the next passes over, if the
+   *     version gives it for that reason. Empty if in all.
    */
-  public record Kept(long lastTick, long lastDeadline, Optional<Windows> windows) {
-    static final Kept NOTHING = new Kept(Event.NEVER, Event.NEVER, Optional.empty());
+  public record Kept(
+      long lastTick,
+      Listed listed,
+      Optional<Windows> windows,
+      boolean endsTicks,
+      boolean readsBack,
+      List<Integer> subject) {
+    static final Kept NOTHING =
+        new Kept(
+            Event.NEVER,
+            new Listed(List.of(), false, Event.NEVER),
+            Optional.empty(),
+            false,
+            false,
+            List.of());
   }
 
   /**
@@ -101,12 +137,53 @@ public record Tenure(
     var lower = new HashMap<>(lowerClocks);
     var upper = new HashMap<>(upperClocks);
     earlier.ifPresent(_ -> lower.put(output, Event.NEVER));
+    if (keptByEarlier.getOrDefault(output, Kept.NOTHING).readsBack) {
+      lower.put(output, Event.NEVER);
+    }
     own.ifPresent(_ -> upper.put(output, Event.FOR_EVER));
     if (earlier.filter(them -> them.has(row)).isPresent()
         || own.filter(them -> !them.has(row)).isPresent()) {
       lower.put(output, Event.FOR_EVER);
     }
     return new Tenure(after, endsAt, givenUpAt, factlessUntil, lower, upper, kept, keptByEarlier);
+  }
+
+  /** Whether its edge, if it has one, is beyond each of these rows that is final by its end. */
+  public boolean leavesNoFinalWindow(Derivations all, String output) {
+    return !(kept.getOrDefault(output, Kept.NOTHING).windows.orElse(null) instanceof Windows own)
+        || all.rows(output).stream()
+            .filter(row -> !own.has(row))
+            .flatMap(row -> all.of(output, row, Stretch.ALL).stream())
+            .allMatch(way -> way.finalTime().latest() > endsAt);
+  }
+
+  /**
+   * Whether its edge leaves a fact at this clock to nobody: all its own rows of one name are beyond
+   * the edge, and all those of the next version are not.
+   */
+  public boolean losesAFactAtItsEdge(Derivations old, Derivations next, String output, long clock) {
+    if (!(kept.getOrDefault(output, Kept.NOTHING).windows.orElse(null) instanceof Windows own)) {
+      return false;
+    }
+    var later = rowsByName(next, output, clock);
+    return rowsByName(old, output, clock).entrySet().stream()
+        .anyMatch(
+            rows ->
+                rows.getValue().stream().noneMatch(own::has)
+                    && later.get(rows.getKey()) instanceof List<List<Object>> others
+                    && others.stream().allMatch(own::has));
+  }
+
+  private static Map<List<Object>, List<List<Object>>> rowsByName(
+      Derivations all, String output, long clock) {
+    var instant = new Stretch(clock - 1, clock, Event.NEVER);
+    return all.rows(output).stream()
+        .filter(
+            row ->
+                all.of(output, row, instant).stream()
+                    .anyMatch(way -> way.hasAnEvent() && way.place() == Derivation.Place.INSIDE))
+        .collect(
+            Collectors.groupingBy(row -> row.stream().filter(String.class::isInstance).toList()));
   }
 
   public Stretch stretchOf(String output) {
@@ -131,6 +208,9 @@ public record Tenure(
    * output's joins is bounded, an old version need not use the facts beyond its stretch.
    */
   public boolean surelyOwns(String output, Derivation derivation, boolean spanIsBounded) {
+    if (isLeftToTheNext(output, derivation) && derivation.finalTime().latest() > factlessUntil) {
+      return false;
+    }
     Stretch stretch = stretchOf(output);
     // If its only facts turn out not to be positive, it is divided by its time.
     Derivation.Place needed =
@@ -142,22 +222,61 @@ public record Tenure(
   }
 
   /** Whether it must have given the derivation by a progress. */
-  public boolean owes(String output, Derivation derivation, boolean spanIsBounded, long progress) {
+  public boolean owes(
+      String output,
+      List<Object> row,
+      Derivation derivation,
+      boolean spanIsBounded,
+      long progress) {
     if (derivation.finalTime().equals(FinalTime.AT_ONCE)) {
       return isEverInForce() && after < progress;
+    }
+    FinalTime time = derivation.finalTime();
+    if (!derivation.mayHaveAFact() && time.isExact() && isListed(output, row, derivation)) {
+      return time.isSurelyWithin(after, Math.min(progress, givenUpAt));
     }
     long through = Math.min(progress, lastTimeFor(derivation));
     return surelyOwns(output, derivation, spanIsBounded)
         && derivation.finalTime().isSurelyWithin(after, through);
   }
 
-  public boolean mayGive(String output, Derivation derivation) {
+  /** Whether the next version derives the row too, and would pass it over. */
+  public boolean isPassedOverBy(Derivations next, String output, List<Object> row) {
+    List<Integer> subject = kept.getOrDefault(output, Kept.NOTHING).subject;
+    long clock = stretchOf(output).through();
+    return kept.containsKey(output)
+        && next.rows(output).stream()
+            .filter(
+                other ->
+                    subject.isEmpty()
+                        ? other.equals(row)
+                        : subject.stream()
+                            .allMatch(column -> other.get(column).equals(row.get(column))))
+            .flatMap(other -> next.of(output, other, Stretch.ALL).stream())
+            .anyMatch(
+                way ->
+                    way.finalTime().earliest() <= endsAt
+                        || (way.mayHaveAFact()
+                            && Math.min(way.lastClock(), way.lastFact()) <= clock));
+  }
+
+  private boolean isListed(String output, List<Object> row, Derivation derivation) {
+    return !derivation.hasAnEvent()
+        && kept.getOrDefault(output, Kept.NOTHING).listed.mayHave(row, derivation.finalTime());
+  }
+
+  private boolean isLeftToTheNext(String output, Derivation derivation) {
+    return kept.getOrDefault(output, Kept.NOTHING).endsTicks && !derivation.hasAnEvent();
+  }
+
+  public boolean mayGive(String output, List<Object> row, Derivation derivation) {
     FinalTime time = derivation.finalTime();
-    if (derivation.place() != Derivation.Place.OUTSIDE && time.mayBeWithin(after, givenUpAt)) {
+    long last =
+        isLeftToTheNext(output, derivation) ? Math.min(givenUpAt, factlessUntil) : givenUpAt;
+    if (derivation.place() != Derivation.Place.OUTSIDE && time.mayBeWithin(after, last)) {
       return true;
     }
-    long lastDeadline = kept.getOrDefault(output, Kept.NOTHING).lastDeadline;
-    if (!derivation.hasAnEvent() && time.mayBeWithin(after, Math.min(givenUpAt, lastDeadline))) {
+    if (isListed(output, row, derivation) && time.mayBeWithin(after, givenUpAt)) {
       return true;
     }
     return !derivation.surelyHasAFact()

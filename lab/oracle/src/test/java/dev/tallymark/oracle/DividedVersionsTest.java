@@ -162,6 +162,11 @@ class DividedVersionsTest {
     Tenure tenure = Tenure.of(chain.changes(), start).get(place);
     Oracle oracle = subject.oracle();
     Derivations all = oracle.derivations(subject.facts(), Event.horizon(subject.history()));
+    Case following = chain.cases().get(Math.min(place + 1, chain.cases().size() - 1));
+    Derivations next =
+        tenure.kept().isEmpty()
+            ? all
+            : following.oracle().derivations(following.facts(), Event.horizon(following.history()));
     long after = tenure.after();
     long until = chain.lastStampOf(place);
     Set<Row> given = after < until ? chain.run(place, after, until, random) : Set.of();
@@ -172,10 +177,17 @@ class DividedVersionsTest {
             .as("the clock that divides %s at %d", output, change.at())
             .isGreaterThanOrEqualTo(all.leastValidClock(output, change.at()));
       }
+      assertThat(List.of(all, next))
+          .as("the edge of %s", output)
+          .allMatch(one -> tenure.leavesNoFinalWindow(one, output));
+      assertThat(subject.facts())
+          .as("facts that the edge of %s loses", output)
+          .noneMatch(fact -> tenure.losesAFactAtItsEdge(all, next, output, fact.clock()));
       all.rows(output)
           .forEach(
               values ->
-                  checkRow(new Row(output, values), all, tenure.forRow(output, values), given));
+                  checkRow(
+                      new Row(output, values), all, next, tenure.forRow(output, values), given));
     }
     long progress = Math.max(after, 0) + random.nextInt(1, 8);
     if (progress < until) {
@@ -185,19 +197,22 @@ class DividedVersionsTest {
     }
   }
 
-  private void checkRow(Row row, Derivations all, Tenure tenure, Set<Row> given) {
+  private void checkRow(Row row, Derivations all, Derivations next, Tenure tenure, Set<Row> given) {
     String output = row.relation();
     Set<Derivation> ways = all.of(output, row.values(), tenure.stretchOf(output));
     boolean bounded = all.hasBoundedSpan(output);
     if (!given.contains(row)) {
       assertThat(ways)
           .as("%s is lost by %s", row, tenure)
-          .noneMatch(way -> tenure.owes(output, way, bounded, Event.FOR_EVER));
+          .noneMatch(way -> tenure.owes(output, row.values(), way, bounded, Event.FOR_EVER));
     } else if (ways.stream().allMatch(way -> way.finalTime().earliest() != Event.NEVER)) {
       // A row from tables alone is in every plan, and a tally node holds it back.
       assertThat(ways)
           .as("%s is given by %s", row, tenure)
-          .anyMatch(way -> tenure.mayGive(output, way));
+          .anyMatch(
+              way ->
+                  tenure.mayGive(output, row.values(), way)
+                      || tenure.isPassedOverBy(next, output, row.values()));
       if (ways.stream().allMatch(way -> way.finalTime().earliest() > tenure.endsAt())) {
         decidedAfterTheEnd.incrementAndGet();
       }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -88,42 +89,73 @@ class PassedOverTest {
       List<Event> scans = scans(random);
       var chain =
           new VersionChain(caseOf(text, scans, random), new Layout.Fleet(1 + (int) (seed % 2)));
+      var refused = new HashSet<Long>();
       for (long at : changeTimes(random)) {
         Case next = caseOf(text, scans, random);
         Case old = chain.cases().getLast();
         if (!chain.change(next, at, true).isEmpty()) {
-          assertThat(couldBeReadInTwoWays(deadlines(old).keySet(), deadlines(next).keySet(), at))
+          assertThat(readInTwoWays(deadlines(old).keySet(), deadlines(next).keySet(), at))
               .as("refused, seed %d", seed)
-              .isTrue();
-          chain.undo();
+              .isNotEmpty();
+          refused.add(at);
         }
       }
       for (int place = 0; place + 1 < chain.cases().size(); place++) {
-        kept += checkOldTable(chain, place, random);
+        kept += checkOldTable(chain, place, refused, random);
       }
     }
     assertThat(kept).isPositive();
   }
 
-  /** Gives the number of rows that it owes after its end. */
-  private static int checkOldTable(VersionChain chain, int place, SplittableRandom random) {
+  /**
+   * Gives the number of rows that it owes after its end. A refused change is made all the same, and
+   * may then lose only what was in doubt.
+   */
+  private static int checkOldTable(
+      VersionChain chain, int place, Set<Long> refused, SplittableRandom random) {
     Case old = chain.cases().get(place);
     long from = chain.changes().get(place).at();
     long end = chain.changes().get(place + 1).at();
-    Set<Deadline> moved = moved(deadlines(old), deadlines(chain.cases().get(place + 1)), end);
+    Map<Deadline, Object> had = deadlines(old);
+    Map<Deadline, Object> has = deadlines(chain.cases().get(place + 1));
+    Set<Deadline> moved = moved(had, has, end);
+    checkThatNoParcelLosesATurn(had.keySet(), has.keySet(), moved, end);
+    Set<Deadline> inDoubt =
+        refused.contains(end) ? readInTwoWays(had.keySet(), has.keySet(), end) : Set.of();
+    var allowed = new HashSet<Row>();
     Derivations all = old.oracle().derivations(old.facts(), HORIZON);
     var owed = new HashSet<Row>();
     int kept = 0;
     for (List<Object> row : all.rows("o")) {
       for (Deadline deadline : deadlines(all, row)) {
-        if (moved.contains(deadline) || (from < deadline.time && deadline.time <= end)) {
+        if (inDoubt.contains(deadline)) {
+          allowed.add(new Row("o", row));
+        } else if (moved.contains(deadline) || (from < deadline.time && deadline.time <= end)) {
           owed.add(new Row("o", row));
           kept += deadline.time > end ? 1 : 0;
         }
       }
     }
-    assertThat(given(chain, place, random)).as("%s", chain.changes()).hasSameElementsAs(owed);
+    allowed.addAll(owed);
+    assertThat(given(chain, place, random))
+        .as("%s", chain.changes())
+        .containsAll(owed)
+        .isSubsetOf(allowed);
     return kept;
+  }
+
+  /** However they are paired, a parcel has as many deadlines decided as both tables give it. */
+  private static void checkThatNoParcelLosesATurn(
+      Set<Deadline> old, Set<Deadline> next, Set<Deadline> kept, long at) {
+    var decided = new HashSet<>(kept);
+    old.stream().filter(one -> one.time <= at).forEach(decided::add);
+    next.stream().filter(one -> one.time > at).forEach(decided::add);
+    for (Deadline each : old) {
+      Predicate<Deadline> own = one -> one.parcel.equals(each.parcel);
+      assertThat(decided.stream().filter(own).count())
+          .isGreaterThanOrEqualTo(
+              Math.min(old.stream().filter(own).count(), next.stream().filter(own).count()));
+    }
   }
 
   /**
@@ -165,18 +197,19 @@ class PassedOverTest {
    * That takes a parcel with several deadlines, of which an open one has gone and a past one is
    * new.
    */
-  private static boolean couldBeReadInTwoWays(Set<Deadline> old, Set<Deadline> next, long at) {
+  private static Set<Deadline> readInTwoWays(Set<Deadline> old, Set<Deadline> next, long at) {
     return old.stream()
         .filter(gone -> gone.time > at && !next.contains(gone))
-        .map(
-            gone ->
-                Stream.concat(old.stream(), next.stream())
-                    .filter(one -> one.parcel.equals(gone.parcel))
-                    .toList())
-        .anyMatch(
-            all ->
-                all.size() > 2
-                    && all.stream().anyMatch(one -> one.time <= at && !old.contains(one)));
+        .filter(
+            gone -> {
+              List<Deadline> all =
+                  Stream.concat(old.stream(), next.stream())
+                      .filter(one -> one.parcel.equals(gone.parcel))
+                      .toList();
+              return all.size() > 2
+                  && all.stream().anyMatch(one -> one.time <= at && !old.contains(one));
+            })
+        .collect(Collectors.toSet());
   }
 
   /** With no scan at all, every deadline has a row. */

@@ -7,7 +7,9 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
+import dev.tallymark.analyzer.lookback.PassedOver;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.Sequel;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.plan.Layout;
@@ -18,6 +20,8 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -30,6 +34,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -40,6 +45,9 @@ final class VersionChain {
   private final List<Version> versions = new ArrayList<>();
   private final Layout.Fleet layout;
   private final Schema schema;
+
+  /** The tables of each later version, under the names by which the one before reads them. */
+  private final Map<String, List<List<Object>>> laterTables = new TreeMap<>();
 
   VersionChain(Case first, Layout.Fleet layout) {
     this.layout = layout;
@@ -115,7 +123,7 @@ final class VersionChain {
     var subject =
         new Case(
             whole.schema(),
-            whole.statics(),
+            allTables(whole),
             whole.depots(),
             whole.program(),
             compiled.lookBack().earliest(),
@@ -139,25 +147,53 @@ final class VersionChain {
 
   private static Map<String, Tenure.Kept> keptAt(Division division) {
     var kept = new HashMap<String, Tenure.Kept>();
-    division
-        .passedOver()
-        .forEach(
-            (output, one) ->
-                kept.put(
-                    output,
-                    new Tenure.Kept(
-                        one.lastTick(),
-                        one.lastDeadline(),
-                        one.lastWindow()
-                            .map(edge -> new Tenure.Windows(edge.column(), edge.last())))));
+    division.passedOver().forEach((output, one) -> kept.put(output, keptOf(one)));
     return kept;
+  }
+
+  private static Tenure.Kept keptOf(PassedOver one) {
+    var entries = new ArrayList<Tenure.Deadlines>();
+    for (var entry : one.deadlines().entries()) {
+      var row = new HashMap<Integer, Object>();
+      entry.row().forEach((column, value) -> row.put(column, valueOf(value)));
+      entries.add(new Tenure.Deadlines(row, entry.first(), entry.last()));
+    }
+    return new Tenure.Kept(
+        one.lastTick(),
+        new Tenure.Listed(entries, one.deadlines().isOfExceptions(), one.lastDeadline()),
+        one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
+        one.endsTicks(),
+        one.readsBack(),
+        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()));
+  }
+
+  private static Object valueOf(Term constant) {
+    if (constant instanceof Term.Numeric(long bits, Type type)) {
+      return type == Type.FLOAT ? (Object) Double.longBitsToDouble(bits) : (Object) bits;
+    }
+    return ((Term.Symbol) constant).value();
   }
 
   private TableChange tableChange(Case old, Case next) {
     var changed = new TreeSet<>(next.statics().keySet());
     changed.removeIf(
         name -> requireNonNull(next.statics().get(name)).equals(old.statics().get(name)));
-    return new TableChange(changed, probe -> answers(probe, old), probe -> answers(probe, next));
+    var names = new ArrayList<String>();
+    for (String relation : changed) {
+      names.add(RunScope.tableName(relation, laterTables.size() + 1));
+      laterTables.put(names.getLast(), requireNonNull(next.statics().get(relation)));
+    }
+    return new TableChange(
+        changed,
+        probe -> answers(probe, old),
+        probe -> answers(probe, next),
+        new Sequel(next.program(), names));
+  }
+
+  private Map<String, List<List<Object>>> allTables(Case version) {
+    var all = new TreeMap<>(laterTables);
+    all.putAll(version.statics());
+    return all;
   }
 
   private Optional<List<List<Object>>> answers(Program probe, Case old) {
@@ -187,7 +223,7 @@ final class VersionChain {
   private ClockBounds boundsOf(Case subject) {
     return new ClockBounds(
         Language.check(schema, sourceOf(subject)).then(Analyzer::analyze).orElseThrow(),
-        (relation, column) -> rangeOf(requireNonNull(subject.statics().get(relation)), column));
+        (relation, column) -> rangeOf(requireNonNull(allTables(subject).get(relation)), column));
   }
 
   private static Optional<LongSummaryStatistics> rangeOf(List<List<Object>> rows, int column) {

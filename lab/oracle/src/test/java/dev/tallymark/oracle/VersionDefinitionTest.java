@@ -162,7 +162,8 @@ class VersionDefinitionTest {
         // A time that the oracle only bounds would count as a loss.
         assertThat(ways).allMatch(way -> cut != Cut.BY_FINAL_TIME || way.finalTime().isExact());
         if (ways.stream()
-            .anyMatch(way -> tenure.owes("o", way, version.hasBoundedSpan("o"), Event.FOR_EVER))) {
+            .anyMatch(
+                way -> tenure.owes("o", row, way, version.hasBoundedSpan("o"), Event.FOR_EVER))) {
           given.computeIfAbsent(row.getFirst(), _ -> new HashSet<>()).add(number);
         }
       }

@@ -3,8 +3,11 @@ package dev.tallymark.simulator;
 import static dev.tallymark.node.fleet.ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.lookback.PassedOver;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
@@ -12,15 +15,18 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,9 +142,17 @@ final class VersionModels {
       return;
     }
     for (String output : next.model().outputs()) {
-      if (!version.dividedAt().containsKey(output) && restsOnTablesAlone(old, output)) {
+      if (!version.dividedAt().containsKey(output)
+          && restsOnTablesAlone(old, output)
+          && gainsAFact(old, next, output)) {
         continue;
       }
+      Violation.check(
+          Stream.of(old, next)
+              .allMatch(one -> old.tenure().leavesNoFinalWindow(one.model().derivations(), output)),
+          "no window beyond the edge is final by the change",
+          output,
+          version);
       long clock = version.dividedAt().getOrDefault(output, Time.FOR_EVER);
       Violation.check(
           old.tenure().stretchOf(output).after() <= clock && clock <= at,
@@ -159,10 +173,20 @@ final class VersionModels {
    */
   private static boolean restsOnTablesAlone(VersionShare share, String output) {
     var all = share.model().derivations();
-    return !share.model().derivationsFrom(List.of(), share.model().horizon()).rows(output).isEmpty()
+    return !rowsWithNoFacts(share, output).isEmpty()
         && all.rows(output).stream()
             .flatMap(row -> all.of(output, row, share.tenure().stretchOf(output)).stream())
             .noneMatch(way -> way.surelyHasAFact());
+  }
+
+  /** The text has changed, and some row that needed no fact no longer comes without one. */
+  private static boolean gainsAFact(VersionShare old, VersionShare next, String output) {
+    return !old.version().source().equals(next.version().source())
+        && !rowsWithNoFacts(next, output).containsAll(rowsWithNoFacts(old, output));
+  }
+
+  private static Set<List<Object>> rowsWithNoFacts(VersionShare share, String output) {
+    return share.model().derivationsFrom(List.of(), share.model().horizon()).rows(output);
   }
 
   /** On the facts of this run. Others could rule out more clocks. */
@@ -204,7 +228,7 @@ final class VersionModels {
       var tenure =
           new Tenure(
               Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper, Map.of(), Map.of());
-      new VersionShare(version, old, tenure)
+      new VersionShare(version, old, tenure, Optional.empty())
           .owed()
           .forEach(
               row ->
@@ -248,27 +272,44 @@ final class VersionModels {
         Tenure.of(versions.stream().map(VersionModels::changeOf).toList(), start());
     return IntStream.range(0, versions.size())
         .mapToObj(
-            i -> new VersionShare(versions.get(i), of(versions.get(i).number()), tenures.get(i)))
+            i ->
+                new VersionShare(
+                    versions.get(i),
+                    of(versions.get(i).number()),
+                    tenures.get(i),
+                    versions.stream().skip(i + 1L).findFirst().map(next -> of(next.number()))))
         .toList();
   }
 
   private static Tenure.Change changeOf(ProgramVersion version) {
     long factlessUntil = Math.max(version.from(), version.division().factlessUntil());
     var kept = new HashMap<String, Tenure.Kept>();
-    version
-        .division()
-        .passedOver()
-        .forEach(
-            (output, one) ->
-                kept.put(
-                    output,
-                    new Tenure.Kept(
-                        one.lastTick(),
-                        one.lastDeadline(),
-                        one.lastWindow()
-                            .map(edge -> new Tenure.Windows(edge.column(), edge.last())))));
+    version.division().passedOver().forEach((output, one) -> kept.put(output, keptOf(one)));
     return new Tenure.Change(
         version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier(), kept);
+  }
+
+  private static Tenure.Kept keptOf(PassedOver one) {
+    var entries = new ArrayList<Tenure.Deadlines>();
+    for (var entry : one.deadlines().entries()) {
+      var row = new HashMap<Integer, Object>();
+      entry.row().forEach((column, value) -> row.put(column, valueOf(value)));
+      entries.add(new Tenure.Deadlines(row, entry.first(), entry.last()));
+    }
+    return new Tenure.Kept(
+        one.lastTick(),
+        new Tenure.Listed(entries, one.deadlines().isOfExceptions(), one.lastDeadline()),
+        one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
+        one.endsTicks(),
+        one.readsBack(),
+        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()));
+  }
+
+  private static Object valueOf(Term constant) {
+    if (constant instanceof Term.Numeric(long bits, Type type)) {
+      return type == Type.FLOAT ? (Object) Double.longBitsToDouble(bits) : (Object) bits;
+    }
+    return ((Term.Symbol) constant).value();
   }
 
   private long start() {

@@ -7,6 +7,7 @@ import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
  * derivation is. Where it cannot read a wait off the rules, one engine that runs the undivided
  * program says when the row is final.
  */
-record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
+record VersionShare(
+    ProgramVersion version, ProgramModel model, Tenure tenure, Optional<ProgramModel> next) {
   /** Those that are final by what has been heard. */
   Collection<Row> dueFrom(Heard heard) {
     Set<Row> rows = model.givenFrom(heard, tenure.after(), tenure.givenUpAt());
@@ -42,7 +44,9 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
     Derivations all = model.derivations();
     boolean bounded = all.hasBoundedSpan(row.relation());
     long sooner = Math.min(through, tenure.factlessUntil());
-    return ways(all, row).anyMatch(way -> tenureOf(row).owes(row.relation(), way, bounded, through))
+    return ways(all, row)
+            .anyMatch(
+                way -> tenureOf(row).owes(row.relation(), row.values(), way, bounded, through))
         || owesWhicheverWay(row, through)
         || (tenure.after() < sooner && owesWhicheverWay(row, sooner));
   }
@@ -53,7 +57,14 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
         && isFinalAfterItBegan(row, tenure.givenUpAt())
         && (!tenure.isDivided()
             || ways(model.derivations(), row)
-                .anyMatch(way -> tenureOf(row).mayGive(row.relation(), way)));
+                .anyMatch(way -> tenureOf(row).mayGive(row.relation(), row.values(), way))
+            || isPassedOverByTheNext(row));
+  }
+
+  boolean isPassedOverByTheNext(Row row) {
+    return next.filter(
+            one -> tenure.isPassedOverBy(one.derivations(), row.relation(), row.values()))
+        .isPresent();
   }
 
   private boolean owesWhicheverWay(Row row, long through) {

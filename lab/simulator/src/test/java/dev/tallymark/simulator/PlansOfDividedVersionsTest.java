@@ -184,7 +184,7 @@ class PlansOfDividedVersionsTest {
 
   private static Division between(String old, Division before, String next, long at) {
     return Division.between(
-        bounds(old), before, bounds(next), TableChange.NONE, at, Time.NEVER, _ -> {});
+        bounds(old), before, bounds(next), TableChange.none(next), at, Time.NEVER, _ -> {});
   }
 
   private static ClockBounds bounds(String text) {

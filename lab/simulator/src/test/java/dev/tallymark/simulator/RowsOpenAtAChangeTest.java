@@ -33,6 +33,14 @@ class RowsOpenAtAChangeTest {
       .static workday(day: time)
       """;
 
+  private static final String LISTED_OR_DUE =
+      """
+      .decl overdue(parcel: symbol, by: time) .output overdue
+      overdue(p, x) :- promise(p, x), !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+      overdue(p, x) :- scan{parcel: p, status: "pickup", due: x}, !promise(p, _),
+          !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+      """;
+
   private final QuestionFleet fleet =
       new QuestionFleet(
           1,
@@ -45,15 +53,8 @@ class RowsOpenAtAChangeTest {
           1);
 
   @Test
-  @KnownBug("the alert that either table gives")
   void aParcelThatIsTakenOffAListGetsTheAlertOfTheOtherRule() {
-    deploy(
-        """
-        .decl overdue(parcel: symbol, by: time) .output overdue
-        overdue(p, x) :- promise(p, x), !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
-        overdue(p, x) :- scan{parcel: p, status: "pickup", due: x}, !promise(p, _),
-            !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
-        """);
+    deploy(LISTED_OR_DUE);
     scanDueOnDay5("P1", DAY, "pickup");
     close(3 * DAY);
     put("promise", List.of(List.of("P9", 19 * DAY)));
@@ -65,7 +66,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("the alert that either version gives")
   void anEditToAnEarlierScanKeepsTheAlertOfAParcelBetweenTheTwo() {
     String old =
         """
@@ -86,7 +86,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("no alert on the holiday")
   void aNewHolidayCountsAfterAnotherRoutesDeadlineOfThatDay() {
     deploy(
         """
@@ -103,7 +102,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("the day of the edit")
   void anEditFromTicksToACalendarLosesNoDay() {
     String text =
         """
@@ -120,7 +118,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("one count for each window")
   void aSlidingCountWithARuleForZerosIsDividedByItsWindows() {
     String old =
         """
@@ -141,6 +138,114 @@ class RowsOpenAtAChangeTest {
     List<Object> starts = rows().stream().map(List::getFirst).toList();
     assertThat(starts).contains(10 * HOUR, 11 * HOUR, 12 * HOUR, 13 * HOUR);
     assertThat(starts).as("one count for each window").doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anOrderThatIsCancelledBeforeItsPickupGetsNoAlert() {
+    deploy(LISTED_OR_DUE);
+    close(3 * DAY);
+
+    put("promise", List.of(List.of("P9", 19 * DAY)));
+    close(12 * DAY);
+    fleet.world.run(200_000);
+
+    assertThat(rows()).isEmpty();
+    assertThat(program().earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void aParcelThatIsListedWithAPastPromiseGetsItsAlert() {
+    deploy(LISTED_OR_DUE.replace("due: x}", "at: t}, x = t + 3d"));
+    scanDueOnDay5("P2", DAY, "pickup");
+    scanDueOnDay5("P3", DAY, "pickup");
+    close(3 * DAY);
+
+    put("promise", List.of(List.of("P2", 2 * DAY), List.of("P3", 19 * DAY)));
+    close(12 * DAY);
+
+    assertThat(rows()).containsExactly(List.of("P2", 4 * DAY));
+  }
+
+  @Test
+  void aStreamingRowThatShowsItsDayComesIfBothTextsGiveIt() {
+    String old =
+        """
+        .decl seen(parcel: symbol, day: time) .output seen
+        seen(p, bucket(t, 1d)) :- scan{parcel: p, status: "depart", at: t}.
+        """;
+    deploy(old);
+    scanDueOnDay5("both", DAY + HOUR, "arrive");
+    scanDueOnDay5("only new", DAY + HOUR, "arrive");
+    close(DAY + 2 * HOUR);
+
+    edit(old.replace("depart", "arrive"));
+    scanDueOnDay5("both", DAY + 3 * HOUR, "depart");
+    scanDueOnDay5("only old", DAY + 3 * HOUR, "depart");
+    close(3 * DAY);
+    fleet.world.run(200_000);
+
+    assertThat(rows()).containsExactly(List.of("both", DAY));
+    assertThat(program().earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void theOldVersionFindsTheMinimumOfItsCandidateAndThenEnds() {
+    deploy(
+        """
+        .decl first(parcel: symbol, at: time) .output first
+        first(p, m) :- scan{parcel: p, status: "pickup", at: t, due: due}, promise(p, _),
+            m = min u : { scan{parcel: p, status: "delivered", at: u}, t < u, u <= due }.
+        """);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+
+    put("promise", List.of(List.of("P9", 19 * DAY)));
+    fleet.world.run(200_000);
+    scanDueOnDay5("P1", 4 * DAY, "delivered");
+    close(6 * DAY);
+    fleet.world.run(200_000);
+
+    assertThat(rows()).containsExactly(List.of("P1", 4 * DAY));
+    assertThat(program().earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void aTableThatWidensAWindowCountsEachScanOnce() {
+    deploy(
+        """
+        .decl out(route: symbol, start: time, scans: number) .output out
+        out(r, w, n) :- scan{status: r, at: t}, cut_off(r, h), k = h * 1h, w = t - t % k,
+            n = count : { scan{status: r, at: u}, w <= u, u < w + k }.
+        """);
+    for (int hour = 0; hour < 54; hour++) {
+      scanDueOnDay5("P" + hour, hour * HOUR + 1, "early");
+    }
+    close(12 * HOUR);
+
+    put("cut_off", List.of(List.of("early", 27L), List.of("evening", 20L)));
+    close(5 * DAY);
+
+    assertThat(rows().stream().map(row -> row.get(1))).doesNotHaveDuplicates();
+    assertThat(rows().stream().mapToLong(row -> (Long) row.getLast()).sum()).isEqualTo(54);
+  }
+
+  @Test
+  void aTimetableThatMayHaveMovedEitherWayIsRefused() {
+    deploy(
+        """
+        .decl missed(by: time) .output missed
+        missed(x) :- workday(x), !{ scan{status: "depart", at: u}, x - 3h <= u, u <= x }.
+        """);
+    close(HOUR);
+    put("workday", threeDaysFrom(DAY + 20 * HOUR));
+    close(2 * DAY + 12 * HOUR);
+
+    assertThat(offer("workday", threeDaysFrom(2 * DAY + 5 * HOUR)).toString())
+        .contains("nothing tells which were moved");
+  }
+
+  private static List<List<Object>> threeDaysFrom(long first) {
+    return List.of(List.of(first), List.of(first + DAY), List.of(first + 2 * DAY));
   }
 
   private void deploy(String source) {
@@ -179,12 +284,14 @@ class RowsOpenAtAChangeTest {
   }
 
   private void put(String table, List<List<Object>> rows) {
+    assertThat(offer(table, rows)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome offer(String table, List<List<Object>> rows) {
     var encoded = StaticTable.Rows.of(table, rows.stream().map(Values::encode).toList());
     var next = new NewTable(encoded, OptionalLong.empty(), "admin", 0, false);
-    ReplaceOutcome outcome =
-        fleet.await(
-            (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
-    assertThat(outcome).isInstanceOf(ReplaceOutcome.Done.class);
+    return fleet.await(
+        (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
   }
 
   private List<List<Object>> rows() {

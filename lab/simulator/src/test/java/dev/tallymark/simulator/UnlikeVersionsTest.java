@@ -121,7 +121,7 @@ class UnlikeVersionsTest {
     rows.removeIf(
         row ->
             version.of("o", row, tenure.stretchOf("o")).stream()
-                .noneMatch(way -> tenure.owes("o", way, true, 61 * HOUR)));
+                .noneMatch(way -> tenure.owes("o", row, way, true, 61 * HOUR)));
     return rows;
   }
 

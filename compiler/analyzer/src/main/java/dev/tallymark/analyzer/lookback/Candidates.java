@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -109,12 +110,19 @@ final class Candidates {
   private final TableChange.Probe probe;
   private final long near;
   private final long reach;
+  private final long clockStep;
   private final Map<String, List<Way>> ways = new HashMap<>();
   private final Map<String, Relation> relations;
   private final List<Rule> rules;
 
   /** Ticks that recur are listed for {@code reach} on both sides of {@code near}. */
   Candidates(Analysis analysis, TableChange.Probe probe, long near, long reach) {
+    this(analysis, probe, near, reach, 0);
+  }
+
+  /** It also supposes a fact at every {@code clockStep} of that stretch, unless that is 0. */
+  Candidates(Analysis analysis, TableChange.Probe probe, long near, long reach, long clockStep) {
+    this.clockStep = clockStep;
     this.analysis = analysis;
     this.probe = probe;
     this.near = near;
@@ -144,21 +152,32 @@ final class Candidates {
     }
   }
 
-  /**
-   * Whether a way of this version that rests on no fact may replace one of the other's on facts.
-   */
-  boolean mayDropFactsOf(Candidates old, String relation) {
-    try {
-      return waysNotIn(old, relation).anyMatch(way -> way.basis != Basis.FACTS && way.period == 0)
-          && old.waysNotIn(this, relation).anyMatch(way -> way.basis == Basis.FACTS);
-    } catch (Unproved _) {
-      return true;
+  /** A program whose one output has some columns of the listed rows, and then their deadlines. */
+  Program deadlinesBy(String relation, List<Integer> columns) {
+    String name = "listed deadlines";
+    List<Term> shown =
+        ScopedProgram.copy(analysis.program().relation(relation), "").head().arguments();
+    relations.put(
+        name,
+        derived(
+            name, Stream.concat(columns.stream().map(shown::get), Stream.of(time(0))).toList()));
+    for (Way way : waysOf(relation)) {
+      if (way.basis == Basis.TABLES && way.columns.containsAll(columns)) {
+        Literal.Atom all = ScopedProgram.copy(way.relation, "").head();
+        var row = new ArrayList<Term>();
+        columns.forEach(column -> row.add(all.arguments().get(way.columns.indexOf(column))));
+        row.add(all.arguments().get(all.arguments().size() - 2));
+        rules.add(
+            new Rule(
+                new Literal.Atom(name, List.copyOf(row), Span.NOWHERE),
+                List.of(all),
+                Span.NOWHERE));
+      }
     }
-  }
-
-  private Stream<Way> waysNotIn(Candidates other, String relation) {
-    List<String> texts = other.waysOf(relation).stream().map(Way::text).toList();
-    return waysOf(relation).stream().filter(way -> !texts.contains(way.text));
+    return ScopedProgram.withUsedRules(
+        new Program(analysis.program().schema(), relations, rules, List.of(name)),
+        relations,
+        rules);
   }
 
   /** Empty if they are too many. */
@@ -231,6 +250,7 @@ final class Candidates {
                 StretchGuards.isPositive(atom, analysis.needs())
                     && analysis.program().relation(atom.relation()).kind()
                         instanceof Relation.Derived
+                    && !KeptDeadlines.isFact(atom, rule, analysis)
                     && order.componentOf(atom.relation())
                         != order.componentOf(rule.head().relation()))
         .toList();
@@ -304,6 +324,9 @@ final class Candidates {
           body.add(literal);
         } else if (KeptDeadlines.isFact(literal, rule, analysis)) {
           restOn(Basis.FACTS);
+          if (clockStep > 0 && literal instanceof Literal.Atom fact) {
+            suppose(fact);
+          }
         } else if (literal instanceof Literal.Atom atom
             && StretchGuards.isPositive(atom, needs)
             && !parts.contains(atom)
@@ -323,6 +346,22 @@ final class Candidates {
       body.removeIf(one -> !known.containsAll(Variables.of(one)));
       addWaits(known);
       return written(known);
+    }
+
+    private void suppose(Literal.Atom fact) {
+      Set<Variable> shown = Variables.of(rule.head());
+      var _ = definitions(shown);
+      if (StretchGuards.clockOf(LateUnions.withoutLateFacts(fact), analysis.program()).orElseThrow()
+              instanceof Variable clock
+          && shown.contains(clock)) {
+        body.add(
+            new Literal.Range(
+                clock,
+                time(near - reach),
+                time(near + reach + 1),
+                Optional.of(time(clockStep)),
+                Span.NOWHERE));
+      }
     }
 
     private void restOn(Basis other) {

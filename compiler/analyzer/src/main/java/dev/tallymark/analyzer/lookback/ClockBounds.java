@@ -93,7 +93,11 @@ public final class ClockBounds {
     for (String output : outputs()) {
       Optional<WindowEdge> edge = begin.windowOf(output);
       long after = edge.isPresent() ? Time.NEVER : begin.clockOf(output);
-      Stretch upper = end.endsPreviousByClocks() ? upTo(output, after, end) : Stretch.ALL;
+      boolean readsBack = begin.readsBack(output);
+      Stretch upper =
+          end.endsPreviousByClocks()
+              ? upTo(output, readsBack ? Time.NEVER : after, end)
+              : Stretch.ALL;
       // A join can pass over a short stretch, with one fact before it and one after.
       boolean mayPassOver = upper.through() != Time.FOR_EVER && upper.usesLaterFacts();
       if (after != Time.NEVER && lastStamp(output, after, mayPassOver) <= from) {
@@ -109,7 +113,8 @@ public final class ClockBounds {
               upper.passedOver(),
               edge.filter(
                   one ->
-                      lastStamp(output, Time.FOR_EVER, true, PassedOver.windowsUpTo(one)) > from)));
+                      lastStamp(output, Time.FOR_EVER, true, PassedOver.windowsUpTo(one)) > from),
+              readsBack && after != Time.NEVER ? Time.NEVER : Time.FOR_EVER));
     }
     stretches.values().removeIf(Stretch.ALL::equals);
     return Collections.unmodifiableSortedMap(stretches);
@@ -153,6 +158,18 @@ public final class ClockBounds {
    */
   public Optional<LastWaitQuestion> lastWaitQuestion(
       SortedMap<String, Stretch> stretches, long closed) {
+    if (withBoundsAwaited().orElse(null) instanceof ClockBounds plain) {
+      return plain.questionOn(stretches, closed).or(() -> questionOn(stretches, closed));
+    }
+    return questionOn(stretches, closed);
+  }
+
+  /** Its rows are the same, and none is final sooner. A minimum's witness is no join there. */
+  private Optional<ClockBounds> withBoundsAwaited() {
+    return analysis.withBoundsAwaited().map(plain -> new ClockBounds(plain, ranges, fixedRanges));
+  }
+
+  private Optional<LastWaitQuestion> questionOn(SortedMap<String, Stretch> stretches, long closed) {
     var refuting =
         new LastWaitRules.Refuting(
             stretches.values().stream().mapToLong(Stretch::after).max().orElse(Time.NEVER), closed);
@@ -172,6 +189,17 @@ public final class ClockBounds {
                 .map(rules -> lastRecorded(rules, output))
                 .orElse(Time.FOR_EVER);
         through = Math.max(through, last);
+      }
+      if (kept.bridge().orElse(null) instanceof Bridge bridge) {
+        Analysis rules = bridged(output, bridge, stretch.factlessUntil());
+        long end = settled(rules, output);
+        if (end == Time.FOR_EVER) {
+          endless.remove(output);
+          endless.add(output);
+          end = lastRecorded(rules, output);
+          through = Math.max(through, end);
+        }
+        last = Math.max(last, end);
       }
       atLeast = Math.max(atLeast, Math.max(last, kept.lastDeadline()));
     }
@@ -201,6 +229,29 @@ public final class ClockBounds {
   /** The latest stamp that the version gives an output, if that is divided at this clock. */
   long lastStamp(String output, long clock, PassedOver kept) {
     return lastStamp(output, clock, hasBoundedSpan(output, clock), kept);
+  }
+
+  /** The latest stamp of a row that a bridge gives, after a change at a time. */
+  long lastStamp(String output, Bridge bridge, long at) {
+    return settled(bridged(output, bridge, at), output);
+  }
+
+  /** The latest positive fact of such a row. */
+  long latestFact(String output, Bridge bridge, long at) {
+    return latestFact(bridged(output, bridge, at), output, Time.FOR_EVER, false);
+  }
+
+  private Analysis bridged(String output, Bridge bridge, long at) {
+    Stretch stretch =
+        new Stretch(Time.NEVER, bridge.clock(), true, at)
+            .with(PassedOver.NONE.with(Optional.of(bridge)));
+    return Analyzer.analyzeGuarded(StretchGuards.bridged(analysis, output, stretch))
+        .value()
+        .orElseThrow(
+            () ->
+                new Unproved(
+                    "rows of `%s` may now rest on other facts, and the two versions cannot be evaluated together"
+                        .formatted(output)));
   }
 
   /** The greatest value that a column of windows has in a row that is final by a time. */
@@ -253,7 +304,13 @@ public final class ClockBounds {
 
   /** What this version must keep of an output that a change at a time divides at a clock. */
   MovedDeadlines.Found passedOverBy(
-      ClockBounds next, TableChange tables, String output, long clock, long at, boolean hasFacts) {
+      ClockBounds next,
+      TableChange tables,
+      String output,
+      long clock,
+      long at,
+      boolean hasFacts,
+      SharedFacts facts) {
     long lastTick = Time.NEVER;
     List<TickWindow> windows = tickWindows(output, clock);
     var fixed = new FixedRules(analysis, tables.before());
@@ -268,7 +325,7 @@ public final class ClockBounds {
       }
     }
     var cut = new MovedDeadlines.Cut(at, clock, lastTick, hasFacts);
-    return new MovedDeadlines(analysis, next.analysis, tables, output, cut).find(windows);
+    return new MovedDeadlines(analysis, next.analysis, tables, output, cut, facts).find(windows);
   }
 
   /** Such an output reports on no stretch of time, so none can be skipped. */
@@ -295,9 +352,10 @@ public final class ClockBounds {
     }
     // A tick belongs to a stretch that its period only touches, unless that is empty.
     long latest = Math.min(until, latestFact(analysis, output, until, after >= clock));
-    PassedOver kept = end.passedOver().getOrDefault(output, PassedOver.NONE);
+    PassedOver kept = end.passedOver().getOrDefault(output, PassedOver.NONE).readingBack(false);
     return latest <= clock
-            && kept.equals(PassedOver.NONE)
+            && (kept.equals(PassedOver.NONE)
+                || (kept.equals(PassedOver.NONE.endingTicks()) && until == end.factlessUntil()))
             && (until == end.factlessUntil() || factless(output).isEmpty())
         ? Stretch.ALL
         : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil())
@@ -394,7 +452,8 @@ public final class ClockBounds {
     return isStream(output)
         || withAFactUpTo(output, clock, true, PassedOver.NONE)
             .filter(rules -> latestFact(rules, output, Time.FOR_EVER, false) != Time.FOR_EVER)
-            .isPresent();
+            .isPresent()
+        || withBoundsAwaited().filter(plain -> plain.hasBoundedSpan(output, clock)).isPresent();
   }
 
   private long lastStamp(String output, long clock, boolean usesLaterFacts) {

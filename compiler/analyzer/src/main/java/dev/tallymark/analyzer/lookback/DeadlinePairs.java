@@ -196,9 +196,33 @@ final class DeadlinePairs {
                 .min()
                 .orElse(Time.FOR_EVER));
     // If more have crossed than are near, one would have overtaken a deadline that stayed.
-    if (!(recurs ? pairTurn(near) : all.crossed() <= near.crossed() && pairInOrder(near))) {
+    if (mayHaveMovedWithinItsPeriod(near)
+        || !(recurs ? pairTurn(near) : all.crossed() <= near.crossed() && pairInOrder(near))) {
       unclear.addAll(all.oldOpen);
     }
+  }
+
+  /**
+   * A cut-off that goes from 20:00 to 05:00 is nearer to the day before, and may yet be today's.
+   * Only a shift by up to a twelfth of the period is taken to cross midnight.
+   */
+  private boolean mayHaveMovedWithinItsPeriod(Changes near) {
+    if (near.oldPast.isEmpty()
+        || near.oldOpen.isEmpty()
+        || near.newPast.isEmpty()
+        || (!recurs && near.crossed() > 0)) {
+      return false;
+    }
+    Candidate last = near.oldPast.getLast();
+    Candidate turn = near.oldOpen.getFirst();
+    Candidate passed = near.newPast.getLast();
+    ToLongFunction<Candidate> time =
+        last.shownTime() < turn.shownTime() ? Candidate::shownTime : Candidate::deadline;
+    long period = time.applyAsLong(turn) - time.applyAsLong(last);
+    return period > 0
+        && time.applyAsLong(passed) - time.applyAsLong(last) > period / 12
+        && Math.floorDiv(time.applyAsLong(passed), period)
+            == Math.floorDiv(time.applyAsLong(turn), period);
   }
 
   /**

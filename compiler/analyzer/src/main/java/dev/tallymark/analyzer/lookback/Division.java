@@ -1,7 +1,5 @@
 package dev.tallymark.analyzer.lookback;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -68,35 +66,22 @@ public record Division(
       long after = before.clockOf(output);
       long own = old.latestFact(output, at, tables);
       long latest = Math.max(own, next.latestFact(output, at, tables));
-      // A deadline from a table may be past for any open candidate, so those stay with their facts.
-      boolean dropsFacts =
-          KeptDeadlines.mayLackFacts(output, next.analysis())
-              && new Candidates(next.analysis(), tables.after(), at, 0)
-                  .mayDropFactsOf(new Candidates(old.analysis(), tables.before(), at, 0), output);
-      long clock = latest == Time.NEVER || dropsFacts ? at : Math.max(after, latest);
-      MovedDeadlines.Found found =
-          old.passedOverBy(next, tables, output, clock, at, own != Time.NEVER);
-      found.doubt().ifPresent(doubts);
-      if (!found.needsEarlierFacts()) {
+      long clock = latest == Time.NEVER ? at : Math.max(after, latest);
+      OutputCut.Outcome cut =
+          new OutputCut(old, next, tables, output, at, clock)
+              .find(before, own != Time.NEVER, doubts);
+      if (cut.hasClock()) {
         clocks.put(output, clock);
       }
-      PassedOver kept = found.kept();
-      try {
-        kept =
-            new WindowCut(evaluated, next.evaluating(tables.after()), tables, output, at, clock)
-                .edge(before)
-                .map(PassedOver::windowsUpTo)
-                .orElse(kept);
-      } catch (Unproved unproved) {
-        if (!tables.leavesAlone(output, old.analysis(), next.analysis())) {
-          doubts.accept(requireNonNull(unproved.getMessage()));
-        }
-      }
+      PassedOver kept = cut.kept();
       passedOver.put(output, kept);
+      if (kept.bridge().orElse(null) instanceof Bridge bridge) {
+        until = Math.max(until, old.lastStamp(output, bridge, at));
+      }
       until = Math.max(until, kept.lastDeadline());
       long last = Math.max(clock, kept.lastTick());
       boolean byWindows = kept.lastWindow().isPresent() || before.windowOf(output).isPresent();
-      if (byWindows || (after < last && firstFact <= last)) {
+      if (byWindows || ((after < last || before.readsBack(output)) && firstFact <= last)) {
         until = Math.max(until, (byWindows ? evaluated : old).lastStamp(output, clock, kept));
       }
     }
@@ -112,7 +97,10 @@ public record Division(
   /** The same clocks and edges, with the earlier versions ended as by {@link #givingUp}. */
   public Division givingUpAt(long time) {
     var edges = new TreeMap<>(passedOver);
-    edges.values().removeIf(kept -> kept.lastWindow().isEmpty());
+    edges.replaceAll(
+        (_, kept) ->
+            kept.lastWindow().isPresent() ? kept : PassedOver.NONE.readingBack(kept.readsBack()));
+    edges.values().removeIf(PassedOver.NONE::equals);
     return new Division(
         clocks, Time.NEVER, Time.NEVER, time, Collections.unmodifiableSortedMap(edges));
   }
@@ -148,16 +136,21 @@ public record Division(
     return !(clocks.isEmpty() && passedOver.isEmpty()) && !givesUpEarlier();
   }
 
-  /** What its lists of moved deadlines take when stored. */
+  /** What its lists of moved deadlines and its bridges take when stored. */
   public int bytesOfDeadlines() {
     var out = new Out();
     passedOver.values().forEach(kept -> kept.deadlines().write(out));
+    passedOver.values().forEach(kept -> kept.bridge().ifPresent(bridge -> bridge.write(out)));
     return out.toBytes().length;
   }
 
   /** If present, this divides the output in place of its clock. */
   public Optional<WindowEdge> windowOf(String output) {
     return passedOver.getOrDefault(output, PassedOver.NONE).lastWindow();
+  }
+
+  boolean readsBack(String output) {
+    return passedOver.getOrDefault(output, PassedOver.NONE).readsBack();
   }
 
   long clockOf(String output) {

@@ -2,7 +2,6 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -11,36 +10,39 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
 /** Evaluates bodies that read only what a version's text and tables fix. */
 record FixedRules(Analysis analysis, TableChange.Probe tables) {
-  private static final Relation ANSWER =
-      new Relation(
-          "fixed/answer",
-          List.of(new Column("at", Type.TIME, Column.Role.PLAIN)),
-          new Relation.Derived(),
-          Span.NOWHERE);
+  private static final String ANSWER = "fixed/answer";
 
   /** Empty if the body has no binding, or takes too much work. */
   OptionalLong greatest(Term time, List<Literal> body) {
+    return tables.answers(question(List.of(time), body)).stream()
+        .flatMap(List::stream)
+        .mapToLong(row -> (Long) row.getFirst())
+        .max();
+  }
+
+  /** Empty if it takes too much work. */
+  Optional<Set<List<Term>>> rows(List<Term> row, List<Literal> body) {
+    return tables.rows(question(row, body)).map(HashSet::new);
+  }
+
+  private Program question(List<Term> row, List<Literal> body) {
     Program program = analysis.program();
     Set<String> read = readBy(body);
     var rules = new ArrayList<>(program.rules());
     rules.removeIf(rule -> !read.contains(rule.head().relation()));
-    rules.add(
-        new Rule(new Literal.Atom(ANSWER.name(), List.of(time), Span.NOWHERE), body, Span.NOWHERE));
+    rules.add(new Rule(new Literal.Atom(ANSWER, row, Span.NOWHERE), body, Span.NOWHERE));
     var relations = new LinkedHashMap<>(program.relations());
-    relations.put(ANSWER.name(), ANSWER);
-    return tables
-        .answers(new Program(program.schema(), relations, rules, List.of(ANSWER.name())))
-        .stream()
-        .flatMap(List::stream)
-        .mapToLong(row -> (Long) row.getFirst())
-        .max();
+    relations.put(ANSWER, Candidates.derived(ANSWER, row));
+    return new Program(program.schema(), relations, rules, List.of(ANSWER));
   }
 
   /** Whether the text alone gives the body a binding, whatever the tables hold. */

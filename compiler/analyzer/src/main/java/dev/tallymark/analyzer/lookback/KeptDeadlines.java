@@ -1,15 +1,18 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,11 +23,12 @@ import java.util.stream.Stream;
 
 /**
  * Writes the rules by which an old version decides the {@linkplain MovedDeadlines moved deadlines}.
- * Each relation on the way gets a copy with its derivations that use no fact, and one more column
- * for their deadlines, which are those of the {@link Candidates}.
+ * Each relation on the way gets a copy with its derivations that use no fact, and two more columns:
+ * their deadlines, which are those of the {@link Candidates}, and the ends of their ticks' periods.
  */
 final class KeptDeadlines {
   private static final Variable DEADLINE = new Variable("kept deadline", Type.TIME);
+  private static final Variable PERIOD_END = new Variable("kept period", Type.TIME);
   private static final Variable FIRST = new Variable("first kept", Type.TIME);
   private static final Variable LAST = new Variable("last kept", Type.TIME);
 
@@ -40,7 +44,8 @@ final class KeptDeadlines {
   static boolean isFact(Literal literal, Rule rule, Analysis analysis) {
     return StretchGuards.isThreshold(literal, rule, analysis)
         || (literal instanceof Literal.Atom atom
-            && analysis.program().relation(atom.relation()).kind() instanceof Relation.Stream);
+            && analysis.program().relation(LateUnions.withoutLateFacts(atom).relation()).kind()
+                instanceof Relation.Stream);
   }
 
   /** Whether a derivation can rest on tables and ticks alone. */
@@ -68,7 +73,64 @@ final class KeptDeadlines {
   }
 
   /** The rules for the rows of an output that are kept. */
-  List<Rule> of(String output, PassedOver kept) {
+  List<Rule> of(String output, Stretch stretch) {
+    List<Rule> listed = listed(output, stretch.passedOver());
+    if (!stretch.passedOver().endsTicks()) {
+      return listed;
+    }
+    long first = Math.max(stretch.lowerClock(), Candidates.NO_TIME) + 1;
+    return concat(
+        listed, where(output, ImpliedBounds.atLeast(PERIOD_END, first), stretch.factlessUntil()));
+  }
+
+  /** The rules for its rows with a deadline from one time to another. */
+  List<Rule> between(String output, long first, long last) {
+    return where(output, ImpliedBounds.atLeast(DEADLINE, first), last);
+  }
+
+  /** A program whose one output has those rows. */
+  Program only(String output, long first, long last) {
+    String name = output + "/due";
+    Program program = analysis.program();
+    var allRules = new ArrayList<>(program.rules());
+    var allRelations = new LinkedHashMap<>(program.relations());
+    between(output, first, last)
+        .forEach(
+            rule ->
+                allRules.add(
+                    new Rule(atom(name, rule.head().arguments()), rule.body(), rule.span())));
+    allRelations.put(
+        name,
+        new Relation(
+            name, program.relation(output).columns(), new Relation.Derived(), Span.NOWHERE));
+    addTo(allRelations, allRules);
+    return ScopedProgram.withUsedRules(
+        new Program(program.schema(), allRelations, allRules, List.of(name)),
+        allRelations,
+        allRules);
+  }
+
+  private List<Rule> where(String output, Literal test, long lastDeadline) {
+    List<Literal> tests = List.of(test, ImpliedBounds.atMost(DEADLINE, lastDeadline));
+    return withDeadlines(output).stream()
+        .map(rule -> new Rule(rule.head(), concat(rule.body(), tests), rule.span()))
+        .toList();
+  }
+
+  /** What its head computes moves into its body. */
+  static Rule withPlainHead(Rule rule) {
+    var body = new ArrayList<>(rule.body());
+    var row = new ArrayList<>(rule.head().arguments());
+    for (int i = 0; i < row.size(); i++) {
+      if (row.get(i) instanceof Term.Call call) {
+        row.set(i, new Variable("kept column " + i, call.type()));
+        body.add(Literals.equal(row.get(i), call));
+      }
+    }
+    return new Rule(atom(rule.head().relation(), row), List.copyOf(body), rule.span());
+  }
+
+  private List<Rule> listed(String output, PassedOver kept) {
     if (kept.deadlines().equals(DeadlineList.NONE)) {
       return List.of();
     }
@@ -84,16 +146,11 @@ final class KeptDeadlines {
       rules.add(new Rule(atom(name, row), List.of(), Span.NOWHERE));
     }
     var made = new ArrayList<Rule>();
-    for (Rule rule : withDeadlines(output)) {
+    for (Rule written : withDeadlines(output)) {
+      Rule rule = withPlainHead(written);
       var body = new ArrayList<>(rule.body());
       body.add(ImpliedBounds.atMost(DEADLINE, kept.lastDeadline()));
-      var row = new ArrayList<>(rule.head().arguments());
-      for (int i = 0; i < row.size(); i++) {
-        if (row.get(i) instanceof Term.Call call) {
-          row.set(i, new Variable("kept column " + i, call.type()));
-          body.add(Literals.equal(row.get(i), call));
-        }
-      }
+      List<Term> row = rule.head().arguments();
       lists.forEach(
           (columns, name) -> {
             List<Term> key = columns.stream().map(row::get).toList();
@@ -132,16 +189,26 @@ final class KeptDeadlines {
         continue;
       }
       var ends = new ArrayList<>(Candidates.waitsOf(rule, analysis));
-      Candidates.ticksOf(rule, analysis).forEach(tick -> ends.add(tick.arguments().getFirst()));
+      var periods = new ArrayList<Term>();
+      for (Literal.Atom tick : Candidates.ticksOf(rule, analysis)) {
+        long period =
+            ((Relation.Tick) analysis.program().relation(tick.relation()).kind()).period();
+        ends.add(tick.arguments().getFirst());
+        periods.add(Linear.of(ends.getLast()).plus(period - 1).toTerm());
+      }
       var body = new ArrayList<>(rule.body());
       for (Literal.Atom part : parts) {
         var end = new Variable("kept part " + ends.size(), Type.TIME);
         ends.add(end);
+        periods.add(new Variable("kept period " + ends.size(), Type.TIME));
         body.set(
             body.indexOf(part),
-            atom(copyOf(part.relation()), concat(part.arguments(), List.of(end))));
+            atom(
+                copyOf(part.relation()),
+                concat(part.arguments(), List.of(end, periods.getLast()))));
       }
       body.add(Literals.equal(DEADLINE, Candidates.latest(ends)));
+      body.add(Literals.equal(PERIOD_END, Candidates.latest(periods)));
       found.add(new Rule(rule.head(), List.copyOf(body), rule.span()));
     }
     return found;
@@ -151,12 +218,13 @@ final class KeptDeadlines {
     String name = relation + "/with deadline";
     List<Term> columns =
         ScopedProgram.copy(analysis.program().relation(relation), "").head().arguments();
-    if (relations.putIfAbsent(name, Candidates.derived(name, concat(columns, List.of(DEADLINE))))
+    if (relations.putIfAbsent(
+            name, Candidates.derived(name, concat(columns, List.of(DEADLINE, PERIOD_END))))
         == null) {
       for (Rule rule : withDeadlines(relation)) {
         rules.add(
             new Rule(
-                atom(name, concat(rule.head().arguments(), List.of(DEADLINE))),
+                atom(name, concat(rule.head().arguments(), List.of(DEADLINE, PERIOD_END))),
                 rule.body(),
                 rule.span()));
       }

@@ -55,20 +55,32 @@ final class MovedDeadlines {
   /**
    * @param needsEarlierFacts the next version decides some open candidates by facts that may have
    *     come already. The old one has no use for those, so no clock must divide them.
+   * @param listed the deadlines that only the facts can pair off
    * @param doubt why some row could still fall between the versions
    */
-  record Found(PassedOver kept, boolean needsEarlierFacts, Optional<String> doubt) {}
+  record Found(
+      PassedOver kept, boolean needsEarlierFacts, Bridge.Listed listed, Optional<String> doubt) {}
 
   private final Analysis old;
   private final Analysis next;
   private final TableChange tables;
   private final String output;
   private final Cut cut;
+  private final SharedFacts facts;
   private final Set<Candidate> open = new LinkedHashSet<>();
   private final Set<Candidate> kept = new LinkedHashSet<>();
   private final Set<Candidate> unclear = new LinkedHashSet<>();
 
-  MovedDeadlines(Analysis old, Analysis next, TableChange tables, String output, Cut cut) {
+  /** Open ones that a rule on facts may take over, and past ones that may take over from one. */
+  private final Set<Candidate> unlisted = new LinkedHashSet<>();
+
+  private final Set<Candidate> newlyListed = new LinkedHashSet<>();
+  private boolean endsTicks;
+  private boolean readsBack;
+
+  MovedDeadlines(
+      Analysis old, Analysis next, TableChange tables, String output, Cut cut, SharedFacts facts) {
+    this.facts = facts;
     this.old = old;
     this.next = next;
     this.tables = tables;
@@ -79,15 +91,18 @@ final class MovedDeadlines {
   /** {@code windows} are the old version's. */
   Found find(List<TickWindow> windows) {
     if (old.needs().timeless(output)
-        || !KeptDeadlines.mayLackFacts(output, old)
-        || tables.leavesAlone(output, old, next)) {
-      return new Found(PassedOver.ticksUpTo(cut.lastTick), false, Optional.empty());
+        || !(KeptDeadlines.mayLackFacts(output, old) || KeptDeadlines.mayLackFacts(output, next))) {
+      return new Found(
+          PassedOver.ticksUpTo(cut.lastTick), false, Bridge.Listed.NONE, Optional.empty());
     }
     try {
       return compare(windows);
     } catch (Unproved unproved) {
       return new Found(
-          PassedOver.ticksUpTo(cut.lastTick), false, Optional.ofNullable(unproved.getMessage()));
+          PassedOver.ticksUpTo(cut.lastTick),
+          false,
+          Bridge.Listed.NONE,
+          Optional.ofNullable(unproved.getMessage()));
     }
   }
 
@@ -96,15 +111,99 @@ final class MovedDeadlines {
     var after = new Candidates(next, tables.after(), cut.clock, 0);
     boolean needsEarlierFacts = compareTables(before, after);
     for (TickWindow window : windows) {
-      if (!window.filters().isEmpty()) {
+      if (!window.filters().isEmpty()
+          || (cut.lastTick == Time.NEVER
+              && after.areAllFromTables(output)
+              && !before.areAllFromTables(output))) {
         compareTicks(window.period(), window.before() == Time.FOR_EVER ? 0 : window.before());
       }
     }
+    compareOpenTicks(windows);
     long last = kept.stream().mapToLong(Candidate::deadline).max().orElse(Time.NEVER);
+    PassedOver passed = PassedOver.of(cut.lastTick, listed(last), last).readingBack(readsBack);
     return new Found(
-        PassedOver.of(cut.lastTick, listed(last), last),
+        endsTicks ? passed.endingTicks() : passed,
         needsEarlierFacts,
+        leftToTheFacts(),
         unclearDeadlines().or(() -> alteredUntoldWaits(before, after)));
+  }
+
+  private Bridge.Listed leftToTheFacts() {
+    List<Candidate> all = Stream.concat(unlisted.stream(), newlyListed.stream()).toList();
+    return all.isEmpty()
+        ? Bridge.Listed.NONE
+        : new Bridge.Listed(
+            newlyListed.stream().mapToLong(Candidate::deadline).min().orElse(Time.FOR_EVER),
+            unlisted.stream().mapToLong(Candidate::deadline).max().orElse(Time.NEVER),
+            all.getFirst().name().keySet().stream()
+                .filter(
+                    column ->
+                        all.stream()
+                            .allMatch(
+                                one ->
+                                    one.name().get(column) instanceof Term value
+                                        && one.subject().contains(value)))
+                .sorted()
+                .toList());
+  }
+
+  /**
+   * The clock would leave an open deadline to the old version if its tick has passed. If the change
+   * has not moved each of those into the past, they are divided as the deadlines of tables are.
+   */
+  private void compareOpenTicks(List<TickWindow> windows) {
+
+    if (cut.lastTick != Time.NEVER
+        || windows.stream()
+            .allMatch(
+                one ->
+                    one.after() <= cut.at - (cut.clock - Math.floorMod(cut.clock, one.period())))) {
+      return;
+    }
+    Predicate<Way> isTold = way -> way.basis() == Basis.TABLES || way.basis() == Basis.TICKS;
+    long reach = windows.stream().mapToLong(this::longestWait).max().orElseThrow();
+    var before = new Candidates(old, tables.before(), cut.clock, reach);
+    var after = new Candidates(next, tables.after(), cut.clock, reach);
+    Function<Candidates, Set<Long>> periods =
+        version ->
+            version.waysOf(output).stream()
+                .filter(way -> way.basis() == Basis.TICKS)
+                .map(Way::period)
+                .collect(Collectors.toSet());
+    // Other periods, or facts in the place of ticks, make other rows, so none of these is
+    // cancelled.
+    if (!periods.apply(before).containsAll(periods.apply(after))
+        || after.waysOf(output).stream().anyMatch(way -> way.basis() == Basis.UNTOLD_WAITS)
+        || (facts.mayGainFacts() && periods.apply(after).isEmpty())) {
+      return;
+    }
+    var turns =
+        new OpenTurns(
+            all(before, isTold).orElseThrow(this::tooMany),
+            all(after, isTold).orElseThrow(this::tooMany),
+            cut.at,
+            cut.clock);
+    if (!turns.movedIntoThePast().containsAll(turns.open())) {
+      endsTicks = true;
+      readsBack = turns.goOn();
+      open.addAll(turns.open());
+      kept.addAll(turns.movedIntoThePast());
+    }
+  }
+
+  /** Where the rules do not bound it, the tables' own deadlines show it. */
+  private long longestWait(TickWindow window) {
+    if (window.after() != Time.FOR_EVER) {
+      return window.after();
+    }
+    long near = Math.min(WEEK_AND_A_DAY / window.period(), 1 << 8) * window.period();
+    return all(
+            new Candidates(old, tables.before(), cut.clock, near),
+            way -> way.basis() == Basis.TICKS)
+        .orElseThrow(this::tooMany)
+        .stream()
+        .mapToLong(one -> one.deadline() - one.tick())
+        .reduce(0, Math::max);
   }
 
   /** It shows no value of a table, which the caller may not be allowed to read. */
@@ -191,6 +290,15 @@ final class MovedDeadlines {
     Predicate<Way> isListed = way -> way.basis() == Basis.TABLES;
     Set<Candidate> had = all(before, isListed).orElseThrow(this::tooMany);
     had.stream().filter(one -> !cut.isPast(one)).forEach(open::add);
+    if (cut.clock < cut.at && facts.mayLoseFacts()) {
+      all(after, isListed).orElseThrow(this::tooMany).stream()
+          .filter(
+              one ->
+                  Candidates.NO_TIME < one.deadline()
+                      && one.deadline() <= cut.at
+                      && !had.contains(one))
+          .forEach(newlyListed::add);
+    }
     if (open.isEmpty()) {
       return false;
     }
@@ -201,7 +309,11 @@ final class MovedDeadlines {
       if (gone.isEmpty() || isListed.test(way)) {
         continue;
       }
-      if (way.basis() != Basis.TICKS) {
+      if (way.basis() == Basis.FACTS) {
+        needsEarlierFacts |=
+            facts.mayGainFacts()
+                && handOver(gone, way, all(after, way::equals).orElseThrow(this::tooMany));
+      } else if (way.basis() != Basis.TICKS) {
         needsEarlierFacts |= handOver(gone, way, onlyIn(after, way, before));
       } else if (cut.lastTick == Time.NEVER) {
         compareTicks(way.period(), 0);
@@ -212,7 +324,7 @@ final class MovedDeadlines {
 
   /**
    * A candidate that is gone may live on in a way whose deadlines are known only from below. The
-   * next version decides it if it surely can, which this then says, and otherwise it is kept.
+   * next version decides it if it surely can, which this then says, and otherwise the old one does.
    */
   private boolean handOver(Set<Candidate> gone, Way way, Set<Candidate> added) {
     var byColumns = new HashMap<Set<Integer>, Map<Map<Integer, Term>, Long>>();
@@ -230,7 +342,7 @@ final class MovedDeadlines {
                               one -> one.only(shared), Candidate::deadline, Math::min)));
       if (earliest.get(candidate.only(shared)) instanceof Long deadline) {
         if (cut.oldHasFacts || deadline <= cut.at) {
-          kept.add(candidate);
+          (way.basis() == Basis.FACTS ? unlisted : kept).add(candidate);
         } else {
           isHandedOver = true;
         }
@@ -267,6 +379,16 @@ final class MovedDeadlines {
                   if (keepSkippedTime(own, later, length)) {
                     own.forEach(had::remove);
                     later.forEach(has::remove);
+                  } else {
+                    // A turn whose tick stays is on the same side of the clock in both versions.
+                    Map<Long, List<Candidate>> byTick = DeadlinePairs.grouped(own, Candidate::tick);
+                    for (Candidate one : later) {
+                      if (one.tick() != Candidates.NO_TIME
+                          && byTick.get(one.tick()) instanceof List<Candidate> same) {
+                        has.remove(one);
+                        has.addAll(same);
+                      }
+                    }
                   }
                 });
         var _ = pair(had, has, before, after, Basis.TICKS);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The open waits of one output that no fact ties to the old version, and that the next one would
@@ -19,14 +20,30 @@ import java.util.TreeMap;
  * @param nextTables empty, unless a plan of store format 7 or earlier finds the deadlines in these
  *     tables. That plan can go on, but to make another, they must be listed first.
  * @param lastWindow if present, it keeps just the windows up to this edge, whatever their facts
+ * @param endsTicks whether it gives a row of ticks and tables only if that is final by the change,
+ *     or is among the deadlines
+ * @param readsBack whether the next version gives all its open rows, however early their facts
+ * @param bridge it also keeps the rows that this finds
  */
 public record PassedOver(
     long lastTick,
     DeadlineList deadlines,
     long lastDeadline,
     List<String> nextTables,
-    Optional<WindowEdge> lastWindow) {
+    Optional<WindowEdge> lastWindow,
+    boolean endsTicks,
+    boolean readsBack,
+    Optional<Bridge> bridge) {
   static final PassedOver NONE = ticksUpTo(Time.NEVER);
+
+  private PassedOver(
+      long lastTick,
+      DeadlineList deadlines,
+      long lastDeadline,
+      List<String> nextTables,
+      Optional<WindowEdge> lastWindow) {
+    this(lastTick, deadlines, lastDeadline, nextTables, lastWindow, false, false, Optional.empty());
+  }
 
   static PassedOver ticksUpTo(long lastTick) {
     return of(lastTick, DeadlineList.NONE, Time.NEVER);
@@ -40,13 +57,47 @@ public record PassedOver(
     return new PassedOver(Time.NEVER, DeadlineList.NONE, Time.NEVER, List.of(), Optional.of(edge));
   }
 
+  PassedOver endingTicks() {
+    return with(true, readsBack, bridge);
+  }
+
+  PassedOver readingBack(boolean does) {
+    return with(endsTicks, does, bridge);
+  }
+
+  PassedOver with(Optional<Bridge> other) {
+    return with(endsTicks, readsBack, other);
+  }
+
+  private PassedOver with(boolean ends, boolean back, Optional<Bridge> other) {
+    return new PassedOver(
+        lastTick, deadlines, lastDeadline, nextTables, lastWindow, ends, back, other);
+  }
+
+  /** The names of the next version's tables, if the old one reads them. */
+  Stream<String> tables() {
+    return Stream.concat(
+        nextTables.stream(), bridge.stream().flatMap(one -> one.next().tables().stream()));
+  }
+
   static void writeAll(SortedMap<String, PassedOver> byOutput, Out out) {
     out.list(byOutput.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
-    if (byOutput.values().stream()
-        .anyMatch(one -> !one.deadlines.equals(DeadlineList.NONE) || one.lastWindow.isPresent())) {
+    boolean overlaps =
+        byOutput.values().stream()
+            .anyMatch(one -> !one.equals(one.with(false, false, Optional.empty())));
+    if (overlaps
+        || byOutput.values().stream()
+            .anyMatch(
+                one -> !one.deadlines.equals(DeadlineList.NONE) || one.lastWindow.isPresent())) {
       for (PassedOver one : byOutput.values()) {
         one.deadlines.write(out);
         WindowEdge.write(one.lastWindow, out);
+      }
+    }
+    if (overlaps) {
+      for (PassedOver one : byOutput.values()) {
+        out.flag(one.endsTicks).flag(one.readsBack).flag(one.bridge.isPresent());
+        one.bridge.ifPresent(bridge -> bridge.write(out));
       }
     }
   }
@@ -66,6 +117,14 @@ public record PassedOver(
                   one.lastDeadline,
                   one.nextTables,
                   WindowEdge.read(in)));
+    }
+    if (in.hasMore()) {
+      byOutput.replaceAll(
+          (_, one) ->
+              one.with(
+                  in.flag(),
+                  in.flag(),
+                  in.flag() ? Optional.of(Bridge.read(in)) : Optional.empty()));
     }
     return Collections.unmodifiableSortedMap(byOutput);
   }

@@ -88,6 +88,14 @@ public record RunScope(
     return new RunScope(until, tables, outputs, stretches, embedded, known);
   }
 
+  /** As {@link Stretch#withFactsFrom}. With {@link Time#NEVER} it is as its divisions made it. */
+  public RunScope withFactsFrom(long first) {
+    var narrowed = new TreeMap<>(stretches);
+    narrowed.replaceAll((_, stretch) -> stretch.withFactsFrom(first));
+    return new RunScope(
+        until, tables, outputs, Collections.unmodifiableSortedMap(narrowed), embedded, ranges);
+  }
+
   /** For a run that goes on from this progress. */
   public RunScope after(long progress) {
     return new RunScope(
@@ -103,7 +111,7 @@ public record RunScope(
   public List<String> allTables() {
     return Stream.of(
             tables.values().stream(),
-            stretches.values().stream().flatMap(one -> one.passedOver().nextTables().stream()),
+            stretches.values().stream().flatMap(one -> one.passedOver().tables()),
             embedded.stream().flatMap(old -> old.tables().stream()))
         .flatMap(names -> names)
         .distinct()

@@ -31,6 +31,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int PASSED_OVER_TAG = 3;
   private static final int AFTER_WINDOWS_TAG = 4;
   private static final int RANGES_TAG = 5;
+  private static final int READS_BACK_TAG = 7;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -82,6 +83,13 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
           .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
           .putIfPresent(PASSED_OVER_TAG, passedOver(), PassedOver::writeAll)
           .putIfPresent(
+              READS_BACK_TAG,
+              readingBack(),
+              (all, o) ->
+                  o.list(
+                      all.entrySet(),
+                      (one, to) -> to.text(one.getKey()).signed(one.getValue().readsBackAfter())))
+          .putIfPresent(
               RANGES_TAG,
               Optional.of(scope.ranges()).filter(all -> !all.isEmpty()),
               (all, o) -> o.list(all, ColumnRange::write))
@@ -119,6 +127,13 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
         .forEach(
             edge ->
                 stretches.computeIfPresent(edge.getKey(), (_, one) -> one.beyond(edge.getValue())));
+    fields
+        .get(READS_BACK_TAG, all -> all.list(one -> Map.entry(one.text(), one.signed())))
+        .orElse(List.of())
+        .forEach(
+            back ->
+                stretches.computeIfPresent(
+                    back.getKey(), (_, one) -> one.readingBackAfter(back.getValue())));
     return new StartPoint(
         start,
         since,
@@ -147,6 +162,12 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     scope.stretches().forEach((output, stretch) -> edges.put(output, stretch.afterWindow()));
     edges.values().removeIf(Optional::isEmpty);
     return edges.isEmpty() ? Optional.empty() : Optional.of(edges);
+  }
+
+  private Optional<SortedMap<String, Stretch>> readingBack() {
+    var some = new TreeMap<>(scope.stretches());
+    some.values().removeIf(one -> one.readsBackAfter() == Time.FOR_EVER);
+    return some.isEmpty() ? Optional.empty() : Optional.of(some);
   }
 
   private static void writeStretches(SortedMap<String, Stretch> stretches, Out out) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param factlessUntil it also gives the derivations with no positive fact that are final by then
  * @param passedOver and these
  * @param afterWindow it gives no row up to this edge
+ * @param readsBackAfter takes the place of {@code after}, if it is earlier
  */
 public record Stretch(
     long after,
@@ -24,19 +25,48 @@ public record Stretch(
     boolean usesLaterFacts,
     long factlessUntil,
     PassedOver passedOver,
-    Optional<WindowEdge> afterWindow) {
+    Optional<WindowEdge> afterWindow,
+    long readsBackAfter) {
   static final Stretch ALL = new Stretch(Time.NEVER, Time.FOR_EVER, true, Time.FOR_EVER);
 
   public Stretch(long after, long through, boolean usesLaterFacts, long factlessUntil) {
-    this(after, through, usesLaterFacts, factlessUntil, PassedOver.NONE, Optional.empty());
+    this(
+        after,
+        through,
+        usesLaterFacts,
+        factlessUntil,
+        PassedOver.NONE,
+        Optional.empty(),
+        Time.FOR_EVER);
   }
 
   Stretch with(PassedOver kept) {
-    return new Stretch(after, through, usesLaterFacts, factlessUntil, kept, afterWindow);
+    return new Stretch(
+        after, through, usesLaterFacts, factlessUntil, kept, afterWindow, readsBackAfter);
   }
 
   Stretch beyond(Optional<WindowEdge> edge) {
-    return new Stretch(after, through, usesLaterFacts, factlessUntil, passedOver, edge);
+    return new Stretch(
+        after, through, usesLaterFacts, factlessUntil, passedOver, edge, readsBackAfter);
+  }
+
+  Stretch readingBackAfter(long clock) {
+    return new Stretch(
+        after, through, usesLaterFacts, factlessUntil, passedOver, afterWindow, clock);
+  }
+
+  /** A derivation needs a positive fact after this clock. */
+  long lowerClock() {
+    return Math.min(after, readsBackAfter);
+  }
+
+  /** It looks for the rows of another version's time only among the facts from this clock on. */
+  Stretch withFactsFrom(long first) {
+    Stretch bridged =
+        with(passedOver.with(passedOver.bridge().map(one -> one.withFactsFrom(first))));
+    return readsBackAfter == Time.FOR_EVER
+        ? bridged
+        : bridged.readingBackAfter(first == Time.NEVER ? first : first - 1);
   }
 
   /** Whether a later version takes over from it. */

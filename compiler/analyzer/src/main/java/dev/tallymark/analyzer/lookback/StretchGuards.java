@@ -47,7 +47,9 @@ public final class StretchGuards {
     /** There is no positive fact. */
     FACTLESS,
     /** It has one of the {@link KeptDeadlines}. */
-    KEPT
+    KEPT,
+    /** The {@link Bridge} finds it. */
+    BRIDGED
   }
 
   private record Copy(String relation, Part part, Stretch stretch) {}
@@ -59,6 +61,7 @@ public final class StretchGuards {
   private final StampTests tests = new StampTests("stretch");
   private final Set<String> withFactless;
   private final KeptDeadlines deadlines;
+  private final List<BridgeRules> bridges = new ArrayList<>();
   private final Map<Copy, String> names = new LinkedHashMap<>();
   private final ArrayDeque<Copy> pending = new ArrayDeque<>();
 
@@ -83,7 +86,7 @@ public final class StretchGuards {
         .rewritten(
             analysis.program().outputs(),
             stretches,
-            List.of(Part.WITHIN, Part.FACTLESS, Part.KEPT));
+            List.of(Part.WITHIN, Part.FACTLESS, Part.KEPT, Part.BRIDGED));
   }
 
   /** One output, with only its derivations that have a positive fact. */
@@ -96,6 +99,12 @@ public final class StretchGuards {
   static Program withoutFacts(Analysis analysis, String output) {
     return new StretchGuards(analysis)
         .rewritten(List.of(output), Map.of(output, Stretch.ALL), List.of(Part.FACTLESS));
+  }
+
+  /** One output, with only what its bridge gives. */
+  static Program bridged(Analysis analysis, String output, Stretch stretch) {
+    return new StretchGuards(analysis)
+        .rewritten(List.of(output), Map.of(output, stretch), List.of(Part.BRIDGED));
   }
 
   /** Whether the atom can hold positive facts. The inserts of a state are named {@code +state}. */
@@ -132,6 +141,8 @@ public final class StretchGuards {
       rulesOf(copy).forEach(rule -> rules.add(withHead(name, rule)));
       if (!withFactless.contains(copy.relation)
           && !copy.stretch.hasWindowGuards()
+          && copy.stretch.passedOver().bridge().isEmpty()
+          && !copy.stretch.passedOver().endsTicks()
           && ofOutputs.remove(copy) != null) {
         renaming.put(name, copy.relation);
       } else {
@@ -139,6 +150,7 @@ public final class StretchGuards {
       }
     }
     deadlines.addTo(relations, rules);
+    bridges.forEach(bridge -> bridge.addTo(relations, rules));
     rules.replaceAll(rule -> ScopedProgram.renamed(rule, renaming));
     // Only an output may mix tokens with open values, so it has the rules, and copies no relation.
     ofOutputs.forEach(
@@ -168,7 +180,10 @@ public final class StretchGuards {
 
   private List<Rule> rulesOf(Copy copy) {
     if (copy.part == Part.KEPT) {
-      return deadlines.of(copy.relation, copy.stretch.passedOver());
+      return deadlines.of(copy.relation, copy.stretch);
+    }
+    if (copy.part == Part.BRIDGED) {
+      return copy.stretch.passedOver().bridge().map(one -> rulesOf(copy, one)).orElse(List.of());
     }
     var rules = new ArrayList<Rule>();
     for (Rule rule : needs.dependencies().rules(copy.relation)) {
@@ -183,13 +198,26 @@ public final class StretchGuards {
     return rules;
   }
 
+  private List<Rule> rulesOf(Copy copy, Bridge bridge) {
+    bridges.add(new BridgeRules(analysis, copy.relation, bridge));
+    return bridges
+        .getLast()
+        .of(
+            copy.stretch.factlessUntil(),
+            later -> rulesOf(new Copy(copy.relation, Part.WITHIN, later)),
+            deadlines);
+  }
+
   /** Bodies that between them have just those bindings of this one with a fact in the stretch. */
   private List<List<Literal>> within(Rule rule, List<Literal> body, Stretch stretch) {
     var cases = new LinkedHashSet<List<Literal>>();
     for (int i = 0; i < body.size(); i++) {
       if (body.get(i) instanceof Literal.Atom atom && isPositive(atom, needs)) {
         if (clockOf(atom, program).orElse(null) instanceof Term clock) {
-          cases.add(concat(usable(rule, body, stretch), isIn(stretch, atom, clock)));
+          if (!(stretch.passedOver().endsTicks()
+              && program.relation(atom.relation()).kind() instanceof Relation.Tick)) {
+            cases.add(concat(usable(rule, body, stretch), isIn(stretch, atom, clock)));
+          }
         } else {
           List<Literal> before = usable(rule, body.subList(0, i), stretch);
           List<Literal> after = usable(rule, body.subList(i + 1, body.size()), stretch);
@@ -210,9 +238,9 @@ public final class StretchGuards {
 
   private List<Literal> isIn(Stretch stretch, Literal.Atom atom, Term clock) {
     var guards = new ArrayList<Literal>();
-    if (stretch.after() != Time.NEVER) {
-      long first = stretch.after() + 1;
-      if (stretch.after() < lastClock(stretch, atom)
+    if (stretch.lowerClock() != Time.NEVER) {
+      long first = stretch.lowerClock() + 1;
+      if (stretch.lowerClock() < lastClock(stretch, atom)
           && program.relation(atom.relation()).kind() instanceof Relation.Tick tick) {
         first -= Math.floorMod(first, tick.period());
       }

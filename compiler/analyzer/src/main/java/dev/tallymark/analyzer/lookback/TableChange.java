@@ -16,10 +16,13 @@ import java.util.stream.IntStream;
  *
  * @param changed the static relations whose tables differ
  */
-public record TableChange(Set<String> changed, Probe before, Probe after) {
-  /** All tables are empty, and stay so. */
-  public static final TableChange NONE =
-      new TableChange(Set.of(), _ -> Optional.of(List.of()), _ -> Optional.of(List.of()));
+public record TableChange(Set<String> changed, Probe before, Probe after, Sequel sequel) {
+  static final Probe NO_ROWS = _ -> Optional.of(List.of());
+
+  /** An edit to this text, while all tables are empty. */
+  public static TableChange none(String next) {
+    return new TableChange(Set.of(), NO_ROWS, NO_ROWS, new Sequel(next, List.of()));
+  }
 
   /** Whether the output has the same rules and tables in both versions. */
   boolean leavesAlone(String output, Analysis old, Analysis next) {

@@ -112,6 +112,10 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
 
   /** If only the filter changes, {@link MovedDeadlines} compares the ticks that it picks. */
   private boolean isContinuedBy(TickWindow next) {
+    // A deadline that follows its tick may look back past it, but not as far as the tick before.
+    if (next.period == period && before < Math.min(after, period - 1)) {
+      return true;
+    }
     return next.period == period
         && next.before > 0
         && next.lag >= lag

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the columns of an output that show a window: a tick, or a fact's clock that is rounded. */
@@ -95,6 +96,30 @@ final class WindowColumns {
     return found;
   }
 
+  /** The columns that move with the very clock of a fact, so that a row stands for that fact. */
+  Set<Integer> ofOneFact() {
+    return columnsWhere(one -> one.contains(CLOCK) && !one.contains(ROUNDED));
+  }
+
+  /** Whether some column is computed from a fact's clock or a tick, in every rule. */
+  boolean followAClock() {
+    return !columnsWhere(one -> one.contains(CLOCK) || one.contains(ROUNDED)).isEmpty();
+  }
+
+  private Set<Integer> columnsWhere(Predicate<String> test) {
+    List<Rule> rules = analysis.needs().dependencies().rules(output);
+    return IntStream.range(0, analysis.program().relation(output).columns().size())
+        .filter(
+            column ->
+                rules.stream().map(rule -> formula(timeOf(rule, column), rule)).allMatch(test))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  boolean waits() {
+    return isAwaited("");
+  }
+
   /** Whether the end of some wait is computed from the window. */
   boolean isAwaited(String window) {
     Dependencies order = analysis.needs().dependencies();
@@ -108,11 +133,16 @@ final class WindowColumns {
 
   /** Whether the output rests on an aggregate of facts, as a report does. */
   boolean foldsFacts() {
+    return !folds().isEmpty();
+  }
+
+  List<Literal> folds() {
     Dependencies order = analysis.needs().dependencies();
     return order.beneath(List.of(output), order::timeless).stream()
         .flatMap(relation -> order.rules(relation).stream())
         .flatMap(rule -> rule.body().stream())
-        .anyMatch(one -> one instanceof Literal.Aggregate && !order.timeless(one));
+        .filter(one -> one instanceof Literal.Aggregate && !order.timeless(one))
+        .toList();
   }
 
   private String formula(Term term, Rule rule) {

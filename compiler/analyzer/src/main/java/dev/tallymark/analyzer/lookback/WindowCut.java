@@ -1,10 +1,20 @@
 package dev.tallymark.analyzer.lookback;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.lookback.Candidates.Basis;
+import dev.tallymark.analyzer.lookback.Candidates.Way;
 import dev.tallymark.seal.Time;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds where to divide a report on windows that no clock keeps apart, such as those that overlap,
@@ -13,17 +23,95 @@ import java.util.function.Predicate;
 record WindowCut(
     ClockBounds old, ClockBounds next, TableChange tables, String output, long at, long clock) {
   /**
-   * Empty if the output is no report on like windows in both versions, or the clock will do.
-   *
-   * @param earlier the division with which the old version began
-   * @throws Unproved if a window can span the clock, and nothing tells when the last one ends
+   * @param isSettled whether each window is shown to be one version's
+   * @param edge empty if the clock divides the output
    */
-  Optional<WindowEdge> edge(Division earlier) {
+  record Verdict(boolean isSettled, Optional<WindowEdge> edge) {
+    static final Verdict NO_SHARED_WINDOWS = new Verdict(false, Optional.empty());
+  }
+
+  /**
+   * @param earlier the division with which the old version began
+   */
+  Verdict find(Division earlier, Consumer<String> doubts) {
     var before = new WindowColumns(old.analysis(), output, this::isAlike);
     var after = new WindowColumns(next.analysis(), output, this::isAlike);
-    if (!both(version -> !KeptDeadlines.mayLackFacts(output, version.analysis()))) {
+    boolean isReport = before.foldsFacts() && after.foldsFacts() && before.waits() && after.waits();
+    try {
+      // Where ticks and tables give the rows, they are deadlines, or the ticks divide them.
+      if (!both(version -> !KeptDeadlines.mayLackFacts(output, version.analysis()))
+          && !(isReport && mayCountTwice())) {
+        return Verdict.NO_SHARED_WINDOWS;
+      }
+      return byFormula(before, after, earlier)
+          .or(
+              () ->
+                  isReport
+                          && before.ofOneFact().isEmpty()
+                          && !tables.leavesAlone(output, old.analysis(), next.analysis())
+                      ? byListing(foldAlike(before, after), earlier, doubts)
+                      : Optional.empty())
+          .map(edge -> new Verdict(true, unlessTheClockWillDo(edge)))
+          .orElse(Verdict.NO_SHARED_WINDOWS);
+    } catch (Unproved unproved) {
+      doubts.accept(requireNonNull(unproved.getMessage()));
+      return Verdict.NO_SHARED_WINDOWS;
+    }
+  }
+
+  /** That takes facts on both sides of the clock, or an edit that opens a listed window again. */
+  private boolean mayCountTwice() {
+    Set<Basis> bases =
+        Stream.of(old, next)
+            .flatMap(
+                version ->
+                    new Candidates(version.analysis(), TableChange.NO_ROWS, at, 0)
+                        .waysOf(output).stream())
+            .map(Way::basis)
+            .collect(Collectors.toSet());
+    return bases.contains(Basis.FACTS) || (bases.contains(Basis.TABLES) && isEdited());
+  }
+
+  private boolean isEdited() {
+    return !TableChange.textOf(output, old.analysis())
+        .equals(TableChange.textOf(output, next.analysis()));
+  }
+
+  private boolean foldAlike(WindowColumns before, WindowColumns after) {
+    return Printer.print(before.folds()).equals(Printer.print(after.folds()))
+        && Literals.atoms(before.folds()).stream().allMatch(atom -> isAlike(atom.relation()));
+  }
+
+  /**
+   * Where the texts do not show that the windows are the same, the windows themselves are compared.
+   */
+  private Optional<WindowEdge> byListing(
+      boolean foldAlike, Division earlier, Consumer<String> doubts) {
+    if (!(ListedWindows.around(at, clock, output, old.analysis(), next.analysis(), tables)
+                .orElse(null)
+            instanceof ListedWindows windows)
+        || !(earlier.windowOf(output).isPresent() && windows.areTheSame())
+            && !windows.mayGetTwoRows(foldAlike, isEdited())) {
       return Optional.empty();
     }
+    int column = windows.column();
+    long least =
+        Math.max(
+            lastOfEarlierVersions(earlier, column),
+            Math.max(
+                old.lastWindowFinalBy(output, column, at),
+                next.lastWindowFinalBy(output, column, at)));
+    OptionalLong last = windows.firstEdgeThatSkipsNoTime(least);
+    if (last.isEmpty() && least != Time.FOR_EVER) {
+      doubts.accept(
+          ("the change alters the windows of `%s`, and no old one ends soon where a new one begins, so some facts would be in neither")
+              .formatted(output));
+    }
+    return Optional.of(new WindowEdge(column, last.orElse(least)));
+  }
+
+  private Optional<WindowEdge> byFormula(
+      WindowColumns before, WindowColumns after, Division earlier) {
     Map<Integer, Set<String>> later = after.formulas();
     for (var window : before.formulas().entrySet()) {
       int column = window.getKey();
@@ -38,7 +126,7 @@ record WindowCut(
       if ((had.stream().allMatch(before::isAwaited) || endsBy(old, own, at))
           && (has.stream().allMatch(after::isAwaited) || endsBy(next, following, at))) {
         long least = lastOfEarlierVersions(earlier, column);
-        return unlessTheClockWillDo(
+        return Optional.of(
             new WindowEdge(column, Math.max(least, Math.max(own.last(), following.last()))));
       }
     }

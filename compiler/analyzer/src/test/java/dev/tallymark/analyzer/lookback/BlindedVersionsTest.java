@@ -59,7 +59,13 @@ class BlindedVersionsTest {
   private static void assertBothArePlanned(String old, String next) {
     Division division =
         Division.between(
-            bounds(old), Division.NONE, bounds(next), TableChange.NONE, 1000, Time.NEVER, _ -> {});
+            bounds(old),
+            Division.NONE,
+            bounds(next),
+            TableChange.none(next),
+            1000,
+            Time.NEVER,
+            _ -> {});
     assertPlanned(old, division.previousUntil(), bounds(old).stretches(Division.NONE, 0, division));
     assertPlanned(next, Time.FOR_EVER, bounds(next).stretches(division, 1000, Division.NONE));
   }

@@ -159,8 +159,7 @@ class DivisionTest {
     ClockBounds slow = bounds(MISSING.formatted("24h"));
     Division first = between(bounds(MISSING.formatted("1h")), slow);
     Division second =
-        Division.between(
-            slow, first, slow, TableChange.NONE, AT + HOUR, Time.NEVER, Assertions::fail);
+        Division.between(slow, first, slow, editTo(slow), AT + HOUR, Time.NEVER, Assertions::fail);
 
     assertThat(second.clocks()).isEqualTo(first.clocks());
     assertThat(second.previousUntil()).isEqualTo(AT + HOUR);
@@ -210,7 +209,11 @@ class DivisionTest {
 
   private static Division between(ClockBounds old, ClockBounds next) {
     return Division.between(
-        old, Division.NONE, next, TableChange.NONE, AT, Time.NEVER, Assertions::fail);
+        old, Division.NONE, next, editTo(next), AT, Time.NEVER, Assertions::fail);
+  }
+
+  private static TableChange editTo(ClockBounds next) {
+    return TableChange.none(next.analysis().program().relation("o").span().source().text());
   }
 
   private static TableRanges hours(long least, long most) {

@@ -502,13 +502,16 @@ final class RunPlanner {
         // A run that was resumed has kept the guards of its version's beginning.
         && LongStream.of(planned.start(), period.tenure().from())
             .mapToObj(start -> divider.scopeOf(period, start, List.of()).stretches())
-            .anyMatch(planned.scope().stretches()::equals);
+            .anyMatch(planned.scope().withFactsFrom(Time.NEVER).stretches()::equals);
   }
 
   private Verdict newRun(
       Deployment program, VersionDivider divider, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    RunScope scope = divider.scopeOf(period, from, outputOrder(program));
+    RunScope scope =
+        divider
+            .scopeOf(period, from, outputOrder(program))
+            .withFactsFrom(MissingFacts.firstKept(fleet, program.origin()));
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());

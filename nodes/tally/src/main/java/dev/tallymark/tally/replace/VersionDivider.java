@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.Sequel;
 import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.language.Language;
@@ -186,7 +187,12 @@ public final class VersionDivider {
             .filter(one -> !old.tables().containsValue(one))
             .map(RunScope::relationOf)
             .collect(Collectors.toSet());
-    var tables = new TableChange(changed, probeOf(old), probeOf(next));
+    var tables =
+        new TableChange(
+            changed,
+            probeOf(old),
+            probeOf(next),
+            new Sequel(next.source(), List.copyOf(next.tables().values())));
     var found = new ArrayList<String>();
     doubts.put(next.from(), found);
     return ask(

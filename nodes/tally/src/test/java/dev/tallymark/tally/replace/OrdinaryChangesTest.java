@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
+import dev.tallymark.analyzer.lookback.Sequel;
 import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.engine.Values;
@@ -68,8 +69,15 @@ class OrdinaryChangesTest {
         Language.schema(new Source("schema", read("examples/" + example + "/schema.dl")))
             .orElseThrow();
     Set<String> all = schema.statics().stream().map(Relation::name).collect(Collectors.toSet());
-    divide(schema, text, text, new TableChange(all, tablesOn(0, schema), tablesOn(1, schema)));
-    var same = new TableChange(Set.of(), tablesOn(0, schema), tablesOn(0, schema));
+    divide(
+        schema,
+        text,
+        text,
+        new TableChange(
+            all, tablesOn(0, schema), tablesOn(1, schema), new Sequel(text, List.of())));
+    var same =
+        new TableChange(
+            Set.of(), tablesOn(0, schema), tablesOn(0, schema), new Sequel(text, List.of()));
     for (UnaryOperator<String> edit : EDITS) {
       divide(schema, text, edit.apply(text), same);
       divide(schema, edit.apply(text), text, same);
@@ -90,7 +98,7 @@ class OrdinaryChangesTest {
         Language.schema(new Source("schema", scan)).orElseThrow(),
         text,
         text.replace("depart", "load"),
-        TableChange.NONE);
+        TableChange.none(text));
   }
 
   private static void divide(Schema schema, String old, String next, TableChange tables) {
@@ -100,7 +108,8 @@ class OrdinaryChangesTest {
             bounds(schema, old),
             Division.NONE,
             bounds(schema, next),
-            tables,
+            new TableChange(
+                tables.changed(), tables.before(), tables.after(), new Sequel(next, List.of())),
             AT,
             Time.NEVER,
             doubts::add);

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -21,6 +22,13 @@ public record MissingFacts(long through, List<String> writtenOff) {
   public static Optional<MissingFacts> ofRun(Fleet fleet, long origin, long since) {
     // A program that was added after a write-off has been accepted without those facts.
     return find(fleet, origin, since, writeOff -> origin <= writeOff.lastProgram());
+  }
+
+  /** The clock from which the runs of that program have all facts. */
+  public static long firstKept(Fleet fleet, long origin) {
+    return ofRun(fleet, origin, Time.NEVER)
+        .map(missing -> Math.clamp(missing.through, -LookBack.LAST_CLOCK, LookBack.LAST_CLOCK) + 1)
+        .orElse(Time.NEVER);
   }
 
   /** For a run that is to be evaluated again as it is. */

@@ -1,0 +1,87 @@
+package dev.tallymark.analyzer.lookback;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Divides one output between two versions: by its windows if it reports on some, and otherwise by a
+ * clock. What the clock is not shown to divide, the versions overlap for.
+ */
+record OutputCut(
+    ClockBounds old, ClockBounds next, TableChange tables, String output, long at, long clock) {
+  /**
+   * @param hasClock false if the next version gives its rows whatever the clocks of their facts
+   */
+  record Outcome(PassedOver kept, boolean hasClock) {}
+
+  /**
+   * @param earlier the division with which the old version began
+   * @param oldHasFacts whether any derivation of the old version has a positive fact or a tick
+   */
+  Outcome find(Division earlier, boolean oldHasFacts, Consumer<String> doubts) {
+    boolean isChanged = !tables.leavesAlone(output, old.analysis(), next.analysis());
+    var windows =
+        new WindowCut(
+            old.evaluating(tables.before()),
+            next.evaluating(tables.after()),
+            tables,
+            output,
+            at,
+            clock);
+    WindowCut.Verdict verdict = windows.find(earlier, isChanged ? doubts : _ -> {});
+    if (verdict.edge().orElse(null) instanceof WindowEdge edge) {
+      return new Outcome(PassedOver.windowsUpTo(edge), true);
+    }
+    if (!isChanged) {
+      return new Outcome(PassedOver.NONE, true);
+    }
+    var facts = new SharedFacts(old.analysis(), next.analysis(), tables, output);
+    MovedDeadlines.Found found =
+        old.passedOverBy(next, tables, output, clock, at, oldHasFacts, facts);
+    found.doubt().ifPresent(doubts);
+    PassedOver kept = found.kept();
+    try {
+      kept = verdict.isSettled() ? kept : overlapping(found, facts);
+    } catch (Unproved unproved) {
+      doubts.accept(requireNonNull(unproved.getMessage()));
+    }
+    return new Outcome(kept, !found.needsEarlierFacts());
+  }
+
+  /**
+   * If a row bounds the clocks of its facts, a bridge finds all that both versions derive. If not,
+   * it would never end, and so each version sees to the rows that it has open at the change.
+   */
+  private PassedOver overlapping(MovedDeadlines.Found found, SharedFacts facts) {
+    PassedOver kept = found.kept();
+    var bridge = new Bridge(tables.sequel(), output, clock, clock, found.listed(), Time.NEVER);
+    if (mayMoveARow(facts)) {
+      var endless =
+          new Bridge(tables.sequel(), output, clock, Time.FOR_EVER, Bridge.Listed.NONE, Time.NEVER);
+      long last =
+          columnsOf(old).followAClock() ? old.latestFact(output, endless, at) : Time.FOR_EVER;
+      bridge = bridge.upTo(last == Time.FOR_EVER ? at : Math.max(last, clock));
+      kept =
+          kept.readingBack(kept.readsBack() || (last == Time.FOR_EVER && columnsOf(next).waits()));
+    }
+    boolean isNeeded = clock < bridge.through() || !bridge.listed().equals(Bridge.Listed.NONE);
+    return kept.with(Optional.of(bridge).filter(_ -> isNeeded));
+  }
+
+  private boolean mayMoveARow(SharedFacts facts) {
+    if (!facts.mayMoveARow(false)) {
+      return false;
+    }
+    return !old.hasBoundedSpan(output, clock)
+        || (facts.mayMoveARow(true)
+            && Collections.disjoint(columnsOf(old).ofOneFact(), columnsOf(next).ofOneFact()));
+  }
+
+  private WindowColumns columnsOf(ClockBounds version) {
+    return new WindowColumns(version.analysis(), output, _ -> true);
+  }
+}
