@@ -63,6 +63,8 @@ public record Tenure(
    * @param readsBack whether the next version gives all its open derivations
    * @param subject the columns in which a row must agree with one that the next passes over, if the
    *     version gives it for that reason. Empty if in all.
+   * @param meetsPastDeadlines whether a past deadline of the next version's tables counts as such a
+   *     row
    */
   public record Kept(
       long lastTick,
@@ -70,7 +72,8 @@ public record Tenure(
       Optional<Windows> windows,
       boolean endsTicks,
       boolean readsBack,
-      List<Integer> subject) {
+      List<Integer> subject,
+      boolean meetsPastDeadlines) {
     static final Kept NOTHING =
         new Kept(
             Event.NEVER,
@@ -78,7 +81,8 @@ public record Tenure(
             Optional.empty(),
             false,
             false,
-            List.of());
+            List.of(),
+            false);
   }
 
   /**
@@ -258,6 +262,19 @@ public record Tenure(
                     way.finalTime().earliest() <= endsAt
                         || (way.mayHaveAFact()
                             && Math.min(way.lastClock(), way.lastFact()) <= clock));
+  }
+
+  /** Whether the next version's tables, with no fact at all, give its subject a past deadline. */
+  public boolean isListedAsPastBy(Derivations next, String output, List<Object> row) {
+    Kept own = kept.getOrDefault(output, Kept.NOTHING);
+    return own.meetsPastDeadlines
+        && next.rows(output).stream()
+            .filter(
+                other ->
+                    own.subject.stream()
+                        .allMatch(column -> other.get(column).equals(row.get(column))))
+            .flatMap(other -> next.of(output, other, Stretch.ALL).stream())
+            .anyMatch(way -> way.finalTime().earliest() <= endsAt);
   }
 
   private boolean isListed(String output, List<Object> row, Derivation derivation) {

@@ -167,6 +167,8 @@ class DividedVersionsTest {
         tenure.kept().isEmpty()
             ? all
             : following.oracle().derivations(following.facts(), Event.horizon(following.history()));
+    Derivations listed =
+        following.oracle().derivations(List.of(), Event.horizon(following.history()));
     long after = tenure.after();
     long until = chain.lastStampOf(place);
     Set<Row> given = after < until ? chain.run(place, after, until, random) : Set.of();
@@ -187,7 +189,12 @@ class DividedVersionsTest {
           .forEach(
               values ->
                   checkRow(
-                      new Row(output, values), all, next, tenure.forRow(output, values), given));
+                      new Row(output, values),
+                      all,
+                      tenure.isPassedOverBy(next, output, values)
+                          || tenure.isListedAsPastBy(listed, output, values),
+                      tenure.forRow(output, values),
+                      given));
     }
     long progress = Math.max(after, 0) + random.nextInt(1, 8);
     if (progress < until) {
@@ -197,7 +204,8 @@ class DividedVersionsTest {
     }
   }
 
-  private void checkRow(Row row, Derivations all, Derivations next, Tenure tenure, Set<Row> given) {
+  private void checkRow(
+      Row row, Derivations all, boolean isPassedOver, Tenure tenure, Set<Row> given) {
     String output = row.relation();
     Set<Derivation> ways = all.of(output, row.values(), tenure.stretchOf(output));
     boolean bounded = all.hasBoundedSpan(output);
@@ -209,10 +217,7 @@ class DividedVersionsTest {
       // A row from tables alone is in every plan, and a tally node holds it back.
       assertThat(ways)
           .as("%s is given by %s", row, tenure)
-          .anyMatch(
-              way ->
-                  tenure.mayGive(output, row.values(), way)
-                      || tenure.isPassedOverBy(next, output, row.values()));
+          .anyMatch(way -> tenure.mayGive(output, row.values(), way) || isPassedOver);
       if (ways.stream().allMatch(way -> way.finalTime().earliest() > tenure.endsAt())) {
         decidedAfterTheEnd.incrementAndGet();
       }

@@ -164,7 +164,8 @@ final class VersionChain {
         one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
         one.endsTicks(),
         one.readsBack(),
-        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()));
+        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()),
+        one.bridge().filter(bridge -> bridge.listed().addsPastOnes()).isPresent());
   }
 
   private static Object valueOf(Term constant) {

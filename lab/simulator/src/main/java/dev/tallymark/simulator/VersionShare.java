@@ -7,6 +7,7 @@ import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -61,9 +62,14 @@ record VersionShare(
             || isPassedOverByTheNext(row));
   }
 
-  boolean isPassedOverByTheNext(Row row) {
+  private boolean isPassedOverByTheNext(Row row) {
     return next.filter(
-            one -> tenure.isPassedOverBy(one.derivations(), row.relation(), row.values()))
+            one ->
+                tenure.isPassedOverBy(one.derivations(), row.relation(), row.values())
+                    || tenure.isListedAsPastBy(
+                        one.derivationsFrom(List.of(), one.horizon()),
+                        row.relation(),
+                        row.values()))
         .isPresent();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Fact;
@@ -151,6 +152,28 @@ class RowsOpenAtAChangeTest {
 
     assertThat(rows()).isEmpty();
     assertThat(program().earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void dailyListsAreTakenOnceFactsHaveExpired() {
+    deploy(
+        LISTED_OR_DUE
+            .replace("due: x}", "at: t}, x = t + 1d")
+            .replace("u <= x", "x - 26h <= u, u <= x"));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(5 * DAY), OptionalLong.empty()));
+    scanDueOnDay5("P0", HOUR, "arrive");
+    close(10 * DAY);
+    scanDueOnDay5("P9", 11 * DAY, "pickup");
+    close(13 * DAY);
+    fleet.world.run(120_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isPositive();
+
+    put("promise", List.of(List.of("P8", 20 * DAY)));
+    close(14 * DAY);
+    put("promise", List.of(List.of("P7", 40 * DAY)));
+    close(21 * DAY);
+
+    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY), List.of("P9", 19 * DAY));
   }
 
   @Test

@@ -91,15 +91,12 @@ class UnlikeVersionsTest {
       List<Tenure> tenures = Tenure.of(List.of(Tenure.Change.FIRST, change), Time.NEVER);
       Set<List<Object>> owed = rowsOf(alone.get(old), tenures.getFirst());
       owed.addAll(rowsOf(alone.get(next), tenures.getLast()));
+      Set<List<Object>> ofBoth = rowsOf(alone.get(old), UNDIVIDED);
+      ofBoth.retainAll(rowsOf(alone.get(next), UNDIVIDED));
+      owed.addAll(ofBoth);
       assertThat(given)
           .as("%s, then %s", source(old), source(next))
           .containsExactlyInAnyOrderElementsOf(owed);
-      // Where both derive a row from the same arrival, no clock can excuse its loss.
-      if (BODIES.get(old).startsWith(ARRIVED) == BODIES.get(next).startsWith(ARRIVED)) {
-        Set<List<Object>> ofBoth = rowsOf(alone.get(old), UNDIVIDED);
-        ofBoth.retainAll(rowsOf(alone.get(next), UNDIVIDED));
-        assertThat(given).containsAll(ofBoth);
-      }
     }
   }
 

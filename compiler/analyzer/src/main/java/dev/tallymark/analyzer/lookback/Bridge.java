@@ -20,13 +20,14 @@ public record Bridge(
   /**
    * Deadlines from tables that may take the place of a rule on facts, or leave theirs to one.
    *
-   * @param firstAdded the next version has new ones from this time up to the change
+   * @param addsPastOnes whether the next version has new ones that are past. The old one then keeps
+   *     the open rows of their subjects.
    * @param lastGone the old version has open ones up to this time that the next lacks
    * @param subject the columns that show what they are about. If that has one deadline in all, rows
    *     meet when they agree in these columns.
    */
-  public record Listed(long firstAdded, long lastGone, List<Integer> subject) {
-    static final Listed NONE = new Listed(Time.FOR_EVER, Time.NEVER, List.of());
+  public record Listed(boolean addsPastOnes, long lastGone, List<Integer> subject) {
+    static final Listed NONE = new Listed(false, Time.NEVER, List.of());
   }
 
   Bridge upTo(long last) {
@@ -42,7 +43,7 @@ public record Bridge(
     out.text(output)
         .signed(clock)
         .signed(through)
-        .signed(listed.firstAdded)
+        .flag(listed.addsPastOnes)
         .signed(listed.lastGone);
     out.list(listed.subject, (column, o) -> o.natural(column)).signed(firstKept);
   }
@@ -53,7 +54,7 @@ public record Bridge(
         in.text(),
         in.signed(),
         in.signed(),
-        new Listed(in.signed(), in.signed(), List.copyOf(in.list(In::index))),
+        new Listed(in.flag(), in.signed(), List.copyOf(in.list(In::index))),
         in.signed());
   }
 }

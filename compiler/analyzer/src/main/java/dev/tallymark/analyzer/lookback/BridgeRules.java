@@ -72,14 +72,11 @@ final class BridgeRules {
     if (listed.lastGone() != Time.NEVER) {
       List<Rule> open = deadlines.between(output, at + 1, listed.lastGone());
       made.addAll(meeting(open, earlier));
-      made.addAll(meetingBySubject(open, earlier, old, next));
+      made.addAll(meetingBySubject(open, earlier));
     }
-    if (listed.firstAdded() != Time.FOR_EVER && bridge.clock() < at) {
-      String past =
-          embedded(new KeptDeadlines(next).only(bridge.output(), listed.firstAdded(), at), "past");
+    if (listed.addsPastOnes()) {
       List<Rule> open = within.apply(upTo(bridge.clock(), at));
-      made.addAll(meeting(open, past));
-      made.addAll(meetingBySubject(open, past, next, old));
+      made.addAll(listed.subject().isEmpty() ? open : about(newlyPast(at), open));
     }
     return made;
   }
@@ -101,34 +98,56 @@ final class BridgeRules {
         .toList();
   }
 
-  private List<Rule> meetingBySubject(
-      List<Rule> own, String passed, Analysis listing, Analysis other) {
+  private List<Rule> meetingBySubject(List<Rule> own, String passed) {
     List<Integer> columns = bridge.listed().subject();
     List<Term> any = anyRow();
     if (columns.isEmpty() || columns.size() == any.size()) {
       return List.of();
     }
-    String sole = withOneDeadline(listing, other, passed + "/sole");
+    String sole = unlisted(passed + "/sole");
     String subjects =
         define(
             passed + "/subjects",
             subjectOf(any),
             List.of(atom(passed, any), atom(sole, subjectOf(any))));
+    return about(subjects, own);
+  }
+
+  /** The subjects to which only the next version gives a past deadline. */
+  private String newlyPast(long at) {
+    List<Term> subject = subjectOf(anyRow());
+    var end = new Variable("past deadline", Type.TIME);
+    List<Term> row = Stream.concat(subject.stream(), Stream.of(end)).toList();
+    return define(
+        output + "/newly past",
+        subject,
+        List.of(
+            atom(deadlinesOf(next), row),
+            ImpliedBounds.atMost(end, at),
+            new Literal.Negation(
+                List.copyOf(Variables.ofTerms(row)),
+                List.of(atom(deadlinesOf(old), row)),
+                Span.NOWHERE)));
+  }
+
+  private List<Rule> about(String subjects, List<Rule> own) {
     return own.stream()
         .map(KeptDeadlines::withPlainHead)
         .map(rule -> with(rule, atom(subjects, subjectOf(rule.head().arguments()))))
         .toList();
   }
 
-  /** The subjects to which the tables give one deadline in one version, and none in the other. */
-  private String withOneDeadline(Analysis listing, Analysis other, String name) {
+  /**
+   * The subjects to which the tables give one deadline in the old version, and none in the next.
+   */
+  private String unlisted(String name) {
     List<Term> subject = subjectOf(anyRow());
     var one = new Variable("one deadline", Type.TIME);
     var second = new Variable("second deadline", Type.TIME);
     var third = new Variable("other deadline", Type.TIME);
     Function<Term, List<Term>> row =
         end -> Stream.concat(subject.stream(), Stream.of(end)).toList();
-    String own = deadlinesOf(listing);
+    String own = deadlinesOf(old);
     return define(
         name,
         subject,
@@ -142,7 +161,7 @@ final class BridgeRules {
                 Span.NOWHERE),
             new Literal.Negation(
                 List.copyOf(Variables.ofTerms(subject)),
-                List.of(atom(deadlinesOf(other), row.apply(third))),
+                List.of(atom(deadlinesOf(next), row.apply(third))),
                 Span.NOWHERE)));
   }
 

@@ -5,7 +5,6 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
@@ -86,28 +85,6 @@ final class KeptDeadlines {
   /** The rules for its rows with a deadline from one time to another. */
   List<Rule> between(String output, long first, long last) {
     return where(output, ImpliedBounds.atLeast(DEADLINE, first), last);
-  }
-
-  /** A program whose one output has those rows. */
-  Program only(String output, long first, long last) {
-    String name = output + "/due";
-    Program program = analysis.program();
-    var allRules = new ArrayList<>(program.rules());
-    var allRelations = new LinkedHashMap<>(program.relations());
-    between(output, first, last)
-        .forEach(
-            rule ->
-                allRules.add(
-                    new Rule(atom(name, rule.head().arguments()), rule.body(), rule.span())));
-    allRelations.put(
-        name,
-        new Relation(
-            name, program.relation(output).columns(), new Relation.Derived(), Span.NOWHERE));
-    addTo(allRelations, allRules);
-    return ScopedProgram.withUsedRules(
-        new Program(program.schema(), allRelations, allRules, List.of(name)),
-        allRelations,
-        allRules);
   }
 
   private List<Rule> where(String output, Literal test, long lastDeadline) {

@@ -133,7 +133,7 @@ final class MovedDeadlines {
     return all.isEmpty()
         ? Bridge.Listed.NONE
         : new Bridge.Listed(
-            newlyListed.stream().mapToLong(Candidate::deadline).min().orElse(Time.FOR_EVER),
+            !newlyListed.isEmpty(),
             unlisted.stream().mapToLong(Candidate::deadline).max().orElse(Time.NEVER),
             all.getFirst().name().keySet().stream()
                 .filter(

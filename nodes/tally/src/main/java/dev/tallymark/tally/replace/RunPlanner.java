@@ -508,10 +508,7 @@ final class RunPlanner {
   private Verdict newRun(
       Deployment program, VersionDivider divider, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    RunScope scope =
-        divider
-            .scopeOf(period, from, outputOrder(program))
-            .withFactsFrom(MissingFacts.firstKept(fleet, program.origin()));
+    RunScope scope = divider.scopeOf(period, from, outputOrder(program));
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
@@ -531,6 +528,7 @@ final class RunPlanner {
               startPoint, version.source(), version.schemaRevision(), fleet.revisions());
       result = bounded.equals(startPoint) ? result : compile.apply(bounded);
     }
+    result = withinKeptFacts(result, compile, program, fleet);
     long until = period.tenure().until();
     boolean outlasts = period.replacedAt() < until;
     String wayOut = outlasts ? wayOut(program) : "";
@@ -583,6 +581,34 @@ final class RunPlanner {
                 options)
             .withTenure(period.tenure()),
         List.of());
+  }
+
+  /**
+   * An overlap with another version looks only at the facts that are kept. A window may begin
+   * before its fact, so that can take several tries.
+   */
+  private static Result<CompiledProgram> withinKeptFacts(
+      Result<CompiledProgram> whole,
+      Function<StartPoint, Result<CompiledProgram>> compile,
+      Deployment program,
+      Fleet fleet) {
+    long kept = MissingFacts.firstKept(fleet, program.origin());
+    long first = kept;
+    Result<CompiledProgram> result = whole;
+    for (int tries = 0; tries < 3 && result.value().isPresent(); tries++) {
+      LookBack reads = result.orElseThrow().lookBack();
+      if (reads.earliest() >= kept || (tries > 0 && reads.earliest() < -LookBack.LAST_CLOCK / 2)) {
+        return reads.earliest() >= kept ? result : whole;
+      }
+      first += tries == 0 ? 0 : kept - reads.earliest();
+      StartPoint asked = reads.startPoint();
+      var narrower =
+          new StartPoint(asked.start(), asked.since(), asked.scope().withFactsFrom(first));
+      result = narrower.equals(asked) ? result : compile.apply(narrower);
+    }
+    return result.value().filter(it -> it.lookBack().earliest() >= kept).isPresent()
+        ? result
+        : whole;
   }
 
   private List<String> outputOrder(Deployment program) {
