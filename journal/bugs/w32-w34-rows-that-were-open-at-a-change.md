@@ -17,3 +17,17 @@
 Before the fixes, 32 of its 480 such chains lost a row, counted a window twice or answered a deadline that was called off.
 
 That test owes no row that was final for the new version by the change, and for which the old one still lacked a fact. That is [W45](a-row-with-no-time-falls-between-versions.md). It counts those rows.
+
+## The checks
+
+These had [become weaker](../checks-that-changed-with-formats-8.md).
+
+| check | what it now demands |
+| --- | --- |
+| `Tenure.mayGive` | A kept row is in the division's list, with its deadline. One from tables alone is also owed |
+| `Tenure.forRow` | No window beyond an edge is final by the change. `DividedVersionsTest` also demands that an edge leave no fact to nobody |
+| `VersionModels` | An output lacks a clock only after an edit that makes some row need a fact |
+| `PassedOverTest` | Refused changes are made and judged too. No parcel has fewer deadlines decided than both tables give it |
+| `SlidingWindowStampsTest` | Two more cases show that the old version delivers what it holds |
+
+The oracle takes from the product whether a version reads back, and then owes those rows. It allows a bridge's row only if its own model of the next version passes that row over.

@@ -69,16 +69,18 @@ record OutputCut(
           kept.readingBack(kept.readsBack() || (last == Time.FOR_EVER && columnsOf(next).waits()));
     }
     boolean isNeeded = clock < bridge.through() || !bridge.listed().equals(Bridge.Listed.NONE);
-    return kept.with(Optional.of(bridge).filter(_ -> isNeeded));
+    return isNeeded && old.lastStamp(output, bridge, at) > at
+        ? kept.with(Optional.of(bridge))
+        : kept;
   }
 
   private boolean mayMoveARow(SharedFacts facts) {
-    if (!facts.mayMoveARow(false)) {
-      return false;
-    }
-    return !old.hasBoundedSpan(output, clock)
-        || (facts.mayMoveARow(true)
-            && Collections.disjoint(columnsOf(old).ofOneFact(), columnsOf(next).ofOneFact()));
+    boolean mayMove = facts.mayMoveARow();
+    // The old version drops its unbounded joins, and edited rules may not need their later facts.
+    return (mayMove
+            && Collections.disjoint(columnsOf(old).ofOneFact(), columnsOf(next).ofOneFact()))
+        || ((mayMove || (tables.changed().isEmpty() && facts.mayGainFacts()))
+            && !old.hasBoundedSpan(output, clock));
   }
 
   private WindowColumns columnsOf(ClockBounds version) {

@@ -45,12 +45,8 @@ final class SharedFacts {
     return !isListed || gaining.stream().anyMatch(way -> hasFacts(way, next));
   }
 
-  /**
-   * Whether a row may leave a fact or a tick for another fact, or a fact for a tick.
-   *
-   * @param usesLaterFacts whether the old version completes the joins that it has begun
-   */
-  boolean mayMoveARow(boolean usesLaterFacts) {
+  /** Whether a row may leave a fact or a tick for another fact, or a fact for a tick. */
+  boolean mayMoveARow() {
     for (Selection from : losing) {
       for (Selection to : gaining) {
         if ((hasFacts(from, old) || hasFacts(to, next)) && !restOnTheSame(from, to)) {
@@ -58,7 +54,7 @@ final class SharedFacts {
         }
       }
     }
-    return !isListed || (!usesLaterFacts && tables.changed().isEmpty() && mayGainFacts());
+    return !isListed;
   }
 
   /** A new table applies to later facts. It does not make one fact stand for another. */
