@@ -7,7 +7,7 @@ A clock is right only if both versions derive a row from the same fact. The code
 
 - A `Bridge` puts the next version's rules into the *old* run, on just the facts that the next version passes over. The old run gives those of its own rows that it meets there. Each is a row that both derive, so a needless bridge costs only work.
 - If a row bounds the clocks of its facts, the bridge ends by itself and loses nothing.
-- If not, it covers the old version's facts up to the change, and the new version reads back. Each row that either had open at the change then comes.
+- If not, it covers the old version's facts up to the change, and the new version reads back.
 - Where the texts do not show that two reports have the same windows, `ListedWindows` evaluates them for supposed facts, and takes the first edge that skips no time. If there is none, the change is refused.
 
 | option | why not |
@@ -20,6 +20,13 @@ A clock is right only if both versions derive a row from the same fact. The code
 | Meet the next version's candidates, without their waits | Cheaper, but it gives rows that only the replaced rules derive |
 
 **What it does not replace.** We hoped to delete `MovedDeadlines` and `WindowCut`, and could not. A bridge compares rows, and two deadlines of one timetable, or two counts of one window, are different rows. Nothing in a table says which deadline became which. So the analyzer grew.
+
+**What was wrong at first.** An independent, model-written test on real processes found two faults in the first build.
+
+- Reading back answered each open parcel twice, if an edit changed both a filter and a count. A version now reads back only if both compute their rows alike.
+- The bridge was a subgoal of the old rules. The planner then moved them to the shards, and whole facts left their depots. Each side now decides its rows first, and only rows meet. Rows of either version that never become answers still leave.
+
+**What that test found, and is still open.** Open rows that both versions give are lost if a table swaps the statuses that count, if the scan is swapped in two edits, if a negation picks another scan, or if the scan is swapped in a rule that shows an aggregate. A count by a field such as `due` gets a row from each version. `SharedFacts` proves only that each *fact* is decided, so these still pass in silence.
 
 **Expiry.** A division does not store how far back the overlap reads. Each plan takes the facts that are still kept, so an expiry bars no later table.
 

@@ -177,6 +177,65 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
+  void anEditOfAFilterAndACountGivesAParcelOneCount() {
+    String old =
+        """
+        .decl out(parcel: symbol, scans: number) .output out
+        out(p, n) :- scan{parcel: p, status: "pickup", depot: d, at: t, due: due}, d != "void",
+            n = count : { scan{parcel: p, status: s, at: u}, s != "void", t <= u, u <= due }.
+        """;
+    deploy(old);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+
+    edit(old.replace("void", "pickup"));
+    close(10 * DAY);
+
+    assertThat(rows()).containsExactly(List.of("P1", 1L));
+  }
+
+  @Test
+  @KnownBug("the alert that all three texts give")
+  void anEditToAnEarlierScanInTwoStepsKeepsTheAlert() {
+    String head = ".decl out(parcel: symbol, due: time) .output out ";
+    String arrival =
+        """
+        out(p, due) :- scan{parcel: p, status: "arrive", due: due},
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= due }.
+        """;
+    String pickup = arrival.replace("arrive", "pickup");
+    deploy(head + arrival);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+    edit(head + arrival + pickup);
+    close(3 * DAY);
+    edit(head + pickup);
+    scanDueOnDay5("P1", 4 * DAY, "arrive");
+    close(10 * DAY);
+
+    assertThat(rows()).as("the alert that all three texts give").hasSize(1);
+  }
+
+  @Test
+  @KnownBug("one count for the day")
+  void aCountByDueDayGetsOneRow() {
+    String old =
+        """
+        .decl out(due: time, parcels: number) .output out
+        out(x, n) :- scan{status: "arrive", due: x}, n = count : { scan{status: "arrive", due: x, at: u}, u <= x }.
+        """;
+    deploy(old);
+    scanDueOnDay5("P1", DAY, "arrive");
+    scanDueOnDay5("P2", DAY, "arrive");
+    close(2 * DAY);
+    edit(old.replace("arrive", "pickup"));
+    scanDueOnDay5("P3", 3 * DAY, "pickup");
+    close(10 * DAY);
+
+    assertThat(rows()).as("one count for the day").hasSize(1);
+  }
+
+  @Test
   void aParcelThatIsListedWithAPastPromiseGetsItsAlert() {
     deploy(LISTED_OR_DUE.replace("due: x}", "at: t}, x = t + 3d"));
     scanDueOnDay5("P2", DAY, "pickup");

@@ -67,10 +67,10 @@ final class BridgeRules {
         embedded(
             StretchGuards.withFacts(next, bridge.output(), upTo(first, bridge.clock())), "earlier");
     if (bridge.clock() < bridge.through()) {
-      made.addAll(meeting(within.apply(upTo(bridge.clock(), bridge.through())), earlier));
+      made.addAll(meeting(decided(within.apply(upTo(bridge.clock(), bridge.through()))), earlier));
     }
     if (listed.lastGone() != Time.NEVER) {
-      List<Rule> open = deadlines.between(output, at + 1, listed.lastGone());
+      List<Rule> open = decided(deadlines.between(output, at + 1, listed.lastGone()));
       made.addAll(meeting(open, earlier));
       made.addAll(meetingBySubject(open, earlier));
     }
@@ -91,11 +91,21 @@ final class BridgeRules {
     return new Stretch(after, through, through == Time.FOR_EVER, Time.NEVER);
   }
 
+  /**
+   * One rule that copies the rows of these. They are then decided where the version decides its
+   * others, and no fact leaves its depot to meet the next version's rows.
+   */
+  private List<Rule> decided(List<Rule> own) {
+    String name = output + "/bridged " + relations.size();
+    Relation model = old.program().relation(output);
+    relations.put(name, new Relation(name, model.columns(), new Relation.Derived(), model.span()));
+    own.forEach(
+        rule -> rules.add(new Rule(atom(name, rule.head().arguments()), rule.body(), rule.span())));
+    return List.of(ScopedProgram.copy(model, name));
+  }
+
   private static List<Rule> meeting(List<Rule> own, String passed) {
-    return own.stream()
-        .map(KeptDeadlines::withPlainHead)
-        .map(rule -> with(rule, atom(passed, rule.head().arguments())))
-        .toList();
+    return own.stream().map(rule -> with(rule, atom(passed, rule.head().arguments()))).toList();
   }
 
   private List<Rule> meetingBySubject(List<Rule> own, String passed) {

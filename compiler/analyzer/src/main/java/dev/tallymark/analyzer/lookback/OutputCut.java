@@ -2,10 +2,13 @@ package dev.tallymark.analyzer.lookback;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Divides one output between two versions: by its windows if it reports on some, and otherwise by a
@@ -64,14 +67,45 @@ record OutputCut(
           new Bridge(tables.sequel(), output, clock, Time.FOR_EVER, Bridge.Listed.NONE, Time.NEVER);
       long last =
           columnsOf(old).followAClock() ? old.latestFact(output, endless, at) : Time.FOR_EVER;
-      bridge = bridge.upTo(last == Time.FOR_EVER ? at : Math.max(last, clock));
+      bridge = bridge.upTo(last == Time.FOR_EVER ? lastOpenFact() : Math.max(last, clock));
       kept =
-          kept.readingBack(kept.readsBack() || (last == Time.FOR_EVER && columnsOf(next).waits()));
+          kept.readingBack(
+              kept.readsBack()
+                  || (last == Time.FOR_EVER && columnsOf(next).waits() && showAFactAlike()));
     }
     boolean isNeeded = clock < bridge.through() || !bridge.listed().equals(Bridge.Listed.NONE);
     return isNeeded && old.lastStamp(output, bridge, at) > at
         ? kept.with(Optional.of(bridge))
         : kept;
+  }
+
+  /** A bridge would hold rows of any age, which a stream with a bound off site forbids. */
+  private long lastOpenFact() {
+    return both(
+            version ->
+                TableChange.beneath(output, version).stream()
+                    .noneMatch(
+                        name ->
+                            version.program().relation(name).kind()
+                                    instanceof Relation.Stream stream
+                                && stream.offsite().isPresent()))
+        ? at
+        : clock;
+  }
+
+  /** If not, reading back would answer an open fact or window twice, with different rows. */
+  private boolean showAFactAlike() {
+    Predicate<String> isAlike =
+        table ->
+            both(version -> version.program().relations().containsKey(table))
+                && tables.leavesAlone(table, old.analysis(), next.analysis());
+    var rows = new WindowColumns(old.analysis(), output, isAlike).rowFormulas();
+    return rows.isPresent()
+        && rows.equals(new WindowColumns(next.analysis(), output, isAlike).rowFormulas());
+  }
+
+  private boolean both(Predicate<Analysis> test) {
+    return test.test(old.analysis()) && test.test(next.analysis());
   }
 
   private boolean mayMoveARow(SharedFacts facts) {

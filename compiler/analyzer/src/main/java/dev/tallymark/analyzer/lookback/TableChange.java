@@ -38,7 +38,7 @@ public record TableChange(Set<String> changed, Probe before, Probe after, Sequel
         .toList();
   }
 
-  private static Set<String> beneath(String output, Analysis version) {
+  static Set<String> beneath(String output, Analysis version) {
     return version.needs().dependencies().beneath(List.of(output), _ -> false);
   }
 

@@ -116,6 +116,20 @@ final class WindowColumns {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * How each rule computes its row. Empty if an aggregate or a changed table has a part in that.
+   */
+  Optional<Set<List<String>>> rowFormulas() {
+    return Optional.of(
+            analysis.needs().dependencies().rules(output).stream()
+                .map(
+                    rule ->
+                        rule.head().arguments().stream().map(one -> formula(one, rule)).toList())
+                .collect(Collectors.toSet()))
+        .filter(
+            rows -> rows.stream().flatMap(List::stream).noneMatch(one -> one.contains(UNKNOWN)));
+  }
+
   boolean waits() {
     return isAwaited("");
   }
