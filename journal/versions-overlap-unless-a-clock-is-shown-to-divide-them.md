@@ -24,7 +24,7 @@ A clock is right only if both versions derive a row from the same fact. The code
 **What was wrong at first.** An independent, model-written test on real processes found two faults in the first build.
 
 - Reading back answered each open parcel twice, if an edit changed both a filter and a count. A version now reads back only if both compute their rows alike.
-- The bridge was a subgoal of the old rules. The planner then moved them to the shards, and whole facts left their depots. Each side now decides its rows first, and only rows meet. Rows of either version that never become answers still leave.
+- The bridge was a subgoal of the old rules. The planner then moved them to the shards, and whole facts left their depots. Each side now decides its rows first, and only rows meet. Rows of either version that never become answers still leave, also those from before the program's start.
 
 **What that test found, and is still open.** Open rows that both versions give are lost if a table swaps the statuses that count, if the scan is swapped in two edits, if a negation picks another scan, or if the scan is swapped in a rule that shows an aggregate. A count by a field such as `due` gets a row from each version. `SharedFacts` proves only that each *fact* is decided, so these still pass in silence.
 

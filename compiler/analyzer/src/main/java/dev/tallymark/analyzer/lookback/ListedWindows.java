@@ -31,8 +31,9 @@ import java.util.stream.Stream;
  * them for supposed facts.
  *
  * @param column the one that shows a window
+ * @param lastShared under the clock, the old version gives no window that ends later
  */
-record ListedWindows(int column, long at, List<Pair> pairs) {
+record ListedWindows(int column, long at, long lastShared, List<Pair> pairs) {
   private static final int SUPPOSED_FACTS = 256;
 
   /** One depot's windows, say, in each version: when each ends, by the value that it shows. */
@@ -142,7 +143,8 @@ record ListedWindows(int column, long at, List<Pair> pairs) {
                         && ways.stream().allMatch(way -> way.timed().contains(i)))
             .findFirst()
             .orElse(-1);
-    if (column < 0 || (old.endsAllAt(clock) && next.endsAllAt(clock))) {
+    long lastShared = column >= 0 && old.endsAllAt(clock) ? clock : Time.FOR_EVER;
+    if (column < 0 || (lastShared == clock && next.endsAllAt(clock))) {
       return Optional.empty();
     }
     Set<Integer> names =
@@ -167,7 +169,10 @@ record ListedWindows(int column, long at, List<Pair> pairs) {
                     .forEach(other -> pairs.add(new Pair(own, other.getValue()))));
     return Optional.of(
         new ListedWindows(
-            column, at - Math.max(old.lateness(), next.lateness()), List.copyOf(pairs)));
+            column,
+            at - Math.max(old.lateness(), next.lateness()),
+            lastShared,
+            List.copyOf(pairs)));
   }
 
   boolean areTheSame() {
@@ -184,6 +189,7 @@ record ListedWindows(int column, long at, List<Pair> pairs) {
         long end = window.getValue();
         if (pair.next.get(window.getKey()) instanceof Long other
             && at < Math.max(end, other)
+            && end <= lastShared
             && (end == other ? !foldAlike : !isEdit || pair.showTheSame())) {
           return true;
         }
