@@ -28,6 +28,8 @@ A clock is right only if both versions derive a row from the same fact. The code
 
 **What that test found, and is still open.** Open rows that both versions give are lost if a table swaps the statuses that count, if the scan is swapped in two edits, if a negation picks another scan, or if the scan is swapped in a rule that shows an aggregate. A count by a field such as `due` gets a row from each version. `SharedFacts` proves only that each *fact* is decided, so these still pass in silence.
 
+**Recursions** are left to the clock, and so can still lose a row whose facts change. That is a precaution. Seed 335 of the simulator, which has large recursions, passed its 120 s on a loaded machine. It takes over 50 s at bd54ba34 too, and we did not measure the share of the bridge.
+
 **Expiry.** A division does not store how far back the overlap reads. Each plan takes the facts that are still kept, so an expiry bars no later table.
 
 **W45 stays.** A bridge with no last clock would give [that row](bugs/a-row-with-no-time-falls-between-versions.md), while its first fact is stored. But the replaced rules would then never end.

@@ -7,13 +7,15 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * A program whose every answer can become final, and what each of its points waits for.
  *
  * @param points in the order of the rules. A point inside a waiting point is part of that one.
- * @param earlyMinima whether some minimum waits for less than its bound, as {@link MinWaits} says
+ * @param withBoundsAwaited present if some minimum waits for less than its bound, as {@link
+ *     MinWaits} says. It is of the same rules, in which each waits for its bound.
  * @param moreEarlyMinima whether one does that would not under {@link
  *     MinWaits#FOR_PLAIN_FIRST_FACT}
  */
@@ -22,10 +24,14 @@ public record Analysis(
     Needs needs,
     Strata strata,
     List<Verdict> points,
-    boolean earlyMinima,
+    Optional<Analysis> withBoundsAwaited,
     boolean moreEarlyMinima) {
-  Analysis withEarlyMinima(boolean more) {
-    return new Analysis(program, needs, strata, points, true, more);
+  Analysis withEarlyMinima(Analysis plain, boolean more) {
+    return new Analysis(program, needs, strata, points, Optional.of(plain), more);
+  }
+
+  public boolean earlyMinima() {
+    return withBoundsAwaited.isPresent();
   }
 
   /** What one point does. */

@@ -154,7 +154,8 @@ public final class Analyzer {
         .map(
             order ->
                 Result.of(
-                    new Analysis(program, needs, order, List.copyOf(verdicts), false, false),
+                    new Analysis(
+                        program, needs, order, List.copyOf(verdicts), Optional.empty(), false),
                     diagnostics))
         .orElseGet(() -> Result.refused(diagnostics));
   }

@@ -109,7 +109,7 @@ final class BoundedMinima {
       }
     }
     boolean isMore = !chosen.equals(plain);
-    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(isMore));
+    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(analysis, isMore));
   }
 
   private static boolean takesMore() {

@@ -3,9 +3,11 @@ package dev.tallymark.analyzer.lookback;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -62,7 +64,7 @@ record OutputCut(
   private PassedOver overlapping(MovedDeadlines.Found found, SharedFacts facts) {
     PassedOver kept = found.kept();
     var bridge = new Bridge(tables.sequel(), output, clock, clock, found.listed(), Time.NEVER);
-    if (mayMoveARow(facts)) {
+    if (mayMoveARow(facts) && both(this::hasNoRecursion)) {
       var endless =
           new Bridge(tables.sequel(), output, clock, Time.FOR_EVER, Bridge.Listed.NONE, Time.NEVER);
       long last =
@@ -102,6 +104,14 @@ record OutputCut(
     var rows = new WindowColumns(old.analysis(), output, isAlike).rowFormulas();
     return rows.isPresent()
         && rows.equals(new WindowColumns(next.analysis(), output, isAlike).rowFormulas());
+  }
+
+  /** Two recursions in one run are costly to plan, so a clock alone divides those. */
+  private boolean hasNoRecursion(Analysis version) {
+    Dependencies order = version.needs().dependencies();
+    return order.beneath(List.of(output), order::timeless).stream()
+        .filter(name -> !order.timeless(name) && !order.rules(name).isEmpty())
+        .noneMatch(name -> order.recursive(order.components().get(order.componentOf(name))));
   }
 
   private boolean both(Predicate<Analysis> test) {
