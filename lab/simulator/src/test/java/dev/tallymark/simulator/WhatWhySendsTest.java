@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.why.Explanation;
-import dev.tallymark.tally.why.Reason;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,6 @@ class WhatWhySendsTest {
         Arguments.of(hourly.replace("n = count", "n = 1, 0 = count"), 1_000, Map.of()),
         Arguments.of(hourly, 0, Map.of("at", 0L)),
         Arguments.of("o(h, 1) :- " + once + "t <= u, u <= t + 1h }.", 1_000, Map.of("at", 0L)),
-        Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of("n", 5L)),
         Arguments.of("o(h, n) :- " + once + "t < u, u <= t + 1h }, " + all, 1_000, Map.of()),
         Arguments.of("o(h, 1) :- visit{at: t}, h = bucket(t, 1d).", 1_000, Map.of()),
         Arguments.of(
@@ -76,6 +74,10 @@ class WhatWhySendsTest {
   @ParameterizedTest
   @MethodSource("questions")
   void aboutAsManyFactsLeaveAsAreShown(String rule, long step, Map<String, Object> row) {
+    assertFewerLeaveThan(VISITS / 10, rule, step, row);
+  }
+
+  private void assertFewerLeaveThan(int bound, String rule, long step, Map<String, Object> row) {
     Deployment program =
         fleet.deploy("p", ".decl o(at: time, n: number) .output o\n" + rule, StartPoint.BEGINNING);
     visitsEvery(step);
@@ -94,15 +96,20 @@ class WhatWhySendsTest {
 
     assertThat(why.isIncomplete()).isFalse();
     assertThat(why.facts()).isNotEmpty().allMatch(fact -> fact.row().size() == 5);
-    long shown =
-        why.tree().stream()
-            .flatMap(Reason::all)
-            .filter(it -> it.kind() == Reason.Kind.FACT)
-            .count();
     // Each goes to two twins.
-    assertThat(bytesLeft / (2 * NOTE_BYTES) - shown)
-        .as("facts that left, and are not shown")
-        .isLessThan(VISITS / 10);
+    assertThat(bytesLeft / (2 * NOTE_BYTES)).as("facts that left").isLessThan(bound);
+  }
+
+  /** Each of the ten shows 26 facts. */
+  @Test
+  void tenCandidatesTakeASampleEach() {
+    assertFewerLeaveThan(
+        VISITS / 5,
+        "o(h, n) :- visit{depot: d, at: t, note: x}, h = bucket(t, 1h),"
+            + " !{ visit{depot: d, at: u, note: x}, t < u, u <= t + 1h },"
+            + " n = count : { visit{at: v}, h <= v, v < h + 1h }.",
+        1_000,
+        Map.of("n", 5L));
   }
 
   @Test

@@ -90,6 +90,15 @@ class CallerLimitsTest {
   }
 
   @Test
+  void norDoesThatOfTheOnlyDepot() {
+    var cluster = new Cluster(4, 3, 1);
+    cluster.world.setWallMillis(NOW);
+    cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
+    cluster.propose(cluster.depots.getFirst(), new Change.Expire(1_000 * NOW - WEEK, WEEK));
+    assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
+  }
+
+  @Test
   void underAManualClockTheFloorRisesOnlyAsFarAsMostDepotsHaveClosed() {
     var cluster = new Cluster(4, 3, 3);
     cluster.world.setWallMillis(NOW);

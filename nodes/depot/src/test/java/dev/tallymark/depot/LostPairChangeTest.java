@@ -12,6 +12,15 @@ import org.junit.jupiter.api.Test;
 class LostPairChangeTest {
   @Test
   void theMemberThatWasLeftOutFormsNoSecondPair() {
+    assertNoSecondPairAfter(1000);
+  }
+
+  @Test
+  void norWhileNewsOfTheLostChangeMayBeOnItsWay() {
+    assertNoSecondPairAfter(0);
+  }
+
+  private static void assertNoSecondPairAfter(long pauseMillis) {
     var rig = Rig.manual(2);
     Fleet before = rig.catalog.fleet();
     List<String> near = List.of(rig.a.name(), rig.site.get(2).name());
@@ -23,7 +32,7 @@ class LostPairChangeTest {
 
     near.forEach(node -> rig.catalog.setCutOff(node, true));
     rig.catalog.loseChangesSince(before);
-    rig.world.run(1000); // or news of the lost change could still be on its way to the others
+    rig.world.run(pauseMillis);
     far.forEach(node -> rig.catalog.setCutOff(node, false));
     rig.world.run(30_000);
     assertThat(rig.append(rig.b, scan("P2", 6))).isInstanceOf(Depot.Unavailable.class);

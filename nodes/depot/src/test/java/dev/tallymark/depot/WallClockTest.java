@@ -220,6 +220,11 @@ class WallClockTest {
 
   @Test
   void underAManualClockAWrongCloseRaisesTheExpiryNoFurtherThanTheFacts() {
+    assertThat(expiryAfterAManualClose(1_000 * HOUR)).isBetween(5 * HOUR + 1, 6 * HOUR);
+    assertThat(expiryAfterAManualClose(100_000 * HOUR)).isLessThanOrEqualTo(6 * HOUR);
+  }
+
+  private static long expiryAfterAManualClose(long through) {
     Rig manual = Rig.manual(0);
     manual.world.setWallMillis(2_000 * HOUR);
     manual.catalog.apply(new Change.AddTally("t1"));
@@ -227,10 +232,9 @@ class WallClockTest {
     manual.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     manual.world.run(3000);
     assertThat(manual.append(manual.a, scan("P1", 5 * HOUR + 1))).isInstanceOf(Depot.Acked.class);
-    assertThat(manual.close(manual.a, 1_000 * HOUR)).isInstanceOf(Depot.Closed.class);
+    assertThat(manual.close(manual.a, through)).isInstanceOf(Depot.Closed.class);
     manual.world.run(10_000);
-    assertThat(manual.catalog.fleet().retention().expiredThrough())
-        .isBetween(5 * HOUR + 1, 6 * HOUR);
+    return manual.catalog.fleet().retention().expiredThrough();
   }
 
   @Test
