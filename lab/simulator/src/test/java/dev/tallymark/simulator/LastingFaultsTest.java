@@ -56,6 +56,44 @@ class LastingFaultsTest {
         .isEmpty();
   }
 
+  @Test
+  void anOwnerThatIsCutFromTheTwinsAloneIsReplaced() {
+    var run = new Run(1);
+    run.begin();
+    var _ = run.world.network().cut(List.of("d000-a"), List.of("t0", "t1"));
+    run.world.run(30_000);
+    assertThat(run.progress(run.tallies.getFirst())).isGreaterThan(run.world.wallMillis() - 8000);
+    run.world.run(60_000);
+    assertThat(run.epoch()).isOne();
+  }
+
+  @Test
+  void aWholeSiteThatIsCutFromThemSaysSoAndKeepsItsPair() {
+    var run = new Run(1);
+    run.begin();
+    Runnable mend = run.world.network().cut(SmallFleet.nodes("d000", 1), List.of("t0", "t1"));
+    run.world.run(60_000);
+    assertThat(run.site.getFirst().node().depot().health().toString()).contains("no twin");
+    mend.run();
+    run.world.run(30_000);
+    assertThat(run.machines).allMatch(Run::isWell);
+    assertThat(run.epoch()).isZero();
+  }
+
+  @Test
+  void votersThatHaveJustTurnedSlowLetASpareTakeOver() {
+    for (int seed = 1; seed < 10; seed += 2) {
+      var run = new Run(seed);
+      run.begin();
+      run.tallies.forEach(tally -> tally.disk().setSyncMillis(1200, 2400));
+      run.world.run(8000);
+      run.site.getFirst().crash();
+      run.world.run(100);
+      run.acked = 0;
+      assertThat(run.world.runUntil(() -> run.acked > 0, 50_000)).as("seed %d", seed).isTrue();
+    }
+  }
+
   private static final class Run {
     private final int seed;
     private final World world;
@@ -165,6 +203,11 @@ class LastingFaultsTest {
           : Optional.of(
               "seed %d, %s: %d scans, changed %b, progressed %b, unwell at %d looks%n"
                   .formatted(seed, fault, acked, changed, progressed, unwell));
+    }
+
+    private long epoch() {
+      return requireNonNull(tallies.getLast().node().catalog().current().sites().get("d000"))
+          .epoch();
     }
 
     private String strike() {

@@ -11,9 +11,11 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.Restrictions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,6 +33,9 @@ final class Follower implements Catalog {
   /** The most that slow replies add to those. */
   private static final long MAX_EXTRA_MILLIS = 120_000;
 
+  /** A leader that says for longer that it is working on a request may have a disk that hangs. */
+  private static final long MAX_WORKING_MILLIS = 30_000;
+
   private static final long SYNC_MILLIS = 1_000;
   private static final int MAX_PENDING = 10_000;
 
@@ -46,6 +51,9 @@ final class Follower implements Catalog {
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
+
+  /** The requests that the leader has said it is working on, since their last attempt. */
+  private final Set<Long> worked = new HashSet<>();
 
   /** When each request was made. It outlasts the wait, since a late reply shows a false alarm. */
   private final Map<Long, Asked> askedAt = new HashMap<>();
@@ -200,6 +208,11 @@ final class Follower implements Catalog {
         copy.learn(delta);
         say(from, copy.have(delta.to()).asReceipt());
       }
+      case Message.Working(long id) -> {
+        if (pending.containsKey(id)) {
+          worked.add(id);
+        }
+      }
       case Message.Pull pull ->
           courier.send(from, Topic.CATALOG, Message.News.class, () -> offers.answer(pull).encode());
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
@@ -241,7 +254,12 @@ final class Follower implements Catalog {
   }
 
   /** Counts attempts instead of time, so that a pause of this node does not use them up. */
-  private void attempt(long id, Optional<Proposal> proposal, int voter, long left) {
+  private void attempt(long id, Optional<Proposal> proposal, int voter, long tries) {
+    boolean waitsOn =
+        worked.remove(id)
+            && askedAt.get(id) instanceof Asked asked
+            && host.clock().steadyMillis() - asked.at < MAX_WORKING_MILLIS;
+    long left = waitsOn ? Math.max(tries, READ_MILLIS / RESEND_MILLIS) : tries;
     if (left == 0) {
       if (askedAt.containsKey(id)) {
         host.clock().after(MAX_EXTRA_MILLIS, () -> askedAt.remove(id));
@@ -258,6 +276,7 @@ final class Follower implements Catalog {
   }
 
   private void finish(long id, Outcome outcome) {
+    worked.remove(id);
     Consumer<Outcome> done = pending.remove(id);
     if (done != null) {
       done.accept(outcome);

@@ -94,10 +94,14 @@ sealed interface Message {
   /** From the leader to a request's origin, with the news that goes with the outcome. */
   record Reply(long id, Catalog.Outcome outcome, Delta delta) implements Message {}
 
+  /** From the leader to the origin of a request that was repeated: it is working on it. */
+  record Working(long id) implements Message {}
+
   default byte[] encode() {
     var out = new Out();
     switch (this) {
       case Notice(long version) -> out.octet(0).natural(version);
+      case Working(long id) -> out.octet(9).fixed(id);
       case Have have -> have.write(out.octet(1));
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version, boolean takesPages) -> out.octet(3).natural(version).flag(takesPages);
@@ -133,6 +137,7 @@ sealed interface Message {
       case 6 -> new Offer(in.fixed(), in.signed(), in.natural(), in.index());
       case 7 -> new PullPage(in.fixed(), in.index());
       case 8 -> new Page(in.fixed(), in.index(), Delta.read(in));
+      case 9 -> new Working(in.fixed());
       default -> throw new In.Malformed("not a catalog message");
     };
   }

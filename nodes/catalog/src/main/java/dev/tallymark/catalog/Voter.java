@@ -159,6 +159,9 @@ final class Voter implements Transport {
       if (underWay.add(request.id())) {
         turns.take(() -> submit(node, request));
         snapshotIfDue(node);
+      } else {
+        host.network()
+            .send(request.origin(), Topic.CATALOG, new Message.Working(request.id()).encode());
       }
     } else if (from.equals(request.origin())) {
       courier.send((String) leader.getId(), Topic.CATALOG, request.id(), request::encode);
@@ -207,10 +210,15 @@ final class Voter implements Transport {
     var _ =
         result.whenComplete(
             (ordered, failure) -> {
-              underWay.remove(request.id());
-              if (failure == null) {
-                turns.whenDurable(() -> reply(request, earlier.orElse(ordered.getResult())));
+              if (failure != null) {
+                underWay.remove(request.id());
+                return;
               }
+              turns.whenDurable(
+                  () -> {
+                    underWay.remove(request.id());
+                    reply(request, earlier.orElse(ordered.getResult()));
+                  });
             });
   }
 

@@ -24,6 +24,20 @@ class SlowVotersTest {
             cluster.world.network().setWeather(new Weather(millis, millis, 0, 0, 0, 0)));
   }
 
+  @Test
+  void aNodeThatHasNeverWaitedGetsItsFirstChangeMade() {
+    for (long millis : List.of(700, 1200, 2400)) {
+      var cluster = new Cluster(1, 3, 1);
+      cluster.commit(Cluster.add("first"));
+      cluster.voters().forEach(v -> v.disk().setSyncMillis(millis, 2 * millis));
+      assertThat(takes(cluster, "second", 200_000)).isTrue();
+      var outcomes = new ArrayList<Outcome>();
+      cluster.depots.getLast().call(node -> node.propose(Cluster.add("third"), outcomes::add));
+      cluster.world.run(60_000);
+      assertThat(outcomes).as("%d ms", millis).containsExactly(Outcome.CHANGED);
+    }
+  }
+
   private static void sweep(ObjLongConsumer<Cluster> delay) {
     for (long millis : List.of(1, 40, 100, 200, 350, 400, 1000, 3000, 10_000)) {
       for (int seed = 1; seed <= 3; seed++) {

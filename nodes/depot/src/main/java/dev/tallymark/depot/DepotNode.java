@@ -334,8 +334,10 @@ public final class DepotNode implements Depot {
   private void receiveTime(String from, byte[] body) {
     List<String> tallies = catalog.current().tallies();
     if (site != null && tallies.contains(from)) {
-      site.member.heardTally();
-      site.member.time().witnessed(from, SiteReport.decodeTime(body), tallies.size());
+      site.member.heardTally(from);
+      if (body.length > 0) {
+        site.member.time().witnessed(from, SiteReport.decodeTime(body), tallies.size());
+      }
     }
   }
 

@@ -174,7 +174,8 @@ final class Failover {
     if (!whole
         || !partner().unfit
         || now() - partner().beatAt > SPARE_SILENCE_MILLIS
-        || self.fitness.isUnfit()) {
+        || self.fitness.isUnfit()
+        || self.fitness.missesTwins()) {
       return Optional.empty();
     }
     return spares()

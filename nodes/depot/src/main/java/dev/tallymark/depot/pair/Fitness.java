@@ -2,7 +2,11 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Pace;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Whether this node, though it runs and its site hears it, had better give way to a spare. */
 final class Fitness {
@@ -18,6 +22,11 @@ final class Fitness {
   private final Catalog catalog;
   private final Pace syncs = new Pace();
   private final Silence uplink;
+  private final Silence ofSomeShard;
+
+  /** The steady time of each tally node's last answer. */
+  private final Map<String, Long> heardAt = new HashMap<>();
+
   private boolean asking;
   private boolean cutOff;
 
@@ -25,6 +34,7 @@ final class Fitness {
     this.host = host;
     this.catalog = catalog;
     uplink = new Silence(host.clock());
+    ofSomeShard = new Silence(host.clock());
   }
 
   void sync(Runnable done) {
@@ -37,7 +47,33 @@ final class Fitness {
             });
   }
 
-  void heardTally() {
+  void heardTally(String node) {
+    heardAt.put(node, host.clock().steadyMillis());
+    hasUplink();
+  }
+
+  /** Each tally node answers an empty report. */
+  void testLines() {
+    catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, new byte[0]));
+  }
+
+  /** Whether some tally node has answered of late, but no twin of some shard. */
+  boolean missesTwins() {
+    Fleet fleet = catalog.current();
+    return fleet.tallies().stream().anyMatch(this::hasAnswered)
+        && fleet.shards().stream().anyMatch(twins -> twins.stream().noneMatch(this::hasAnswered));
+  }
+
+  private boolean hasAnswered(String node) {
+    return heardAt.getOrDefault(node, Long.MIN_VALUE)
+        > host.clock().steadyMillis() - UPLINK_SILENCE_MILLIS;
+  }
+
+  boolean lacksAShard() {
+    return ofSomeShard.lasted(UPLINK_SILENCE_MILLIS / 2);
+  }
+
+  private void hasUplink() {
     uplink.broken();
     cutOff = false;
   }
@@ -45,8 +81,14 @@ final class Fitness {
   /** Only an owner needs its line to the tally nodes. */
   void tick(long passedMillis, boolean owns) {
     uplink.tick(passedMillis);
+    ofSomeShard.tick(passedMillis);
+    if (owns && missesTwins()) {
+      testLines();
+    } else {
+      ofSomeShard.broken();
+    }
     if (!owns) {
-      heardTally();
+      hasUplink();
     } else if (uplink.lasted(UPLINK_SILENCE_MILLIS) && !asking) {
       asking = true;
       catalog.refresh(
@@ -65,7 +107,7 @@ final class Fitness {
   }
 
   boolean isLongCutOff() {
-    return cutOff && uplink.lasted(LONG_CUT_MILLIS);
+    return (cutOff && uplink.lasted(LONG_CUT_MILLIS)) || ofSomeShard.lasted(LONG_CUT_MILLIS);
   }
 
   boolean hasSlowDisk() {
@@ -73,6 +115,6 @@ final class Fitness {
   }
 
   boolean isUnfit() {
-    return cutOff || hasSlowDisk();
+    return cutOff || lacksAShard() || hasSlowDisk();
   }
 }

@@ -157,13 +157,15 @@ public final class Member {
     return self.time;
   }
 
-  public void heardTally() {
-    self.fitness.heardTally();
+  public void heardTally(String node) {
+    self.fitness.heardTally(node);
   }
 
   public Optional<String> warning() {
     if (self.fitness.isCutOff()) {
       return Optional.of("it reaches no tally node, so answers that need this depot wait");
+    } else if (self.fitness.lacksAShard()) {
+      return Optional.of("it reaches no twin of some shard, so answers that need this depot wait");
     } else if (self.fitness.hasSlowDisk()) {
       return Optional.of("its disk is too slow for a member");
     }
@@ -477,6 +479,9 @@ public final class Member {
       if (beginsToServe && !self.isMember()) {
         listener.changed(); // the calls that it holds can go on
       }
+    }
+    if (beat.unfit() && self.isMember() && from.name.equals(owner())) {
+      self.fitness.testLines();
     }
     if (beat.leaving() || beat.unfit()) {
       failover.tick();

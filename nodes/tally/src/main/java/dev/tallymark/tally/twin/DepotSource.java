@@ -289,6 +289,11 @@ final class DepotSource implements Inlink.Receiver {
     return fenced || isSilent() || link().unservedMillis() > UNSERVED_PATIENCE_MILLIS;
   }
 
+  /** Also if it speaks but does not seem to hear. Pacing still waits for such a depot. */
+  boolean isUnresponsive() {
+    return isOutOfReach() || link().unamendedMillis() > UNSERVED_PATIENCE_MILLIS;
+  }
+
   boolean hasLeft() {
     return IntStream.range(0, context.streams())
         .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);

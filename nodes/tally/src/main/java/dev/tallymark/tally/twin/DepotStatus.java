@@ -37,7 +37,7 @@ final class DepotStatus {
                 source ->
                     (source.isCurrent() && !context.rows().isBehind(source.depot()))
                         || !context.terms().rowPace().stops().isEmpty()
-                        || source.isOutOfReach()
+                        || source.isUnresponsive()
                         || source.progress().isExcused(programs, excused));
   }
 
@@ -45,7 +45,7 @@ final class DepotStatus {
   Optional<ProgramSet> farBehind() {
     ProgramSet behind = context.rows().readersOfBackfills();
     for (DepotSource source : sources) {
-      if (!dormant && !source.isOutOfReach()) {
+      if (!dormant && !source.isUnresponsive()) {
         if (!source.hasSealed()) {
           return Optional.empty();
         }

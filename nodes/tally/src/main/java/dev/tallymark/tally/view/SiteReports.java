@@ -88,6 +88,10 @@ public final class SiteReports {
   }
 
   private void receive(String from, byte[] body) {
+    if (body.length == 0) {
+      host.network().send(from, Topic.SITE, body); // a node tests its line
+      return;
+    }
     SiteReport report = SiteReport.decode(body);
     if (catalog.current().sites().get(report.depot()) instanceof Site site
         && site.nodes().contains(from)) {

@@ -59,6 +59,7 @@ public final class Inlink implements Link {
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long heardAt;
   private long openedAt;
+  private long amendedAt;
 
   /** Says nothing until the current task has ended. */
   public Inlink(Host host, Route route, Receiver receiver) {
@@ -85,6 +86,7 @@ public final class Inlink implements Link {
   /** Asks the sender of the open flow for a change, again and again until {@link #amended}. */
   public void amend(long number, byte[] change) {
     amendment = new Reply.Amend(Objects.requireNonNull(flow).name(), number, change);
+    amendedAt = host.clock().steadyMillis();
     retryMillis = FIRST_AMENDMENT_RETRY_MILLIS;
     alarm.cancel();
     ask();
@@ -141,6 +143,11 @@ public final class Inlink implements Link {
   /** How long it has asked for a flow without getting one. For health only. */
   public long unservedMillis() {
     return flow == null ? host.clock().steadyMillis() - openedAt : 0;
+  }
+
+  /** How long it has asked for a change without getting it. For health only. */
+  public long unamendedMillis() {
+    return amendment == null ? 0 : host.clock().steadyMillis() - amendedAt;
   }
 
   @Override
