@@ -8,6 +8,9 @@
 
 **Fix.** The leader answers a repeated request by saying that it is working on it, and the origin then waits on, for up to 30 s.
 
+**That was not all.** The real fleet still failed. A voter timed its disk with syncs that followed no write. A real store returns from those at once, unlike the simulated one, so the timeouts shrank again after each election. It now writes first.
+The simulator also showed that pre-votes kept upsetting slow elections. A voter that has just voted or stood now takes no part in any.
+
 **Cost.** While a leader's disk hangs and it has not stepped down, a 503 comes later.
 
 **Tests.** `SlowVotersTest.aNodeThatHasNeverWaitedGetsItsFirstChangeMade` and `LastingFaultsTest.votersThatHaveJustTurnedSlowLetASpareTakeOver`.

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Pace;
+import dev.tallymark.node.Space;
 import dev.tallymark.seal.Invariant;
 import io.microraft.executor.RaftNodeExecutor;
 import java.time.Instant;
@@ -35,6 +36,8 @@ final class Turns implements RaftNodeExecutor {
 
   /** By MicroRaft's clock. Heartbeats keep their rate when the timeouts stretch. */
   static final int HEARTBEAT_SECONDS = 1;
+
+  private static final byte[] UNUSED_KEY = Space.RAFT.key().octet(3).toBytes();
 
   private final Host host;
   private final Pace syncs = new Pace();
@@ -79,9 +82,10 @@ final class Turns implements RaftNodeExecutor {
 
   /** An idle voter would not find out otherwise that its disk is quick again. */
   void retimeSlowDisk() {
-    if (!syncing && syncs.lastMillis() >= QUICK_VOTE_MILLIS) {
-      unsynced = true;
-      release();
+    if (!syncing
+        && syncs.lastMillis()
+            >= QUICK_VOTE_MILLIS) { // A real store's sync is quick if nothing has been written.
+      take(() -> batch.delete(UNUSED_KEY));
     }
   }
 

@@ -14,7 +14,9 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.HashSet;
@@ -170,11 +172,11 @@ final class Voter implements Transport {
 
   @Override
   public void send(@Nullable RaftEndpoint target, RaftMessage message) {
-    long now = host.clock().steadyMillis();
-    if (message instanceof VoteResponse vote && vote.isGranted()) {
-      votedAt = now;
-    } else if (message instanceof PreVoteRequest && votedAt > now - 3 * voteTime.millis()) {
-      return; // MicroRaft would stand against the candidate before this vote has reached it
+    if (message instanceof VoteRequest
+        || (message instanceof VoteResponse vote && vote.isGranted())) {
+      votedAt = host.clock().steadyMillis();
+    } else if (wouldUpsetAnElection(message)) {
+      return;
     }
     // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
     // none.
@@ -188,6 +190,17 @@ final class Voter implements Transport {
                       out -> RaftForms.write(message, out))
                   .run());
     }
+  }
+
+  /**
+   * MicroRaft would stand, or let another stand, before this voter's vote has been counted. It also
+   * takes the late answer to an earlier pre-vote for a new one.
+   */
+  private boolean wouldUpsetAnElection(RaftMessage message) {
+    return (message instanceof PreVoteRequest || message instanceof PreVoteResponse)
+        && votedAt
+            > host.clock().steadyMillis()
+                - 3 * Math.max(voteTime.millis(), 2 * turns.syncs().usualMillis());
   }
 
   @Override
@@ -309,6 +322,9 @@ final class Voter implements Transport {
         RaftNode node = raft;
         if (node != null) {
           RaftMessage message = forms.read(from, in);
+          if (wouldUpsetAnElection(message)) {
+            return;
+          }
           turns.take(() -> node.handle(message));
           snapshotIfDue(node);
           checkAlive(node);
