@@ -13,4 +13,4 @@ The simulator also showed that pre-votes kept upsetting slow elections. A voter 
 
 **Cost.** While a leader's disk hangs and it has not stepped down, a 503 comes later.
 
-**Tests.** `SlowVotersTest.aNodeThatHasNeverWaitedGetsItsFirstChangeMade` and `LastingFaultsTest.votersThatHaveJustTurnedSlowLetASpareTakeOver`.
+**Tests.** `SlowVotersTest.aNodeThatHasNeverWaitedGetsItsFirstChangeMade`, `idleVotersDoNotForgetThatTheirDisksAreSlow` and `LastingFaultsTest.votersThatHaveJustTurnedSlowLetASpareTakeOver`.

@@ -54,6 +54,7 @@ public final class FakeDisk {
   private long minSyncMillis = 1;
   private long maxSyncMillis = 3;
   private boolean full;
+  private boolean skipsIdleSyncs;
   private boolean corrupt;
   private @Nullable Predicate<byte[]> corruptKeys;
   private long scratchCapacity = 1L << 30;
@@ -85,6 +86,11 @@ public final class FakeDisk {
     minSyncMillis = min;
     maxSyncMillis = max;
     files.setMillis(min, max);
+  }
+
+  /** As in a real store, a sync that has nothing to save then takes no time. */
+  public void skipIdleSyncs() {
+    skipsIdleSyncs = true;
   }
 
   /** While it is full, a write ends the node, which the world then starts again. */
@@ -374,6 +380,10 @@ public final class FakeDisk {
       public void sync(Runnable done) {
         long covered = written;
         syncs++;
+        if (skipsIdleSyncs && unsynced.isEmpty()) {
+          clock.after(Math.max(0, lastSyncEnds - world.now()), done);
+          return;
+        }
         lastSyncEnds =
             Math.max(lastSyncEnds, world.now() + random.nextLong(minSyncMillis, maxSyncMillis + 1));
         clock.after(

@@ -38,6 +38,22 @@ class SlowVotersTest {
     }
   }
 
+  @Test
+  void idleVotersDoNotForgetThatTheirDisksAreSlow() {
+    var cluster = new Cluster(1, 3, 1);
+    cluster.commit(Cluster.add("first"));
+    for (var voter : cluster.voters()) {
+      voter.disk().skipIdleSyncs();
+      voter.disk().setSyncMillis(1200, 1200);
+    }
+    assertThat(takes(cluster, "second", 200_000)).isTrue();
+    cluster.world.run(30_000);
+    var outcomes = new ArrayList<Outcome>();
+    cluster.depots.getLast().call(node -> node.propose(Cluster.add("third"), outcomes::add));
+    cluster.world.run(60_000);
+    assertThat(outcomes).containsExactly(Outcome.CHANGED);
+  }
+
   private static void sweep(ObjLongConsumer<Cluster> delay) {
     for (long millis : List.of(1, 40, 100, 200, 350, 400, 1000, 3000, 10_000)) {
       for (int seed = 1; seed <= 3; seed++) {
