@@ -41,6 +41,7 @@ class LastingFaultsTest {
   void workNeverStopsWhileEveryNodeSaysThatItServes() {
     assertThat(
             IntStream.range(0, 150)
+                .parallel()
                 .mapToObj(seed -> new Run(seed).verdict())
                 .flatMap(Optional::stream)
                 .findFirst())
@@ -51,6 +52,7 @@ class LastingFaultsTest {
   void norAfterTwoFaultsAndRestartsAndAllIsWellOnceTheyEnd() {
     assertThat(
             IntStream.range(1000, 1040)
+                .parallel()
                 .mapToObj(seed -> new Run(seed).harderVerdict())
                 .flatMap(Optional::stream))
         .isEmpty();
