@@ -264,12 +264,19 @@ final class MovedDeadlines {
   /** Keeps what has moved into the past, and notes what is unclear. It gives what is gone. */
   private Set<Candidate> pair(
       Set<Candidate> had, Set<Candidate> has, Candidates before, Candidates after, Basis basis) {
-    var listed = new HashMap<Candidates, Set<Candidate>>();
-    Function<Candidates, Set<Candidate>> withoutExceptions =
+    // A turn is known by its tick, so a holiday stays one if the hour changes too.
+    Function<Candidate, Object> turn =
+        one ->
+            basis == Basis.TICKS && one.tick() != Candidates.NO_TIME
+                ? List.of(one.name(), one.subject(), one.tick())
+                : one;
+    var listed = new HashMap<Candidates, Set<Object>>();
+    Function<Candidates, Set<Object>> withoutExceptions =
         version ->
             version.waysOf(output).stream()
                 .filter(way -> way.basis() == basis)
                 .flatMap(way -> version.withoutExceptions(way).orElse(List.of()).stream())
+                .map(turn)
                 .collect(Collectors.toSet());
     var pairs =
         new DeadlinePairs(
@@ -278,8 +285,12 @@ final class MovedDeadlines {
             cut::isPast,
             basis == Basis.TICKS,
             (gone, added) ->
-                listed.computeIfAbsent(after, withoutExceptions).containsAll(gone)
-                    && listed.computeIfAbsent(before, withoutExceptions).containsAll(added));
+                listed
+                        .computeIfAbsent(after, withoutExceptions)
+                        .containsAll(gone.stream().map(turn).toList())
+                    && listed
+                        .computeIfAbsent(before, withoutExceptions)
+                        .containsAll(added.stream().map(turn).toList()));
     kept.addAll(pairs.movedIntoThePast());
     unclear.addAll(pairs.unclear());
     return pairs.gone();
