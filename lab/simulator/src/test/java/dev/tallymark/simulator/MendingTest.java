@@ -96,7 +96,6 @@ class MendingTest {
   }
 
   @Test
-  @KnownBug("neither member has the depot's log")
   void aSiteThatWasTakenForNoNewOneIsMendedOnceTheCatalogKnowsItsLog() {
     ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
     real.world.run(10_000);

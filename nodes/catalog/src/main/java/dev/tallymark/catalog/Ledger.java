@@ -29,6 +29,8 @@ final class Ledger {
 
   private long reign;
 
+  private boolean lostEveryCopy;
+
   private final List<String> voters;
 
   Ledger(Fleet genesis) {
@@ -48,6 +50,7 @@ final class Ledger {
     fork.undoneAt.putAll(undoneAt);
     fork.forgottenThrough = forgottenThrough;
     fork.reign = reign;
+    fork.lostEveryCopy = lostEveryCopy;
     return fork;
   }
 
@@ -58,7 +61,7 @@ final class Ledger {
   Outcome apply(Proposal proposal) {
     Outcome outcome = outcomes.get(proposal.id());
     if (outcome == null) {
-      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal);
+      outcome = decide(proposal);
       outcomes.put(proposal.id(), outcome);
       if (outcomes.size() > KEPT) {
         outcomes.pollFirstEntry();
@@ -95,9 +98,28 @@ final class Ledger {
     }
   }
 
+  /**
+   * That loss leaves its gap only with the first change. Until then the catalog is empty, and must
+   * not outrank a disk that comes back.
+   */
+  void noteLossOfEveryCopy() {
+    lostEveryCopy = true;
+  }
+
   /** For a leader that could not ask every node before it went on from this version. */
   void skipVersionsAfter(long version) {
     var _ = change(new Proposal(0, version, new Change.SkipVersions(version)));
+  }
+
+  private Outcome decide(Proposal proposal) {
+    if (lostEveryCopy && fleet.version() == 0 && fork().change(proposal) == Outcome.CHANGED) {
+      salvage(genesis.with(1, genesis.retention()));
+      // The gap changes nothing that a caller has read from the empty catalog.
+      if (proposal.basis() == 0) {
+        return change(proposal);
+      }
+    }
+    return isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal);
   }
 
   /** Whether it, or its caller's second try, may have happened and been undone already. */
@@ -172,6 +194,7 @@ final class Ledger {
             outcomes.entrySet(),
             (entry, o) -> o.fixed(entry.getKey()).octet(entry.getValue().ordinal()))
         .list(undoneAt.entrySet(), (entry, o) -> o.text(entry.getKey()).natural(entry.getValue()))
+        .flag(lostEveryCopy)
         .toBytes();
   }
 
@@ -187,6 +210,8 @@ final class Ledger {
     for (int left = in.index(); left > 0; left--) {
       ledger.undoneAt.put(in.text(), in.natural());
     }
+    // Formats 8 end here.
+    ledger.lostEveryCopy = in.hasMore() && in.flag();
     return ledger;
   }
 }

@@ -19,6 +19,7 @@ final class LedgerMachine implements StateMachine {
   private static final int PROPOSAL = 1;
   private static final int NEW_LEADER = 2;
   private static final int NEW_LEADER_IN_DOUBT = 3;
+  private static final int NEW_LEADER_WITH_NO_COPY = 4;
 
   /** The version that a log reaches with the entry of that index and term. */
   private record Reach(long index, int term, long version) {}
@@ -75,6 +76,10 @@ final class LedgerMachine implements StateMachine {
         begin(in);
         ledger.skipVersionsAfter(after);
       }
+      case NEW_LEADER_WITH_NO_COPY -> {
+        begin(in);
+        ledger.noteLossOfEveryCopy();
+      }
       default -> {}
     }
     committed.accept(ledger.fleet());
@@ -121,14 +126,11 @@ final class LedgerMachine implements StateMachine {
     Out out =
         doubtfulAfter.isPresent()
             ? new Out().octet(NEW_LEADER_IN_DOUBT).natural(doubtfulAfter.getAsLong())
-            : new Out().octet(NEW_LEADER);
+            : new Out()
+                .octet(followsALoss && copy.version() == 0 ? NEW_LEADER_WITH_NO_COPY : NEW_LEADER);
     out.fixed(random.nextLong());
     if (!logReachesCopy()) {
       copy.whole().write(out);
-    } else if (followsALoss && ledger.fleet().version() == 0) {
-      // No copy is left, and yet the loss must leave its gap.
-      Fleet genesis = copy.genesis();
-      Delta.whole(genesis, genesis.with(1, genesis.retention())).write(out);
     }
     return out.toBytes();
   }

@@ -7,6 +7,8 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,35 @@ class EmptyVotersTest {
     cluster.commit(Cluster.add("later"));
 
     assertThat(cluster.newest().membership().gaps()).anyMatch(VersionGap::followsALostLog);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void disksThatComeBackBeforeTheFirstChangeStillWin(int tallies) {
+    Cluster cluster = found(tallies);
+    List<Machine<Catalog>> voters = cluster.voters();
+    List<FakeDisk.Copy> disks = voters.stream().map(voter -> voter.disk().copy()).toList();
+    lose(cluster.all());
+    voters.getLast().disk().grant(Permit.LOSS_ACCEPTED);
+    cluster.world.run(10_000);
+    assertThat(cluster.propose(voters.getFirst(), new Change.RemoveProgram(7)))
+        .isEqualTo(Outcome.ALREADY_SO);
+    cluster.world.run(3_000);
+
+    voters.forEach(voter -> voter.restore(disks.get(voters.indexOf(voter))));
+    voters.forEach(Machine::start);
+    assertThatTheyGoOn(cluster, "later");
+  }
+
+  @Test
+  void aSnapshotKeepsALossThatHasLeftNoGapYet() {
+    Fleet genesis = new Cluster(1, 1, 2).genesis.fleet();
+    var ledger = new Ledger(genesis);
+    ledger.noteLossOfEveryCopy();
+    Ledger restored = Ledger.restore(genesis, ledger.save(genesis));
+
+    assertThat(restored.apply(new Proposal(1, 0, Cluster.add("first")))).isEqualTo(Outcome.CHANGED);
+    assertThat(restored.fleet().membership().gaps()).anyMatch(VersionGap::followsALostLog);
   }
 
   @Test
