@@ -603,6 +603,22 @@ class RestoredSiteTest {
     }
   }
 
+  @Test
+  @KnownBug("Acked")
+  void rolledBackMachinesAcknowledgeNothingWhileEveryTallyNodeIsDown() {
+    FakeDisk.Copy replicas = backUp();
+    FakeDisk.Copy owners = fleet.member("d000-a").disk().copy();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    TALLIES.forEach(tally -> fleet.tally(tally).crash());
+    fleet.member("d000-a").restore(owners);
+    fleet.member("d000-b").restore(replicas);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(60_000);
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
   private FakeDisk.Copy backUp() {
     fleet.scan("kept", "d000", HOUR, "arrive");
     fleet.close(HOUR, "d000");

@@ -80,6 +80,16 @@ class NewSiteTest {
   }
 
   @Test
+  @KnownBug("a second log")
+  void norIfTheCatalogWasRolledBackToBeforeTheyFirstServed() {
+    loseEveryTraceOfTheLog();
+    List.of(rig.a, rig.b).forEach(member -> member.disk().grant(Permit.FOUNDING));
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+  }
+
+  @Test
   void norIfThatSpareIsDown() {
     loseEveryTraceOfTheLog();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,24 @@ class StoreOwnerTest {
     Files.move(store, other.resolve("own"));
     Files.move(host.resolve("own"), store);
     assertFilled(upgradedOn(host));
+  }
+
+  @Test
+  @KnownBug("Expecting code to raise a throwable")
+  void norAnothersIfItHasLostTheRecordOfItsLastRun(@TempDir Path host, @TempDir Path other) {
+    fill(witnessedOn(other));
+
+    assertThatThrownBy(() -> assertFilled(upgradedOn(host))).isInstanceOf(Store.Foreign.class);
+  }
+
+  @Test
+  @KnownBug("Expecting code to raise a throwable")
+  void aTallyNodeRefusesAnothersUpgradedStore() {
+    fill(place());
+    assertFilled(new StoreOwner("ours", "t0", true));
+
+    assertThatThrownBy(() -> assertFilled(new StoreOwner("ours", "t1", true)))
+        .isInstanceOf(Store.Foreign.class);
   }
 
   private static StoreOwner upgradedOn(Path host) {
