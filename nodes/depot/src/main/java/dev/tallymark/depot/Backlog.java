@@ -33,12 +33,13 @@ final class Backlog {
   private long idleSince = Long.MIN_VALUE;
   private long periodEndsAt;
 
-  /** Those that are sending scans of the outage without a break. */
+  /** Those that began with scans of the outage, and have taken no break since. */
   private final WaitingScanners ofTheOutage;
 
   // The greatest delay of a scan in this period, and in the one before.
   private long delay;
   private long earlierDelay;
+  private boolean isSteady;
 
   Backlog(Clock clock, Lead lead) {
     this.clock = clock;
@@ -56,6 +57,7 @@ final class Backlog {
     periodEndsAt = clock.steadyMillis() + PERIOD_MILLIS;
     delay = 0;
     earlierDelay = Long.MAX_VALUE;
+    isSteady = false;
   }
 
   boolean isComing() {
@@ -67,8 +69,9 @@ final class Backlog {
     countIdleTime();
     long promptMillis = Math.min(gapMillis, PROMPT_MILLIS);
     coming.took(oldest, () -> gapMillis);
-    if (oldest <= resumedAt) {
-      ofTheOutage.took(oldest, () -> promptMillis);
+    boolean isPrompt = unanswered > 0 || clock.steadyMillis() <= busyUntil;
+    if (oldest <= resumedAt || (isPrompt && !isSteady && ofTheOutage.areAny())) {
+      ofTheOutage.took(oldest, () -> isPrompt ? gapMillis : promptMillis);
     }
     unanswered++;
     lead.later(
@@ -80,7 +83,7 @@ final class Backlog {
                   idleSince = Math.max(idleSince, clock.steadyMillis());
                   busyUntil = clock.steadyMillis() + promptMillis;
                 }));
-    endIfSteady(lead.now() - oldest);
+    noteDelay(lead.now() - oldest);
   }
 
   boolean holdsEveryClose() {
@@ -104,12 +107,10 @@ final class Backlog {
     }
   }
 
-  private void endIfSteady(long delayOfBatch) {
+  private void noteDelay(long delayOfBatch) {
     long steady = clock.steadyMillis();
     if (steady >= periodEndsAt) {
-      if (coming.limit() >= resumedAt && Math.abs(earlierDelay - delay) < LEAST_CHANGE_MILLIS) {
-        endsAt = steady;
-      }
+      isSteady = Math.abs(earlierDelay - delay) < LEAST_CHANGE_MILLIS;
       earlierDelay = delay;
       delay = 0;
       periodEndsAt = steady + PERIOD_MILLIS;

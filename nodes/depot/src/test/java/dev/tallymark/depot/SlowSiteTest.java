@@ -126,15 +126,39 @@ class SlowSiteTest {
   }
 
   @Test
+  void soIsOneThatEmptiesTwoQueuesInTurn() {
+    Rig rig = settled(0);
+    long out = outage(rig);
+    for (String queue : List.of("P", "Q")) {
+      for (long at = out; at < rig.world.wallMillis(); at += 300) {
+        assertThat(rig.append(rig.a, scan(queue, at))).isEqualTo(Rig.acked(1));
+        rig.world.run(100);
+      }
+    }
+  }
+
+  @Test
+  void aQueueWhoseDelayPeaksIsStillFollowed() {
+    Rig rig = settled(0);
+    long at = outage(rig);
+    for (int step : List.of(290, 50, 130, 110)) {
+      for (long end = rig.world.wallMillis() + 10_000; rig.world.wallMillis() < end; at += step) {
+        assertThat(rig.append(rig.a, scan("P", at))).isEqualTo(Rig.acked(1));
+        rig.world.run(100);
+      }
+    }
+  }
+
+  @Test
   void aTrickleOfLateFactsHoldsNoCloseAfterAnOutage() {
     for (int gap : List.of(50, 700)) {
       Rig rig = settled(0);
       var _ = outage(rig);
-      for (int i = 0; i < 35_000 / gap; i++) {
+      for (int i = 0; i < 105_000 / gap; i++) {
         long late = rig.world.random().nextLong(5000);
         rig.keep(rig.a, scan("P" + i, rig.world.wallMillis() - Rig.ALLOWANCE - late));
         rig.world.run(gap);
-        if (i * gap > 13_000) {
+        if (i * gap > (gap < 500 ? 23_000 : 13_000)) {
           assertThat(lag(rig)).isLessThan(10_000);
         }
       }
