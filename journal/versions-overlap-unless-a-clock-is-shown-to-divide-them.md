@@ -24,11 +24,11 @@ A clock is right only if both versions derive a row from the same fact. The code
 **What was wrong at first.** An independent, model-written test on real processes found two faults in the first build.
 
 - Reading back answered each open parcel twice, if an edit changed both a filter and a count. A version now reads back only if both compute their rows alike.
-- The bridge was a subgoal of the old rules. The planner then moved them to the shards, and whole facts left their depots. Each side now decides its rows first, and only rows meet. Rows of either version that never become answers still leave, also those from before the program's start.
+- The bridge was a subgoal of the old rules. The planner then moved them to the shards, and whole facts left their depots. Each side now decides its rows first, and only rows meet. Rows of either version that never become answers still leave. After an edit, [those from before the program's start](bugs/an-overlap-sent-rows-from-before-the-start.md) do not.
 
 **What that test found, and is still open.** Open rows that both versions give are lost if a table swaps the statuses that count, if the scan is swapped in two edits, if a negation picks another scan, or if the scan is swapped in a rule that shows an aggregate. A count by a field such as `due` gets a row from each version. `SharedFacts` proves only that each *fact* is decided, so these still pass in silence.
 
-**Recursions** are left to the clock, and so can still lose a row whose facts change. That is a precaution. Seed 335 of the simulator, which has large recursions, passed its 120 s on a loaded machine. It takes over 50 s at bd54ba34 too, and we did not measure the share of the bridge.
+**Recursions** are left to the clock, and so can still lose a row whose facts change. That is a precaution. Seed 335 of the simulator, which has large recursions, passed its 120 s on a loaded machine. The overlap is not the cause: `time bin/tallymark simulate --seed 335 --seeds 1` showed 102 s of CPU with it, and 106 s at bd54ba34 (one run each, on five shared cores).
 
 **Expiry.** A division does not store how far back the overlap reads. Each plan takes the facts that are still kept, so an expiry bars no later table.
 

@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Rows that are not yet final when their program is edited, or gets a new table. */
@@ -324,6 +326,61 @@ class RowsOpenAtAChangeTest {
 
     assertThat(offer("workday", threeDaysFrom(2 * DAY + 5 * HOUR)).toString())
         .contains("nothing tells which were moved");
+  }
+
+  @Test
+  void anOverlapSendsNoRowFromBeforeTheStart() {
+    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
+        .contains("parcel-open")
+        .doesNotContain("parcel-before");
+    assertThat(rows()).containsExactly(List.of("parcel-open"));
+  }
+
+  @Test
+  void norDoesItIfTheRowShowsItsDeadline() {
+    assertThat(sentAfterAnEditToPickups("parcel: symbol, due: time", "p, due"))
+        .contains("parcel-open")
+        .doesNotContain("parcel-before");
+    assertThat(rows()).containsExactly(List.of("parcel-open", 5 * DAY));
+  }
+
+  @Test
+  @KnownBug("a row that is no answer stays at its depot")
+  void anOverlapSendsNoRowThatWasFinalBetweenTheStartAndTheEdit() {
+    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
+        .as("a row that is no answer stays at its depot")
+        .doesNotContain("parcel-between");
+  }
+
+  /** The parcels that leave a depot, if the program starts on day 2 and is edited on day 4. */
+  private List<String> sentAfterAnEditToPickups(String columns, String row) {
+    String old =
+        """
+        .decl out(%s) .output out
+        out(%s) :- scan{parcel: p, depot: d, status: "arrive", at: t}, due = t + 36h,
+            !{ scan{parcel: p, depot: d, status: "delivered", at: u}, u <= due }.
+        """
+            .formatted(columns, row);
+    var dues =
+        new TreeMap<>(
+            Map.of("parcel-before", 2 * DAY, "parcel-between", 3 * DAY, "parcel-open", 5 * DAY));
+    dues.forEach((parcel, due) -> scanDueOnDay5(parcel, due - 36 * HOUR, "pickup"));
+    close(2 * DAY);
+    fleet.deploy("p", old, StartPoint.at(2 * DAY));
+    close(4 * DAY);
+    var sent = new StringBuilder();
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.from().startsWith("d") && message.to().startsWith("t")) {
+                sent.append(new String(message.body(), ISO_8859_1));
+              }
+            });
+    edit(old.replace("arrive", "pickup"));
+    close(10 * DAY);
+    return dues.keySet().stream().filter(parcel -> sent.indexOf(parcel) >= 0).toList();
   }
 
   private static List<List<Object>> threeDaysFrom(long first) {

@@ -65,7 +65,9 @@ final class BridgeRules {
     long first = bridge.firstKept() == Time.NEVER ? Time.NEVER : bridge.firstKept() - 1;
     String earlier =
         embedded(
-            StretchGuards.withFacts(next, bridge.output(), upTo(first, bridge.clock())), "earlier");
+            afterTheStart(
+                StretchGuards.withFacts(next, bridge.output(), upTo(first, bridge.clock()))),
+            "earlier");
     if (bridge.clock() < bridge.through()) {
       made.addAll(meeting(decided(within.apply(upTo(bridge.clock(), bridge.through()))), earlier));
     }
@@ -85,6 +87,23 @@ final class BridgeRules {
   void addTo(Map<String, Relation> allRelations, List<Rule> allRules) {
     relations.forEach(allRelations::putIfAbsent);
     allRules.addAll(rules);
+  }
+
+  /** The run's own guards let these rows pass, since a later row of the old rules may join any. */
+  private Program afterTheStart(Program passed) {
+    long start = bridge.next().start();
+    return start == Time.NEVER
+        ? passed
+        : Analyzer.analyzeGuarded(passed)
+            .value()
+            .map(part -> StartGuards.applyToPart(part, start))
+            .orElseThrow(() -> notTogether(output));
+  }
+
+  static Unproved notTogether(String output) {
+    return new Unproved(
+        "rows of `%s` may now rest on other facts, and the two versions cannot be evaluated together"
+            .formatted(output));
   }
 
   private static Stretch upTo(long after, long through) {

@@ -247,11 +247,7 @@ public final class ClockBounds {
             .with(PassedOver.NONE.with(Optional.of(bridge)));
     return Analyzer.analyzeGuarded(StretchGuards.bridged(analysis, output, stretch))
         .value()
-        .orElseThrow(
-            () ->
-                new Unproved(
-                    "rows of `%s` may now rest on other facts, and the two versions cannot be evaluated together"
-                        .formatted(output)));
+        .orElseThrow(() -> BridgeRules.notTogether(output));
   }
 
   /** The greatest value that a column of windows has in a row that is final by a time. */

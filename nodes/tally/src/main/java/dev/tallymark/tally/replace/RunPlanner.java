@@ -272,8 +272,8 @@ final class RunPlanner {
   }
 
   private VersionDivider dividerOf(Deployment program, Revisions revisions) {
-    return new VersionDivider(
-        genesis, tableBounds, revisions, program.requestedStart().firstFact());
+    StartPoint asked = program.requestedStart();
+    return new VersionDivider(genesis, tableBounds, revisions, asked.firstFact(), asked.start());
   }
 
   private static String wayOut(Deployment program) {

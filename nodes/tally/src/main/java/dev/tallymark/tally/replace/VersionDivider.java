@@ -50,19 +50,26 @@ public final class VersionDivider {
   private final TableBounds tableBounds;
   private final Revisions revisions;
   private final long firstFact;
+  private final long programStart;
   private final Map<Text, Result<Analysis>> analyses = new HashMap<>();
   private final Map<Long, List<String>> doubts = new HashMap<>();
 
   /** The program sees no fact before {@code firstFact}. */
   public VersionDivider(Genesis genesis, Revisions revisions, long firstFact) {
-    this(genesis, new TableBounds(genesis), revisions, firstFact);
+    this(genesis, new TableBounds(genesis), revisions, firstFact, Time.NEVER);
   }
 
-  VersionDivider(Genesis genesis, TableBounds tableBounds, Revisions revisions, long firstFact) {
+  VersionDivider(
+      Genesis genesis,
+      TableBounds tableBounds,
+      Revisions revisions,
+      long firstFact,
+      long programStart) {
     this.genesis = genesis;
     this.tableBounds = tableBounds;
     this.revisions = revisions;
     this.firstFact = firstFact;
+    this.programStart = programStart;
   }
 
   /**
@@ -187,12 +194,14 @@ public final class VersionDivider {
             .filter(one -> !old.tables().containsValue(one))
             .map(RunScope::relationOf)
             .collect(Collectors.toSet());
+    // A table must divide a program as it does a question, whatever their starts.
+    long start = old.source().equals(next.source()) ? Time.NEVER : programStart;
     var tables =
         new TableChange(
             changed,
             probeOf(old),
             probeOf(next),
-            new Sequel(next.source(), List.copyOf(next.tables().values())));
+            new Sequel(next.source(), List.copyOf(next.tables().values()), start));
     var found = new ArrayList<String>();
     doubts.put(next.from(), found);
     return ask(
