@@ -51,6 +51,17 @@ class PartialHolidayRetentionTest {
         .containsExactly(List.of("fresh", NOW - HOUR));
   }
 
+  @Test
+  void aStreamThatIsNoLongerClosedKeepsNoAnswerOfAnother() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment seen = retainAFreshScanForAWeek(fleet, "d000", "d001");
+    fleet.world.setWallMillis(REOPENING);
+    List.of("d000", "d001").forEach(depot -> fleet.closeOneStream("scan", REOPENING, depot));
+    fleet.world.run(60_000);
+
+    assertThat(fleet.answers("t0", seen)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aCloseAheadOfWhichTheCatalogNeverHearsExpiresNothing(int depots) {
