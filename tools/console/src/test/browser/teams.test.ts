@@ -135,6 +135,42 @@ describe.runIf(ann)("several people and tabs, on a fleet with faults", () => {
     },
   );
 
+  test("and so is one that undo brings back", async () => {
+    await watchNew("undone", "?readers=finance");
+    await click("link", "Open a copy");
+    await editor().getByText("// undone").waitFor();
+    await page.getByLabel("Examples").selectOption("1");
+    await editor().getByText("// undone").waitFor({ state: "detached" });
+    await editor().press("ControlOrMeta+z");
+    await editor().getByText("// undone").waitFor();
+    await click("button", "Deploy…");
+    await page.getByLabel("Name").fill("undone_copy");
+    await click("button", "Deploy");
+    await see("2 answers");
+    expect(await readersOf("undone_copy")).toEqual(["finance"]);
+  });
+
+  test("a copy of a program that works at the depots is asked and deployed there", async () => {
+    await watchNew("local", "?local_work=depots");
+    await click("link", "Open a copy");
+    await editor().getByText("// local").waitFor();
+    await click("tab", "Ask");
+    const [asked] = await Promise.all([
+      page.waitForRequest(/\/v1\/ask/),
+      page.getByRole("button", { name: "Run on real facts" }).click(),
+    ]);
+    await click("button", "Deploy…");
+    await page.getByLabel("Name").fill("local_copy");
+    const [deployed] = await Promise.all([
+      page.waitForRequest((request) => request.method() === "PUT"),
+      click("button", "Deploy"),
+    ]);
+    await page.getByRole("heading", { name: "local_copy", exact: true }).waitFor();
+    expect(
+      [asked, deployed].map((one) => new URL(one.url()).searchParams.get("local_work")),
+    ).toEqual(["depots", "depots"]);
+  });
+
   test("an author who has lost a grant is told so, and can delete the program", async () => {
     await watchNew("held", "", ".decl r(p: symbol) .output r r(p) :- customs{parcel: p}.");
     await call("PUT", `${tally}/grants/customs`, '{"groups": ["audit"]}');

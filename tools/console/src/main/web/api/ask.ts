@@ -34,7 +34,7 @@ type Line = Partial<Answer> & {
 /** Runs a program once over history. Only the node's last line makes the answers complete. */
 export async function ask(
   source: string,
-  { start, through }: { start?: number; through: string },
+  { start, through, atDepots }: { start?: number; through: string; atDepots: boolean },
   signal: AbortSignal,
   show: (asked: Asked) => void,
 ) {
@@ -44,6 +44,7 @@ export async function ask(
   try {
     const query =
       (start === undefined ? "" : `&start=${start}`) +
+      (atDepots ? "&local_work=depots" : "") +
       (through && `&through=${encodeURIComponent(through)}`);
     const init = { method: "POST", body: source, signal };
     const response = await request(`ask?progress=true${query}`, init);

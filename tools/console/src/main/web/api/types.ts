@@ -186,6 +186,7 @@ export type Estimate = {
 export type ProgramDetail = {
   source: string;
   readers: string[] | null;
+  local_work: Estimate["local_work"];
   etag?: string;
   stopped_twins: { shard: number; node: string; reason: string }[];
   meters: {

@@ -31,8 +31,13 @@ async function startOf(span: number, through: string, schema: Schema): Promise<n
   return closes.length > 0 ? Math.max(...closes) - span : undefined;
 }
 
-export function AskPanel(props: { source: string; schema: Schema; ready: boolean }) {
-  const { source, schema, ready } = props;
+export function AskPanel(props: {
+  source: string;
+  atDepots: boolean;
+  schema: Schema;
+  ready: boolean;
+}) {
+  const { source, atDepots, schema, ready } = props;
   const [span, setSpan] = useRemembered<number>("ask.span", schema.clock === "wall" ? HOUR : 0);
   const [asked, setAsked] = useRemembered<(Asked & { source: string }) | undefined>(
     "ask.outcome",
@@ -49,7 +54,7 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
     try {
       const end = timeParameter(through);
       const times = { start: await startOf(span, end, schema), through: end };
-      await ask(source, times, own.signal, show);
+      await ask(source, { ...times, atDepots }, own.signal, show);
     } catch (error) {
       show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
     }

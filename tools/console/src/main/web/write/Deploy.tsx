@@ -16,6 +16,7 @@ import { COORDINATION } from "./verdicts";
 export function Deploy({
   original,
   readers: inherited,
+  atDepots,
   source,
   analysis,
   schema,
@@ -24,6 +25,7 @@ export function Deploy({
 }: {
   original?: Original;
   readers: string[] | null;
+  atDepots: boolean;
   source: string;
   analysis: Accepted;
   schema: Schema;
@@ -35,6 +37,7 @@ export function Deploy({
   const [typedReaders, setReaders] = useState<string>();
   const readers =
     typedReaders === undefined ? inherited : typedReaders.trim() ? parseGroups(typedReaders) : null;
+  const [staysLocal, setStaysLocal] = useState(atDepots);
   const [options, setOptions] = useState<Options>({});
   const programs = usePrograms();
   const running = programs.data?.find((one) => one.name === name);
@@ -57,6 +60,9 @@ export function Deploy({
     }).filter(([, value]) => value),
   );
   if (readers && !running) query.set("readers", readers.join(","));
+  // The original's own replacement keeps its place without being told.
+  const offersLocal = atDepots && !(running && name === original?.name);
+  if (offersLocal && staysLocal) query.set("local_work", "depots");
   const [, go] = useLocation();
   const deploy = useMutation({
     mutationFn: async () => {
@@ -146,6 +152,16 @@ export function Deploy({
           <small>
             The groups that may read it besides you and admins, with commas between them.
           </small>
+        </label>
+      )}
+      {offersLocal && (
+        <label className="choice">
+          <input
+            type="checkbox"
+            checked={staysLocal}
+            onChange={(event) => setStaysLocal(event.target.checked)}
+          />
+          Work at the depots, as the original does (<code>local_work=depots</code>)
         </label>
       )}
       <DeployOptions advice={deploy.error?.message ?? ""} options={options} onChange={setOptions} />

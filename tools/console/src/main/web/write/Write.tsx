@@ -28,7 +28,7 @@ export default function Write({ from }: { from?: string }) {
 function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const examples = useMemo(() => examplesFor(schema), [schema]);
   const { drafts, open: draft, aside } = useDrafts(useMe().data!.name, examples[0]?.source ?? "");
-  const { source, original } = draft;
+  const { source, original, atDepots = false } = draft;
   const [tab, setTab] = useState<(typeof TABS)[number]>("Plan");
   const [deploying, setDeploying] = useState(false);
   const [trouble, setTrouble] = useState("");
@@ -48,7 +48,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
     drafts.open(next);
     editor.current!.replace(next.source);
   }
-  function open(text: string, copied?: Pick<Draft, "original" | "readers">) {
+  function open(text: string, copied?: Omit<Draft, "source" | "pristine">) {
     const asInEditor = text.replace(/\r\n?/g, "\n");
     show({ source: asInEditor, pristine: asInEditor, ...copied });
   }
@@ -60,6 +60,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
         open(program.source, {
           original: { name: from, source: program.source },
           readers: program.readers,
+          atDepots: program.local_work === "depots",
         });
         go("/write", { replace: true });
       },
@@ -145,7 +146,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
           <ModulesPanel draft={source} onOpen={open} />
         </div>
         <div className="pane" hidden={tab !== "Ask"}>
-          <AskPanel source={source} schema={schema} ready={!!ready} />
+          <AskPanel source={source} atDepots={atDepots} schema={schema} ready={!!ready} />
         </div>
         <div className="pane" hidden={tab !== "Trial"}>
           {shown ? (
@@ -159,6 +160,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
         <Deploy
           original={original}
           readers={draft.readers ?? null}
+          atDepots={atDepots}
           onDeployed={(name, readers) =>
             drafts.change({
               pristine: source,

@@ -11,6 +11,8 @@ export type Draft = {
   original?: Original;
   /** Those of the program that it came from, if that was restricted. */
   readers?: string[] | null;
+  /** Whether the program that it came from did each depot's own work at that depot. */
+  atDepots?: boolean;
 };
 
 /**
@@ -19,6 +21,8 @@ export type Draft = {
  */
 class Drafts {
   private readonly listeners = new Set<() => void>();
+  /** By their text, all drafts that another has displaced. They last as long as undo does. */
+  private readonly displaced = new Map<string, Draft>();
   private state: { open: Draft; aside: Draft[] };
 
   constructor(
@@ -38,6 +42,8 @@ class Drafts {
 
   /** The draft that was open stays on the shelf. */
   open(draft: Draft): void {
+    const { open } = this.state;
+    this.displaced.set(open.source, open).delete(draft.source);
     this.save(draft, this.shelf());
   }
 
@@ -46,9 +52,10 @@ class Drafts {
     this.save({ ...open, ...news }, this.shelfWithout(open));
   }
 
-  /** Undo can bring back a draft that was set aside. */
+  /** Undo can bring back a draft that was displaced, with or without work in it. */
   typed(source: string): void {
-    const back = this.state.aside.find((one) => one.source === source);
+    const back =
+      this.displaced.get(source) ?? this.state.aside.find((one) => one.source === source);
     if (back) this.open(back);
     else this.change({ source });
   }
