@@ -209,6 +209,50 @@ class MendingTest {
     assertThat(parcels).doesNotHaveDuplicates().hasSize((int) (SCANS - lost));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSearchBeyondAHoleGoesOnOnceTheSiteServes(boolean powerCut) {
+    fleet.settle();
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).crash());
+    scanAll();
+    long hole = fleet.member("d000-a").node().log().length();
+    fleet.scan("in the hole", "d000", 11 * HOUR, "arrive");
+    var beyond = new ArrayList<Object>();
+    for (int parcel = 0; parcel < 100_000; parcel++) {
+      beyond.add("q" + parcel);
+      fleet.scan("q" + parcel, "d000", 11 * HOUR + parcel, "arrive");
+    }
+    byte[] first = Space.LOG.key().octet(2).fixed(hole).toBytes();
+    condemn("d000-a", HEAD.or(key -> Arrays.compareUnsigned(key, first) >= 0));
+    condemn("d000-b", entry(hole));
+    site("d000").forEach(this::consentAt);
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
+    fleet.world.run(10_000);
+    site("d000").forEach(node -> fleet.member(node).start());
+    var replica = fleet.member("d000-b");
+    for (int millis = 0; !(replica.node().health() instanceof Health.Serving); millis++) {
+      assertThat(millis).as("the wait for the site").isLessThan(60_000);
+      fleet.world.run(1);
+    }
+    var warning = replica.node().warning();
+    if (powerCut) {
+      replica.powerCut();
+      replica.start();
+    }
+    fleet.world.run(30_000);
+
+    var found = new ArrayList<Object>();
+    new Log(FakeDisk.viewOf(replica.disk().copy()), new Streams(ScriptedFleet.SCHEMA))
+        .setAside()
+        .forEachStranded(
+            facts -> facts.rows().forEach(row -> found.add(Values.decode(row).getFirst())));
+    assertThat(found.size()).as("facts beyond the hole").isEqualTo(beyond.size());
+    assertThat(found).isEqualTo(beyond);
+    assertThat(warning).get().asString().contains("still searching");
+    assertThat(replica.node().warning()).get().asString().contains("has set aside");
+    assertThat(replica.disk().items()).doesNotContainKey(consent().key());
+  }
+
   @Test
   void consentHoldsOnlyOnce() {
     scanAll();

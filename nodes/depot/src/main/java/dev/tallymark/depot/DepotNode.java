@@ -248,6 +248,9 @@ public final class DepotNode implements Depot {
           "its log has another revision %d of the schema than the catalog, so it sends nothing that was added from there on"
               .formatted(genesis.schemas().disputed().getAsInt()));
     }
+    if (site != null && site.member.unfinishedSearch().isPresent()) {
+      return site.member.unfinishedSearch();
+    }
     return log.setAside()
         .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
         .or(() -> site == null ? Optional.empty() : site.member.warning());

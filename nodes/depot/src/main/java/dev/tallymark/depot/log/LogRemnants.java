@@ -64,22 +64,28 @@ public final class LogRemnants {
 
   /**
    * Sets aside the facts of some entries from a position on, whether or not they fit together.
+   * Those that the log has are passed over.
    *
    * @return where to go on, if there may be more
    */
-  public OptionalLong strand(long from, SetAsideFacts aside) {
+  public OptionalLong strand(long from, Log log) {
     var found = new ArrayList<Stored>();
+    boolean foundAny = false;
     long at = from;
     for (long weight = 0; weight < CHUNK_WEIGHT && at < from + STRANDED_ENTRIES; at++) {
       for (DamagedStore store : stores) {
         for (byte[] bytes : store.readable(Log.key(at))) {
-          found.add(Stored.decode(at, bytes));
+          Stored stored = Stored.decode(at, bytes);
+          if (!log.passesThrough(new Point(at + 1, stored.digest()))) {
+            found.add(stored);
+          }
+          foundAny = true;
           weight += bytes.length;
         }
       }
     }
-    aside.strand(found);
-    return found.isEmpty() && at >= greatestLength() ? OptionalLong.empty() : OptionalLong.of(at);
+    log.setAside().strand(found);
+    return !foundAny && at >= greatestLength() ? OptionalLong.empty() : OptionalLong.of(at);
   }
 
   /** The log was at least so long. */

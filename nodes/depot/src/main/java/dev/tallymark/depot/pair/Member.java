@@ -161,6 +161,10 @@ public final class Member {
     self.fitness.heardTally(node);
   }
 
+  public Optional<String> unfinishedSearch() {
+    return mending.warning();
+  }
+
   public Optional<String> warning() {
     if (self.fitness.isCutOff()) {
       return Optional.of("it reaches no tally node, so answers that need this depot wait");

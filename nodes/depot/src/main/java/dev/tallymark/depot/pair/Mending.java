@@ -8,6 +8,7 @@ import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Space;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +25,19 @@ import java.util.Set;
  *
  * <p>If the damage hides where the log ended, or leaves a hole, it goes on only with the operator's
  * consent, and then takes entries until no node of the site has another. The facts beyond a hole
- * are set aside, to be salvaged.
+ * are set aside, to be salvaged. That search goes on to its end, even if the site serves sooner.
  *
  * <p>A member with a whole log never answers, so that its partner is refilled in the usual way.
  */
 final class Mending {
   /** Present while the operator consents to a log whose end is not known. */
   static final byte[] CONSENT = Space.PAIR.key().octet(2).toBytes();
+
+  /** The value of a consent that has been used, and of which only the search is left. */
+  private static final byte[] USED = {1};
+
+  /** A node that serves pauses so many times as long as a step of the search took. */
+  private static final int SEARCH_PAUSE_FACTOR = 2;
 
   private final Self self;
   private final Peers peers;
@@ -48,6 +55,11 @@ final class Mending {
 
   private boolean hasConsent;
 
+  /** Whether it has a whole log again, and must search on by itself. */
+  private boolean owesSearch;
+
+  private boolean searchesOn;
+
   /** From where it has yet to look for facts beyond a hole. */
   private OptionalLong unsearched = OptionalLong.of(0);
 
@@ -58,11 +70,25 @@ final class Mending {
     this.self = self;
     this.peers = peers;
     this.beforeChange = beforeChange;
-    hasConsent = self.host.disk().get(CONSENT) != null;
+    byte[] consent = self.host.disk().get(CONSENT);
+    owesSearch = Arrays.equals(consent, USED);
+    hasConsent = consent != null && !owesSearch;
+  }
+
+  /** Present while its damaged stores may have facts that are nowhere else. */
+  Optional<String> warning() {
+    return owesSearch || (hasConsent && self.isMember() && unsearched.isPresent())
+        ? Optional.of(
+            "it is still searching its damaged stores, so a backup or a salvage may lack facts; keep the damaged-TIME directories")
+        : Optional.empty();
   }
 
   /** {@code lost} says that the owner has found no whole log in the pair. */
   void tick(boolean lost) {
+    if (owesSearch && !searchesOn) {
+      searchesOn = true;
+      searchOn();
+    }
     if (isNeeded() && (!damagedStores().isEmpty() || (lost && peers.includeSpares()))) {
       want(self.partner(), true);
     }
@@ -119,9 +145,30 @@ final class Mending {
 
       if (hasConsent) {
         hasConsent = false;
-        self.host.disk().write(new Batch().delete(CONSENT));
+        owesSearch = unsearched.isPresent();
+        self.host
+            .disk()
+            .write(owesSearch ? new Batch().put(CONSENT, USED) : new Batch().delete(CONSENT));
       }
     }
+  }
+
+  /** The log may have grown past the hole by now, so its end does not say where to begin. */
+  private void searchOn() {
+    if (unsearched.isEmpty()) {
+      owesSearch = false;
+      self.host.disk().write(new Batch().delete(CONSENT));
+      self.host.disk().sync(() -> {});
+      return;
+    }
+    long began = self.host.clock().steadyMillis();
+    searchFrom(self.log.start());
+    long pause = 1 + SEARCH_PAUSE_FACTOR * (self.host.clock().steadyMillis() - began);
+    self.host.disk().sync(() -> self.host.clock().after(pause, this::searchOn));
+  }
+
+  private void searchFrom(long earliest) {
+    unsearched = remnants().strand(Math.max(unsearched.orElseThrow(), earliest), self.log);
   }
 
   /** Returns whether anything has changed. */
@@ -144,8 +191,7 @@ final class Mending {
       return false;
     }
     if (unsearched.isPresent()) {
-      long next = Math.max(unsearched.getAsLong(), reached().position());
-      unsearched = remnants().strand(next, self.log.setAside());
+      searchFrom(reached().position());
       self.host.disk().sync(() -> {});
       return true;
     }
