@@ -300,4 +300,6 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The manual is grouped by reader, and states each thing once](the-manual-is-grouped-by-reader.md)
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
 - [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
+- [Checks that changed with the fixes of formats 9](checks-that-changed-with-formats-9.md)
+- [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)
 - [What the fixes of formats 8 cost](what-the-fixes-of-formats-8-cost.md)

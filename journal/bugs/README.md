@@ -297,3 +297,25 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A recursion was taken for a report on windows](a-recursion-was-taken-for-a-report-on-windows.md)
 - [A seed's replay depended on the collector](a-seed-depended-on-the-collector.md)
 - [What the fixes of formats 8 left open](what-the-fixes-of-formats-8-left-open.md)
+- [A copy in the console lost its readers and its place of work](a-copy-in-the-console-lost-its-guards.md)
+- [A restore from damaged stores stopped searching once the site served](a-restore-from-damaged-stores-stopped-searching.md)
+- [A version left its old lane too soon](a-version-left-its-old-lane-too-soon.md)
+- [A voter that could not rejoin looked healthy](a-voter-that-could-not-rejoin-looked-healthy.md)
+- [An owner that was cut from its twins kept its place](an-owner-cut-from-its-twins-kept-its-place.md)
+- [D27, D29: retention inferred what time it was](d29-retention-inferred-what-time-it-was.md)
+- [M13 again: refused rules used up guesses](m13-refused-rules-used-up-guesses.md)
+- [M15: a kept late fact was refused when it was sent again](m15-a-kept-late-fact-was-refused-when-sent-again.md)
+- [M15: `status` hid facts that were set aside](m15-status-hid-facts-that-were-set-aside.md)
+- [The judge of late facts was too mild, and had a false alarm](m17-the-judge-of-late-facts.md)
+- [N33: subscribers that had stopped reading ended a tally node](n33-subscribers-that-stopped-reading-ended-a-node.md)
+- [N38: a table suspended sound readers, and a suspended reader barred tables](n38-a-table-suspended-sound-readers.md)
+- [N42: a suspended program could not be mended](n42-a-suspended-program-could-not-be-mended.md)
+- [N44: stops that needed an operator](n44-stops-that-needed-an-operator.md)
+- [Slow voters stopped a failover](slow-voters-stopped-a-failover.md)
+- [The Kafka source stopped for records that it had read](the-kafka-source-stopped-for-records-that-it-had-read.md)
+- [W32 to W34: rows that were open at a change](w32-w34-rows-that-were-open-at-a-change.md)
+- [W37 and W38: guesses became plain rules](w37-w38-guesses-became-plain-rules.md)
+- [W42 again: `why` denied rows that span an earlier table](w42-why-denied-rows-that-span-an-earlier-table.md)
+- [What the fixes of formats 9 left open](what-the-fixes-of-formats-9-left-open.md)
+- [X14 again: `why` sent a joined column of every fact](x14-why-sent-a-joined-column-of-every-fact.md)
+- [X18 again: a median passed the `offsite` limit](x18-a-median-passed-the-offsite-limit.md)

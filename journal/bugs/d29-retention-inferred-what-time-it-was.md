@@ -18,8 +18,10 @@ A depot that decides alone never counts past the time of day, so nothing of it e
 | Believe a lone close that is near the time of day (built) | D27's own script broke again: it closes last year's history through today |
 | Mark the close in the log (reasoned) | Tally nodes would still need a report, and with that the mark only hastens expiry after a failover |
 
+An independent, model-written test found that one stream which was no longer closed then kept the answers of every program. With several depots, progress now counts up to the time of day with no report (`RetentionTime.ofAnswers`).
+
 **What is left.** Where the only depot holds an old history, a wrong close that is at most 180 days past its last fact looks like a quiet spell, and ages that history. If most depots are given the same wrong close, it looks like played traffic.
 
-**Cost.** The only depot now reports its closes too, and all do where only answers expire: one change of the catalog for each depot in each sixteenth of the shorter retention. Under a manual clock, answers now wait for most depots, as facts do. After a failover, future traffic ages again from the next close.
+**Cost.** The only depot now reports its closes too, and all do where only answers expire: one change of the catalog for each depot in each sixteenth of the shorter retention. After a failover, future traffic ages again from the next close.
 
 **Tests.** `PartialHolidayRetentionTest`, and `WrongTimeTest.norInAFleetOfOneDepot`.

@@ -1,8 +1,8 @@
 # What the fixes of formats 8 left open
 
-**Found by** independent, model-written attempts to break those fixes on real processes. Each repeated, and held without its trigger. The causes were only read. **All are open.**
+**Found by** independent, model-written attempts to break those fixes on real processes. Each repeated, and held without its trigger. The causes were only read. Formats 9 fix them, and the marks on their tests are gone.
 
-| how it shows | cause | test that is expected to fail |
+| how it shows | cause | test that showed it |
 | --- | --- | --- |
 | A holiday expires a lone depot's fresh facts | One fact dated after it makes `hasGoneOn` true | `PartialHolidayRetentionTest` |
 | It expires fresh answers if only some streams are closed ahead | `SiteStatus.timeAt` takes the least close of all streams | the same |

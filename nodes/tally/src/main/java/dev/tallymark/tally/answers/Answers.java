@@ -296,7 +296,9 @@ public final class Answers {
         byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
     OptionalLong kept = keptMillis();
     long time =
-        Math.min(progress, RetentionTime.of(fleet, clerk.isOnWallClock(), clerk.latestTimeOfDay()));
+        Math.min(
+            progress,
+            RetentionTime.ofAnswers(fleet, clerk.isOnWallClock(), clerk.latestTimeOfDay()));
     return kept.isEmpty() || time <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
         ? here
         : Math.max(here, time - kept.getAsLong());
@@ -304,7 +306,7 @@ public final class Answers {
 
   /** No answer ages beyond this time, whatever its program's progress. */
   long retentionTime() {
-    return RetentionTime.of(fleet, clerk.isOnWallClock(), clerk.earliestTimeOfDay());
+    return RetentionTime.ofAnswers(fleet, clerk.isOnWallClock(), clerk.earliestTimeOfDay());
   }
 
   public long count(Deployment program) {

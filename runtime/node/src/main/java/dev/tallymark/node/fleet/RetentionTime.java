@@ -34,6 +34,15 @@ public final class RetentionTime {
     };
   }
 
+  /**
+   * How far a program's progress ages its answers. Progress takes the closes of every depot, so
+   * where there are several it needs no report up to the time of day.
+   */
+  public static long ofAnswers(Fleet fleet, boolean onWallClock, long timeOfDay) {
+    long reported = of(fleet, onWallClock, timeOfDay);
+    return voters(fleet).size() > 1 ? Math.max(reported, timeOfDay) : reported;
+  }
+
   /** Whether {@link SiteCloses#latestFact} counts. */
   public static boolean isDecidedByOne(Fleet fleet) {
     return voters(fleet).size() == 1;
