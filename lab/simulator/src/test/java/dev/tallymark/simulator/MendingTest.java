@@ -218,18 +218,23 @@ class MendingTest {
     long hole = fleet.member("d000-a").node().log().length();
     fleet.scan("in the hole", "d000", 11 * HOUR, "arrive");
     var beyond = new ArrayList<Object>();
-    for (int parcel = 0; parcel < 100_000; parcel++) {
+    for (int parcel = 0; parcel < 3_000; parcel++) {
       beyond.add("q" + parcel);
       fleet.scan("q" + parcel, "d000", 11 * HOUR + parcel, "arrive");
     }
     byte[] first = Space.LOG.key().octet(2).fixed(hole).toBytes();
     condemn("d000-a", HEAD.or(key -> Arrays.compareUnsigned(key, first) >= 0));
     condemn("d000-b", entry(hole));
-    site("d000").forEach(this::consentAt);
+    consentAt("d000-a");
     List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
     fleet.world.run(10_000);
     site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(30_000);
+    // The worst end of the race: the replica has the owner's log, and has searched nothing.
     var replica = fleet.member("d000-b");
+    replica.crash();
+    consentAt("d000-b");
+    replica.start();
     for (int millis = 0; !(replica.node().health() instanceof Health.Serving); millis++) {
       assertThat(millis).as("the wait for the site").isLessThan(60_000);
       fleet.world.run(1);
