@@ -319,4 +319,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [What the fixes of formats 9 left open](what-the-fixes-of-formats-9-left-open.md)
 - [X14 again: `why` sent a joined column of every fact](x14-why-sent-a-joined-column-of-every-fact.md)
 - [X18 again: a median passed the `offsite` limit](x18-a-median-passed-the-offsite-limit.md)
-- [](an-overlap-sent-rows-from-before-the-start.md)
+- [An overlap sent rows from before the program's start](an-overlap-sent-rows-from-before-the-start.md)
