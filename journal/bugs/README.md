@@ -320,3 +320,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X14 again: `why` sent a joined column of every fact](x14-why-sent-a-joined-column-of-every-fact.md)
 - [X18 again: a median passed the `offsite` limit](x18-a-median-passed-the-offsite-limit.md)
 - [An overlap sent rows from before the program's start](an-overlap-sent-rows-from-before-the-start.md)
+- [A busy machine looked like a hung seed](m17-a-busy-machine-looked-like-a-hung-seed.md)

@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -78,7 +79,7 @@ public final class Campaign {
     var run = new FutureTask<>(() -> Simulation.run(seed, depots, _ -> {}));
     Thread thread = Thread.ofPlatform().name("seed-" + seed).daemon().start(run);
     try {
-      return run.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      return await(run, thread, limit);
     } catch (TimeoutException _) {
       StackTraceElement[] stack = thread.getStackTrace();
       var overdue =
@@ -89,6 +90,23 @@ public final class Campaign {
       return Simulation.givenUp(seed, depots, overdue);
     } finally {
       run.cancel(true);
+    }
+  }
+
+  /** The limit is on the thread's own time, so that a busy machine does not look like a hang. */
+  private static Report await(Future<Report> run, Thread thread, Duration limit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long usedNanos = 0;
+    while (true) {
+      try {
+        return run.get(limit.toNanos() - usedNanos, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException overdue) {
+        long before = usedNanos;
+        usedNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+        if (usedNanos <= before || usedNanos >= limit.toNanos()) {
+          throw overdue;
+        }
+      }
     }
   }
 
