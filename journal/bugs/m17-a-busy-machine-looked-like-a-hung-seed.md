@@ -6,4 +6,5 @@
 
 **Cause.** The limit went by the wall clock, so it counted the time for which the seed waited for a core.
 
-**Fix.** The limit is still 120 s, but of the seed's own thread. A thread that uses no time at all between two looks fails too. On an idle machine the verdicts are the same, but a seed that is blocked is reported up to two minutes later.
+**Fix.** The limit is still 120 s, but of the seed's own thread. A thread that uses no time at all between two looks fails too, and so does any after about ten minutes.
+A second, model-written reading asked for that cap. It found the check milder in one way: a seed that blocks for some minutes, and then ends, now passes.

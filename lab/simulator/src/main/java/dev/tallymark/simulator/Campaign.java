@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 /** Many seeds, each on one thread, summed up. */
 public final class Campaign {
   private static final int FAILURES_KEPT = 1_000;
+  private static final int MOST_SLOWDOWN = 5;
 
   // A seed usually takes 0.15 s, and one of 1,000 depots a minute.
   private static final Duration TIME_A_SEED = Duration.ofMinutes(2);
@@ -97,13 +98,14 @@ public final class Campaign {
   private static Report await(Future<Report> run, Thread thread, Duration limit)
       throws InterruptedException, ExecutionException, TimeoutException {
     long usedNanos = 0;
+    long deadline = System.nanoTime() + MOST_SLOWDOWN * limit.toNanos();
     while (true) {
       try {
         return run.get(limit.toNanos() - usedNanos, TimeUnit.NANOSECONDS);
       } catch (TimeoutException overdue) {
         long before = usedNanos;
         usedNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-        if (usedNanos <= before || usedNanos >= limit.toNanos()) {
+        if (usedNanos <= before || usedNanos >= limit.toNanos() || System.nanoTime() > deadline) {
           throw overdue;
         }
       }
