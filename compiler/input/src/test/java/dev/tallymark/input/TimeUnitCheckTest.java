@@ -28,10 +28,9 @@ class TimeUnitCheckTest {
   }
 
   @Test
-  void noOtherClockVouchesForIt() {
-    assertThat(verdict(4_294_967_295L, SECONDS)).contains("line 2", "--time-unit");
-    assertThat(verdict(LongStream.range(0, 30).map(day -> day * DAY).toArray()))
-        .contains("--time-unit ms");
+  void aManualClockMayPassThroughSuchNumbers() {
+    assertThat(verdict(LongStream.range(0, 60).map(i -> 1001 * i).toArray())).isEmpty();
+    assertThat(verdict(LongStream.range(0, 30).map(day -> day * DAY).toArray())).isEmpty();
     assertThat(verdict(15 * DAY)).contains("seconds");
   }
 
@@ -55,10 +54,12 @@ class TimeUnitCheckTest {
 
   private static String verdict(long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
+    var check = TimeUnitCheck.ofStream(false);
+    for (int i = 0; i < times.length; i++) {
+      check.see(new Row(i + 1, new Object[] {times[i]}), fields, 0);
+    }
     try {
-      for (int i = 0; i < times.length; i++) {
-        TimeUnitCheck.requireMilliseconds(new Row(i + 1, new Object[] {times[i]}), fields);
-      }
+      check.require();
       return "";
     } catch (BadInput e) {
       return String.valueOf(e.getMessage());

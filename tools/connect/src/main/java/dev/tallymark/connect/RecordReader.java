@@ -8,8 +8,8 @@ import dev.tallymark.input.Field;
 import dev.tallymark.input.Fields;
 import dev.tallymark.input.IsoTime;
 import dev.tallymark.input.JsonRecord;
+import dev.tallymark.input.RecordTimeCheck;
 import dev.tallymark.input.Row;
-import dev.tallymark.input.TimeUnitCheck;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -52,6 +52,7 @@ final class RecordReader {
   private final int owner;
   private final int clock;
   private final Optional<TimeUnit> unit;
+  private final RecordTimeCheck times;
 
   // These two are of the batch that is being read.
   private boolean askedForColumns;
@@ -67,6 +68,7 @@ final class RecordReader {
       List<String> ignored,
       Optional<TimeUnit> unit) {
     this.unit = unit;
+    times = new RecordTimeCheck(followsTimeOfDay(schema), schema.path("greatest_close").asLong(0));
     this.depot = depot;
     this.stream = stream;
     depotName = schema.path("depot").asString();
@@ -101,7 +103,7 @@ final class RecordReader {
         return new Bad("It is another depot's fact, and this is " + depotName + ".");
       }
       if (unit.isEmpty()) {
-        TimeUnitCheck.requireMilliseconds(row, fields);
+        times.require(row, fields, clock);
       }
       if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
         return new Bad("Its clock is more than 2^53 ms from 1970.");
@@ -124,7 +126,7 @@ final class RecordReader {
     }
     boolean isSure =
         unit.equals(Optional.of(TimeUnit.MILLISECONDS)) || IsoTime.parse(text).isPresent();
-    if (!isSure && TimeUnitCheck.isDateInAnotherUnit(time.getAsLong())) {
+    if (!isSure && !times.passes(time.getAsLong())) {
       return new Bad(
           "The mark looks like a date in another unit than milliseconds. Write it as in 2027-01-04T09:30:00Z, or give --time-unit ms if it is right.");
     }

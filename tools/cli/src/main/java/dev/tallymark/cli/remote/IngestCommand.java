@@ -137,7 +137,7 @@ public final class IngestCommand extends RemoteCommand {
               + ".");
     }
     receipt = new Receipt(Optional.ofNullable(lateFile));
-    StreamFiles reader = streams.reader(stream, reading);
+    StreamFiles reader = streams.reader(stream, reading, false);
     checkFiles(fleet, reader);
     var sender = new FactSender(fleet, receipt, latePolicy());
     boolean complete = false;
@@ -197,7 +197,7 @@ public final class IngestCommand extends RemoteCommand {
               options.work(),
               streams.known(),
               reading,
-              name -> streams.reader(name, reading),
+              name -> streams.reader(name, reading, true),
               SortedHistory.Limits.USUAL);
       var load = new HistoryLoad(options, fleet, receipt, latePolicy(), this::note);
       String outcome = load.run(sorted);

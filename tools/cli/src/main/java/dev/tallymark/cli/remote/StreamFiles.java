@@ -42,12 +42,18 @@ final class StreamFiles {
   private final Fields fields;
   private final int owner;
   private final int clock;
+  private final TimeUnitCheck units;
 
   /**
    * {@code columns} are as {@code GET /v1/schema} lists them. Rows may name only {@code depots}.
    */
   StreamFiles(
-      String stream, JsonNode columns, Fields.Newest newest, Options options, Set<String> depots) {
+      String stream,
+      JsonNode columns,
+      Fields.Newest newest,
+      Options options,
+      Set<String> depots,
+      boolean realTime) {
     this.options = options;
     this.depots = depots;
     List<Field> known = Field.listOf(columns);
@@ -66,6 +72,7 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
+    units = TimeUnitCheck.ofStream(realTime);
   }
 
   /** Unlike a pipe. */
@@ -73,15 +80,24 @@ final class StreamFiles {
     return !file.equals("-") && Files.isRegularFile(Path.of(file));
   }
 
-  /** Gives each row to the sink, or throws a {@link Failure}. */
+  /**
+   * Gives each row to the sink, or throws a {@link Failure}. A file's unit of time is judged at its
+   * end. A pipe may have no end, so each of its rows is judged with those before it.
+   */
   void read(String file, Sink sink) throws InterruptedException {
+    boolean isPipe = !canBeReadTwice(file);
     TimeUnit unit = options.timeUnit.orElse(TimeUnit.MILLISECONDS);
     try (InputStream bytes = file.equals("-") ? System.in : TextInput.open(Path.of(file))) {
       RowReader rows = RowReader.ofFacts(bytes, fields, options.delimiter, unit);
       for (Row row = rows.next(); row != null; row = rows.next()) {
         check(row);
+        if (isPipe) {
+          units.require();
+        }
         sink.take(row);
       }
+      units.require();
+      units.forgetDoubts();
     } catch (BadInput e) {
       throw new Failure(Exit.NO, e.describe(nameOf(file)) + ".");
     } catch (IOException e) {
@@ -106,9 +122,10 @@ final class StreamFiles {
       throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
     }
     if (options.timeUnit.isEmpty()) {
-      TimeUnitCheck.requireMilliseconds(row, fields);
+      units.see(row, fields, clock);
     }
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
+      units.require(); // nanoseconds are the likely cause
       throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");
     }
   }

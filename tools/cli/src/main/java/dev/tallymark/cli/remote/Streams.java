@@ -68,13 +68,14 @@ final class Streams {
     return Field.listOf(requireNonNull(columns.get(stream)));
   }
 
-  StreamFiles reader(String stream, StreamFiles.Options options) {
+  StreamFiles reader(String stream, StreamFiles.Options options, boolean isHistory) {
     return new StreamFiles(
         stream,
         requireNonNull(known().get(stream)),
         () -> newestColumns(stream),
         options,
-        depots());
+        depots(),
+        isHistory || firstReply.path("fleet_clock").asString("").equals("wall"));
   }
 
   private static Map<String, JsonNode> columnsIn(JsonNode schema) {

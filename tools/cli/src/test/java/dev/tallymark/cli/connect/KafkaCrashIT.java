@@ -47,8 +47,7 @@ class KafkaCrashIT {
       site.topic("scans", 3);
       site.topic("alerts", 2);
       site.cluster.node("t0").call("PUT", "/v1/programs/missing", program("missing")).is(201);
-      Connector source =
-          site.start("kafka-source --depot d000 --topic scans=scan --closes marks --time-unit ms");
+      Connector source = site.start("kafka-source --depot d000 --topic scans=scan --closes marks");
       Connector sink =
           site.start(
               "kafka-sink --program missing --topic alerts --cursor " + temp.resolve("sink"));

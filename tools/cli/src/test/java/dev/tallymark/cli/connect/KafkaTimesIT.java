@@ -59,7 +59,7 @@ class KafkaTimesIT {
       long time = step * 8 * DAY + 1;
       site.producer.send(Site.record("small", 0, scan("P" + step, "d002", time))).get();
       site.producer.send(Site.mark("small", 0, time)).get();
-      try (Connector source = site.start(line("d002", "small") + " --time-unit ms")) {
+      try (Connector source = site.start(line("d002", "small"))) {
         Site.eventually(source, "the close", () -> site.closed("d002") == time);
       }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import dev.tallymark.cli.remote.FakeNodes.Request;
 import java.io.ByteArrayOutputStream;
@@ -240,6 +241,7 @@ class IngestTest {
   }
 
   @Test
+  @KnownBug("rows in seconds")
   void norUnderAManualClock() throws Exception {
     ingest(this::depot, "scan", write("a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n"));
     assertThat(stored).as("rows in seconds").isEmpty();

@@ -127,7 +127,7 @@ class SortedHistoryTest {
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
         options,
-        stream -> new StreamFiles(stream, COLUMNS, () -> newest, options, fleet),
+        stream -> new StreamFiles(stream, COLUMNS, () -> newest, options, fleet, true),
         new SortedHistory.Limits(600, 3));
   }
 

@@ -1,0 +1,52 @@
+package dev.tallymark.input;
+
+import java.util.function.Consumer;
+
+/**
+ * Applies {@link TimeUnitCheck} to records that come one at a time, for ever. In place of a file's
+ * other rows, the evidence of a clock that began in 1970 is how far that clock has come.
+ */
+public final class RecordTimeCheck {
+  private final boolean wallClock;
+  private long reached;
+
+  /** {@code closed} is the depot's greatest close. */
+  public RecordTimeCheck(boolean wallClock, long closed) {
+    this.wallClock = wallClock;
+    note(closed);
+  }
+
+  /** {@code clock} is the position of the stream's clock column. */
+  public void require(Row row, Fields fields, int clock) throws BadInput {
+    require(check -> check.see(row, fields, clock));
+    if (row.value(clock) instanceof Long time) {
+      note(time);
+    }
+  }
+
+  /** The same for a time by itself. */
+  public boolean passes(long time) {
+    try {
+      require(check -> check.see(time, new Field("", Field.Type.TIME, false), 1, true));
+    } catch (BadInput _) {
+      return false;
+    }
+    note(time);
+    return true;
+  }
+
+  private void require(Consumer<TimeUnitCheck> show) throws BadInput {
+    var check = TimeUnitCheck.ofStream(wallClock);
+    if (reached > 0) {
+      check.vouchBy(reached);
+    }
+    show.accept(check);
+    check.require();
+  }
+
+  private void note(long time) {
+    if (!wallClock && time < TimeUnitCheck.SMALL_BELOW) {
+      reached = Math.max(reached, time);
+    }
+  }
+}
