@@ -202,6 +202,10 @@ final class NewVersions {
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
           .anyMatch(program -> RuleShapes.of(program).mayAnswerWithNoFact());
     }
+    // It may also give a report windows that share no edge with the old ones.
+    if (reason.contains("no old one ends soon where a new one begins")) {
+      return true;
+    }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()
         && judgesOf(name)

@@ -89,6 +89,12 @@ final class ScriptedFleet {
 
   private long wallOffset;
 
+  private Catalog watchedCatalogAt(Host host) {
+    Catalog own = catalogAt(host);
+    own.watch(this::keepUpWithTheOnlyDepot);
+    return own;
+  }
+
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
     this(depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30);
@@ -219,7 +225,7 @@ final class ScriptedFleet {
                 new DepotNode(
                     host,
                     genesis.atRevision(0),
-                    catalogAt(host),
+                    watchedCatalogAt(host),
                     keys.getOrDefault(name, SmallFleet.cipher()))));
   }
 
@@ -378,8 +384,7 @@ final class ScriptedFleet {
   }
 
   private TallyNode bootTally(Host host) {
-    Catalog own = catalogAt(host);
-    own.watch(this::keepUpWithTheOnlyDepot);
+    Catalog own = watchedCatalogAt(host);
     networks.put(host.name(), host.network());
     return new TallyNode(
         busyThreads.in(host),
