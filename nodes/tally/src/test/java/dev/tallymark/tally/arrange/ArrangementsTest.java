@@ -130,11 +130,11 @@ class ArrangementsTest {
     trials(20, DRAWN, LocalWork.ALL_ON_SHARDS, SharedTwinTrial::runWithEarlyRefutations);
   }
 
-  /** The least bucket is folded, whereas the least time would be found by a negation. */
+  /** The least bucket up to a computed bound is folded, and not found by a negation. */
   @Test
   void minimaThatOneRowMayRefute() {
     String rule =
-        "out(p, l) :- scan{parcel: p, at: t}, l = min bucket(u, 2) : { scan{parcel: p, at: u}, t < u, u <= t + 9 + # }, ";
+        "out(p, l) :- scan{parcel: p, at: t}, l = min bucket(u, 2) : { scan{parcel: p, at: u}, t < u, u <= bucket(t, 2) + 10 + # }, ";
     List<String> shapes = List.of(rule + "l < t + 3.", rule + "l <= t + 6.", rule + "l > t + 2.");
     trials(
         15,
