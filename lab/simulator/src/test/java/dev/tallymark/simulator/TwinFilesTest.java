@@ -122,10 +122,11 @@ class TwinFilesTest {
 
   @Test
   void aTwinIsNoFullCopyUntilItHasReadItsFiles() {
+    fleet.world.run(7_000);
     fleet.tally("t0").crash();
     files("t0").setMillis(60_000, 60_000);
     fleet.tally("t0").start();
-    fleet.world.run(100);
+    fleet.world.run(1);
     files("t0").setMillis(1, 1);
 
     assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 55_000)).isFalse();
