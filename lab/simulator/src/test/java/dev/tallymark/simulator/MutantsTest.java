@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
@@ -52,7 +53,9 @@ class MutantsTest {
               mutant.name(),
               () -> {
                 assertThat(mutant.checks()).isNotEmpty();
-                assertThat(missed.get()).as("the checks that miss: " + mutant.name()).isEmpty();
+                assertThat(assertDoesNotThrow(() -> missed.get(), mutant.name()))
+                    .as("the checks that miss: " + mutant.name())
+                    .isEmpty();
               }));
     }
     return tests;

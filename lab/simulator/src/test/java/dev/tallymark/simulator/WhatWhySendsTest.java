@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
@@ -91,7 +92,7 @@ class WhatWhySendsTest {
               }
             });
 
-    Explanation why = fleet.why(program, "o", row);
+    Explanation why = assertDoesNotThrow(() -> fleet.why(program, "o", row), "refused");
     fleet.world.run(5_000);
 
     assertThat(why.isIncomplete()).isFalse();
