@@ -1,27 +1,32 @@
 # A depot that has not joined makes its group wait for all
 
-**Found by.** An independent, model-written check of the promises.
+**Found by** an independent, model-written check of the promises. A model-written review of the fix found that it could give a wrong answer.
 
 **How it showed.** `region` listed a planned depot in the north. The north's answers then waited for a silent depot of the south.
 
-**Cause.** An answer must know that the planned depot has not joined below its time. Any one depot may admit it, just above its own closes (I7), so only the closes of all prove that.
+**Cause.** An answer must know that the planned depot has not joined below its time. Any one depot may admit it, just above its own closes (I7), so only the closes of all prove that. It is the same gap as that of [an excluded depot](b7-two-waits-that-a-rule-does-not-need.md).
 
-**Fix.** The catalog keeps one time, through which the list of depots is sealed, and admits a newcomer at the later of that and its sponsor's close. A cut says how far unlisted names are, apart from its slowest depot.
+**Not fixed.** We built a fix and took it out, since it traded a wait for a wrong final answer.
 
-**Why no answer comes early.** The catalog orders seals and admissions. A depot that was admitted before a seal is in every version that has the seal, so a twin lists it before it uses the seal, and then waits for its own closes. One that is admitted later has no fact up to the seal. A cut that was held back under an older roster gets no seal. Between shards the time travels in the cut, and a meet takes the lesser, so a later stage cannot run ahead of a shard that has not heard.
-The time is clamped to the stream's furthest close, since the engines' alarms, the ticks and the recovery after a restart all take that for the limit of any answer.
+## The fix that went
 
-**Why no row is lost.** No plan and no stamp changes. A row only comes sooner, as those of a group without a stranger always did. A cut without a seal has the bytes that it had.
+The catalog kept one time, through which the list of depots was sealed, and admitted a newcomer at the later of that and its sponsor's close. A cut said how far unlisted names were, apart from its slowest depot.
+Sealing whenever a depot lags would write to the catalog every second. So a twin asked its resting engines whether a sealed cut would wake them, and proposed the least close that would.
+Dropping strangers from a need did not work, in the engine or at the notary, since previews and the notary's second check read it. One placeholder stood for them.
 
-**What we rejected.** Sealing whenever a depot lags would write to the catalog every second in any large fleet, and raise the joins of fleets that name no stranger. So a twin asks its resting engines whether a sealed cut would wake them, and seeks the least close that would.
-We first meant to drop strangers from a need inside the engine. But the notary's second check and the previews read that need. We next dropped them at the notary, and seed 20000024 took such an answer for late, since its need no longer showed a time. Now one placeholder stands for them, and only the API leaves it out. The simulator holds an answer with it to be due once every depot has closed, as it did before.
+That was right while the catalog kept every change. But it may lose its last ones, and then a lagging sponsor admitted a newcomer below a delivered answer.
 
-**Cost.** Such an answer comes one or two heartbeats after its close. While a depot lags and answers need a stranger, each twin proposes up to one change a second. A newcomer then takes no fact up to that close, though a slow sponsor would have let it. A seal lists only real depots, so an answer that needs only a stranger has no needs.
+Our repair had every open depot seal the list again after a gap in the catalog's versions, since each seal was some depot's close. It made one silent depot hold every join after an ordinary restart, and it left three holes:
 
-**Left.** If the group's own depots have all closed ahead and every other is silent, the answer waits until the time of day has passed that close. A program that never rests asks for no seal.
+- Voters that are rolled back, hear every node and find no newer copy leave no gap.
+- The depot whose close was sealed may have left, or be written off.
+- An admission may be on its way at the loss.
 
-**A lost seal.** As first landed, a catalog that lost a seal let a lagging sponsor admit a newcomer below an answer. That traded a wait for a wrong answer. Every seal is some depot's close, so after a loss of changes no depot now sponsors a newcomer until each open one has sealed the list through its own closes. A silent depot then delays that join, and under a manual clock a close ahead passes to the newcomer.
-Two cases are not covered, and were only reasoned about: the depot whose close was sealed has left or is written off while all others still lag, or an admission was already on its way at the loss.
-After any loss of changes, a twin seals only once it has heard every depot, whose logs may name a newcomer that the catalog forgot.
+## Why it cannot be repaired
 
-**Tests.** `SealedRosterTest` (7 cases failed first, and the others each have a mutant or guard against a late join), `NeedlessWaitsTest`, `CutLawsTest` and four mutants. The promise check no longer excuses a wait for a stranger. `KnownNeed` expected every depot for the constant `"nowhere"`, and now expects that name alone.
+The point of the seal is that the lagging depot does not know of it. Let the nodes that do know lose it, and let the depot whose close was sealed be lost. What remains equals a fleet in which that depot never closed, where the newcomer must join just above its sponsor.
+Without the seal, the answer has waited for the sponsor's own close, so whoever can admit a newcomer has the proof in its own log.
+
+A join at the time of day would cover a wall clock, but only while the clocks are right, and it would bar a newcomer's history under a manual clock.
+
+**Tests.** `PlannedDepotTest` loses the catalog's changes in three ways, and two failed with the seal. `NeedlessWaitsTest.aListedDepotThatHasNotJoinedDoesNotMakeItsGroupWaitForAll` is marked `@KnownBug` again, and the promise check allows that wait again.

@@ -179,6 +179,10 @@ class Judge:
     def closes_in(self, needs):
         return {(depot, stream): through for stream, through, depots in sorted(needs, key=lambda need: need[1]) for depot in self.history.awaited(through, depots)}
 
+    def names_a_stranger(self, derivations):
+        """Only the closes of all others can show that a depot which has not joined has no facts."""
+        return any(depots != model.ALL and depots - self.history.awaited(through, depots) for found in derivations for _, through, depots in found.needs)
+
     def label(self, answer, found, since, where):
         seal, claimed = answer["seal"], self.closes_in(need_of(answer["seal"]))
         wanted = [self.closes_in(derivation.needs) for derivation in found]
@@ -187,7 +191,7 @@ class Judge:
                     "B5 A7", "an answer is not labeled as it should be", *where)
         if self.expect(any(all(claimed.get(key, -inf) >= through for key, through in need.items()) for need in wanted),
                        "B5 A7", "a seal names less than the answer needs", *where):
-            self.expect(claimed in wanted, "B7 P9", "an answer waited for more than it needs", *where)
+            self.expect(claimed in wanted or self.names_a_stranger(found), "B7 P9", "an answer waited for more than it needs", *where)
         for need in [claimed] + wanted[:1] if len(wanted) == 1 else [claimed]:
             early = [depot for (depot, stream), through in need.items() if self.history.heard(depot, stream, through) > answer["t"]]
             if need:

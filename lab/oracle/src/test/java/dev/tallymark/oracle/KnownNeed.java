@@ -213,7 +213,7 @@ final class KnownNeed {
       case 0 -> new Owner("d", "", outer -> one(outer.d()));
       case 1 -> new Owner("n", "", outer -> one(outer.n()));
       case 2 -> new Owner("\"d001\"", "", _ -> one("d001"));
-      case 3 -> new Owner("\"nowhere\"", "", _ -> one("nowhere"));
+      case 3 -> new Owner("\"nowhere\"", "", _ -> Depots.ALL);
       case 4 -> new Owner(local, "region(" + local + ", r), ", outer -> outer.region(outer.r()));
       case 5 -> new Owner(local, "region(" + local + ", \"north\"), ", o -> o.region("north"));
       default -> new Owner("_", "", _ -> Depots.ALL);

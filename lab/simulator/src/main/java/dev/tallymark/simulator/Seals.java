@@ -105,10 +105,8 @@ final class Seals {
     return need.parts().stream()
         .allMatch(
             part ->
-                // The closes of all are sure to show that a name is no depot.
-                (part.depots().hasUnlisted() ? cluster.depots().values() : depotsOf(part))
-                    .stream()
-                        .allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
+                depotsOf(part).stream()
+                    .allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
   }
 
   /** A newcomer had closed too, or else it joined after every time that was relied on (I7). */

@@ -124,6 +124,7 @@ class NeedlessWaitsTest {
   }
 
   @Test
+  @KnownBug("while only d001 is silent")
   void aListedDepotThatHasNotJoinedDoesNotMakeItsGroupWaitForAll() {
     Deployment program =
         fleet.deploy(

@@ -188,9 +188,6 @@ final class Forms {
       case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
       case Change.ReportEndedFacts c -> c.ended().write(out.octet(222).text(c.depot()));
       case Change.OfferJoin c -> c.offer().write(out.octet(223).text(c.depot()));
-      case Change.SealRoster c -> out.octet(211).signed(c.through());
-      case Change.ResealRoster c ->
-          out.octet(212).text(c.depot()).signed(c.through()).natural(c.version());
       case Change.ReportTail c -> c.tail().write(out.octet(181).text(c.depot()));
       case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
       case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
@@ -248,10 +245,8 @@ final class Forms {
       case 221 -> new Change.ReportRestore(in.text(), in.natural());
       case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
       case 223 -> new Change.OfferJoin(in.text(), JoinOffer.read(in));
-      case 211 -> new Change.SealRoster(in.signed());
       case 224 -> new Change.CreateLog(in.text(), in.fixed(), Permit.read(in));
       case 225 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text(), in.fixed());
-      case 212 -> new Change.ResealRoster(in.text(), in.signed(), in.natural());
       case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));

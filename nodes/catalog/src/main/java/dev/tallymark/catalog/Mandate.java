@@ -41,7 +41,6 @@ public final class Mandate {
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());
       case Change.ReportEndedFacts report -> isAt(fleet, node, report.depot());
       case Change.OfferJoin made -> isAt(fleet, node, made.offer().carrier());
-      case Change.ResealRoster seal -> isAt(fleet, node, seal.depot());
       case Change.ReportTail report -> isAt(fleet, node, report.depot());
       case Change.ReportPause report -> isAt(fleet, node, report.depot());
       case Change.ReportCloses report -> isAt(fleet, node, report.depot());

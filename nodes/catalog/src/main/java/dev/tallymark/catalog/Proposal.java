@@ -81,8 +81,6 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportRestore _,
           Change.ReportEndedFacts _,
           Change.OfferJoin _,
-          Change.SealRoster _,
-          Change.ResealRoster _,
           Change.Admit _ ->
           Optional.empty();
     };

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
   private static final long FAR_AHEAD_DELAY_MILLIS = 15 * TURN_MILLIS;
+
+  /** A close that is further ahead of the time of day may well have a wrong year. */
+  private static final long FAR_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(180);
 
   private static final int ANY_NUMBER = Integer.MAX_VALUE;
 
@@ -72,7 +76,7 @@ final class Sponsor {
   private boolean hasClosedAhead() {
     long horizon = log.prefix(log.length()).horizon();
     Site own = requireNonNull(catalog.current().sites().get(depot));
-    return horizon > lead.now() + ClosedAhead.FAR_MILLIS
+    return horizon > lead.now() + FAR_AHEAD_MILLIS
         || (own.status().closedAhead().isPresent() && horizon > lead.now());
   }
 
@@ -80,10 +84,6 @@ final class Sponsor {
     Site listed = catalog.current().sites().get(newcomer);
     if (listed == null || listed.joinedAt().isPresent()) {
       underWay.remove(newcomer); // the catalog may lose it, and then be given it again
-      return;
-    }
-    if (!makeGoodLostSeals()) {
-      lead.later(TURN_MILLIS, () -> sponsor(newcomer));
       return;
     }
     CommittedLog.Prefix all = log.prefix(log.length());
@@ -124,24 +124,6 @@ final class Sponsor {
         .filter(Site::isOpen)
         .filter(site -> site.status().closes().endedStreams().size() <= endedStreams)
         .anyMatch(site -> Math.max(opensAt(site), lead.now()) < opens);
-  }
-
-  /**
-   * The catalog may have lost a seal of the roster that an answer relied on. Each was through some
-   * depot's close, so nobody joins until every depot has sealed it through its own.
-   */
-  private boolean makeGoodLostSeals() {
-    Fleet fleet = catalog.current();
-    if (fleet.membership().mayHaveLostSealOf(depot)) {
-      long latest = lead.now() + (limits.followsTimeOfDay() ? 0 : ClosedAhead.FAR_MILLIS);
-      long through = Math.min(log.prefix(log.length()).horizon(), latest);
-      catalog.propose(new Change.ResealRoster(depot, through, fleet.version()), _ -> {});
-      return false;
-    }
-    return others()
-        .filter(Site::isOpen)
-        .map(Site::depot)
-        .noneMatch(fleet.membership()::mayHaveLostSealOf);
   }
 
   private static long opensAt(Site site) {

@@ -86,7 +86,6 @@ final class ShardThread {
             new DamageGuard(thread.clock(), thrown -> requireNonNull(berth).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
-    Consumer<Change> proposeAtNode = change -> node.clock().after(0, () -> propose.accept(change));
     build =
         first ->
             new Berth(
@@ -104,9 +103,8 @@ final class ShardThread {
                         store,
                         suspendedEverywhere::contains,
                         disclosureLimits,
-                        isConfirmed,
-                        proposeAtNode),
-                proposeAtNode,
+                        isConfirmed),
+                change -> node.clock().after(0, () -> propose.accept(change)),
                 program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)),
                 refusal -> node.clock().after(0, () -> proveNeedless.accept(refusal)));

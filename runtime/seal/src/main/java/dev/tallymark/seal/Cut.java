@@ -2,22 +2,19 @@ package dev.tallymark.seal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
  * How far each depot has closed each stream. Immutable.
  *
- * <p>A name that the roster lacks may be that of a depot which has joined unheard of, or will. It
- * joins above the closes of the depot that carries the news, so it is as far as the slowest. If the
- * catalog has sealed the list of depots further, it is that far, but never past the furthest (I7).
+ * <p>A name that the roster lacks is as far as the slowest depot. That is the language's rule for
+ * unknown names, and it is also true of a depot that has joined unheard of: it joins above the
+ * closes of the depot that carries the news (I7).
  *
  * <p>A stream beyond those that it has was added to the schema, and counts as not closed at all.
  *
  * <p>Laws: {@link #includes} is a partial order with {@link #meet} as its greatest lower bound, and
- * a meet covers a need only if both cuts do, and exactly then unless it rests on such a seal. There
- * is no join, on purpose: two senders that have each worked through one cut have not between them
- * worked through both (I3).
+ * a meet covers a need exactly when both cuts do. There is no join, on purpose: two senders that
+ * have each worked through one cut have not between them worked through both (I3).
  */
 public final class Cut {
   /** The close of a stream at a position in the roster. */
@@ -26,14 +23,10 @@ public final class Cut {
     long through(int stream, int depot);
   }
 
-  /** Added to the number of streams in the binary form. */
-  private static final int HAS_SEALED_ROSTER = 1 << 20;
-
   private final Roster roster;
   private final long[][] through;
   private final long[] slowest;
   private final long[] furthest;
-  private final long[] unlisted;
   private final long horizon;
   private final long ticksKnown;
 
@@ -47,10 +40,6 @@ public final class Cut {
 
   /** Takes over a row of closes for each stream. Streams may share a row. */
   public Cut(Roster roster, long horizon, long[][] rows) {
-    this(roster, horizon, rows, _ -> Time.NEVER);
-  }
-
-  private Cut(Roster roster, long horizon, long[][] rows, IntToLongFunction sealed) {
     this.roster = roster;
     this.horizon = horizon;
     through = rows;
@@ -76,12 +65,6 @@ public final class Cut {
       furthest[stream] = most;
     }
     ticksKnown = allClosed ? Time.FOR_EVER : horizon;
-
-    long[] ofOthers = new long[rows.length];
-    for (int stream = 0; stream < rows.length; stream++) {
-      ofOthers[stream] = Math.clamp(sealed.applyAsLong(stream), slowest[stream], furthest[stream]);
-    }
-    unlisted = Arrays.equals(ofOthers, slowest) ? slowest : ofOthers;
   }
 
   private static long[][] rowsOf(Roster roster, int streams, Closes closes) {
@@ -109,39 +92,12 @@ public final class Cut {
     }
     long reach = time == Time.FOR_EVER ? horizon : Math.max(horizon, time);
     return new Cut(
-            roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d])
-        .withRosterSealedAs(this);
+        roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d]);
   }
 
   /** The same closes, with ticks only up to an earlier time. */
   public Cut withHorizon(long earlier) {
-    return new Cut(roster, earlier, through.clone(), this::unlistedThrough);
-  }
-
-  /** The same closes, given that no depot but those of the roster has a fact up to that time. */
-  public Cut withRosterSealed(long time) {
-    return withRosterSealed(_ -> time);
-  }
-
-  private Cut withRosterSealed(IntToLongFunction sealed) {
-    for (int stream = 0; stream < streams(); stream++) {
-      if (Math.min(sealed.applyAsLong(stream), furthest[stream]) > unlisted[stream]) {
-        return new Cut(
-            roster, horizon, through.clone(), s -> Math.max(unlisted[s], sealed.applyAsLong(s)));
-      }
-    }
-    return this;
-  }
-
-  /** The same closes, with what another cut knows of the depots that this one does not list. */
-  public Cut withRosterSealedAs(Cut other) {
-    return other.hasSealedRoster() && roster.and(other.roster).equals(roster)
-        ? withRosterSealed(other::unlistedThrough)
-        : this;
-  }
-
-  private boolean hasSealedRoster() {
-    return !Arrays.equals(unlisted, slowest);
+    return new Cut(roster, earlier, through.clone());
   }
 
   /** The part of this cut in which no depot is ahead of the slowest. */
@@ -184,11 +140,6 @@ public final class Cut {
     return stream < slowest.length ? slowest[stream] : Time.NEVER;
   }
 
-  /** How far a depot that the roster lacks is known to have no facts. */
-  public long unlistedThrough(int stream) {
-    return stream < unlisted.length ? unlisted[stream] : Time.NEVER;
-  }
-
   /** How far any depot has closed the stream. */
   public long furthest(int stream) {
     return stream < furthest.length ? furthest[stream] : Time.NEVER;
@@ -210,9 +161,7 @@ public final class Cut {
 
   public long through(int stream, String depot) {
     int position = roster.indexOf(depot);
-    return position < 0 || stream >= through.length
-        ? unlistedThrough(stream)
-        : through[stream][position];
+    return position < 0 || stream >= through.length ? through(stream) : through[stream][position];
   }
 
   public long through(int stream, Depots depots) {
@@ -226,17 +175,12 @@ public final class Cut {
     return least;
   }
 
+  /** Whom a need really waits for here: every depot, if it names one that the roster lacks. */
   public Depots resolve(Depots depots) {
-    return depots.within(roster);
-  }
-
-  /** Whose closes a need waits for here: those of all, if a name that it lacks is the last. */
-  public List<String> awaited(int stream, Depots depots) {
-    if (!(depots instanceof Depots.Named(var names))) {
-      return roster.names();
-    }
-    var listed = new Depots.Named(names.stream().filter(roster::has).toList());
-    return through(stream, depots) < through(stream, listed) ? roster.names() : listed.names();
+    boolean known =
+        depots instanceof Depots.Named(var names)
+            && names.stream().allMatch(name -> roster.indexOf(name) >= 0);
+    return known ? depots : Depots.ALL;
   }
 
   public boolean covers(Need need) {
@@ -258,7 +202,7 @@ public final class Cut {
     }
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
-      if (slowest[stream] < other.slowest[stream] || unlisted[stream] < other.unlisted[stream]) {
+      if (slowest[stream] < other.slowest[stream]) {
         return false;
       }
       // Mostly every depot is past all those of the other cut, or none has closed the stream.
@@ -299,22 +243,14 @@ public final class Cut {
         rows[stream][depot] = Math.min(left.through[stream][depot], right.through[stream][depot]);
       }
     }
-    return new Cut(
-        both,
-        Math.min(horizon, other.horizon),
-        rows,
-        stream -> Math.min(unlisted[stream], other.unlisted[stream]));
+    return new Cut(both, Math.min(horizon, other.horizon), rows);
   }
 
   private Cut withStreamsOf(Cut other) {
     return streams() >= other.streams()
         ? this
         : new Cut(
-                roster,
-                other.streams(),
-                horizon,
-                (s, d) -> s < streams() ? through[s][d] : Time.NEVER)
-            .withRosterSealedAs(this);
+            roster, other.streams(), horizon, (s, d) -> s < streams() ? through[s][d] : Time.NEVER);
   }
 
   private boolean isLevel() {
@@ -322,9 +258,7 @@ public final class Cut {
   }
 
   private boolean isAsBefore(int stream) {
-    return stream > 0
-        && through[stream] == through[stream - 1]
-        && unlisted[stream] == unlisted[stream - 1];
+    return stream > 0 && through[stream] == through[stream - 1];
   }
 
   private Cut on(Roster wider) {
@@ -352,7 +286,7 @@ public final class Cut {
 
   /** For a reader that has the roster: each stream as a base time with exceptions (I6). */
   public void writeCloses(Out out) {
-    out.signed(horizon).natural(streams() + (hasSealedRoster() ? HAS_SEALED_ROSTER : 0));
+    out.signed(horizon).natural(streams());
     for (int stream = 0; stream < streams(); stream++) {
       long[] closes = through[stream];
       out.flag(isAsBefore(stream));
@@ -371,23 +305,15 @@ public final class Cut {
         }
       }
     }
-    if (hasSealedRoster()) {
-      for (long time : unlisted) {
-        out.signed(time);
-      }
-    }
   }
 
   public static Cut readCloses(Roster roster, In in) {
     long horizon = in.signed();
     var closes = new ArrayList<long[]>();
-    int flagged = in.index();
-    for (int left = flagged & ~HAS_SEALED_ROSTER; left > 0; left--) {
+    for (int left = in.index(); left > 0; left--) {
       closes.add(in.flag() && !closes.isEmpty() ? closes.getLast() : readStream(roster, in));
     }
-    long[] sealed = new long[closes.size()];
-    Arrays.setAll(sealed, _ -> (flagged & HAS_SEALED_ROSTER) == 0 ? Time.NEVER : in.signed());
-    return new Cut(roster, horizon, closes.toArray(long[][]::new), stream -> sealed[stream]);
+    return new Cut(roster, horizon, closes.toArray(long[][]::new));
   }
 
   private static long[] readStream(Roster roster, In in) {
@@ -422,7 +348,6 @@ public final class Cut {
             && horizon == cut.horizon
             && Arrays.equals(slowest, cut.slowest)
             && Arrays.equals(furthest, cut.furthest)
-            && Arrays.equals(unlisted, cut.unlisted)
             && roster.equals(cut.roster)
             && (isLevel() || Arrays.deepEquals(through, cut.through)));
   }

@@ -9,9 +9,6 @@ import java.util.TreeSet;
 public sealed interface Depots {
   Depots ALL = new All();
 
-  /** Stands for all the names that a roster lacked. No depot can have it. */
-  String UNLISTED = "";
-
   record All() implements Depots {}
 
   /** Sorted, and without repeats. */
@@ -19,25 +16,6 @@ public sealed interface Depots {
 
   static Depots named(Collection<String> names) {
     return new Named(List.copyOf(new TreeSet<>(names)));
-  }
-
-  /** With one name for all that the roster lacks. Those come from facts, and have no end. */
-  default Depots within(Roster roster) {
-    return this instanceof Named(var names) && !names.stream().allMatch(roster::has)
-        ? named(names.stream().map(name -> roster.has(name) ? name : UNLISTED).toList())
-        : this;
-  }
-
-  default boolean hasUnlisted() {
-    return this instanceof Named(var names)
-        && !names.isEmpty()
-        && names.getFirst().equals(UNLISTED);
-  }
-
-  default Depots withoutUnlisted() {
-    return hasUnlisted() && this instanceof Named(var names)
-        ? new Named(names.subList(1, names.size()))
-        : this;
   }
 
   default boolean includes(Depots other) {

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -79,28 +78,6 @@ public record Need(List<Part> parts, List<String> writtenOff) {
     return parts.isEmpty()
         ? other
         : of(Stream.concat(parts.stream(), other.parts.stream()).toList());
-  }
-
-  public Need within(Roster roster) {
-    return withDepots(depots -> depots.within(roster));
-  }
-
-  /** As users see it: a name that was no depot has no close to show. */
-  public Need withoutUnlisted() {
-    return withDepots(Depots::withoutUnlisted);
-  }
-
-  private Need withDepots(UnaryOperator<Depots> change) {
-    for (Part part : parts) {
-      if (!change.apply(part.depots).equals(part.depots)) {
-        List<Part> changed =
-            parts.stream()
-                .map(one -> new Part(one.stream, one.through, change.apply(one.depots)))
-                .toList();
-        return new Need(of(changed).parts, writtenOff);
-      }
-    }
-    return this;
   }
 
   /** About how many bytes the names of its depots take. */

@@ -40,10 +40,6 @@ public final class Roster {
     return positions.getOrDefault(depot, -1);
   }
 
-  public boolean has(String depot) {
-    return positions.containsKey(depot);
-  }
-
   public Roster and(Roster other) {
     return equals(other)
         ? this

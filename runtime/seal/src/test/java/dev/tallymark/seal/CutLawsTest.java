@@ -77,31 +77,7 @@ class CutLawsTest {
   void aDepotThatACutHasNotHeardOfIsAsFarAsTheSlowest() {
     Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
     assertThat(cut.through(0, "new")).isEqualTo(5);
-    assertThat(cut.awaited(0, Depots.named(List.of("a", "new")))).containsExactly("a", "b");
-  }
-
-  @Test
-  void orAsFarAsTheRosterIsSealedButNotPastTheFurthest() {
-    Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
-    assertThat(cut.withRosterSealed(8).through(0, "new")).isEqualTo(8);
-    assertThat(cut.withRosterSealed(99).through(0, "new")).isEqualTo(10);
-    assertThat(cut.withRosterSealed(99).through(0, Depots.ALL)).isEqualTo(5);
-    assertThat(cut.includes(cut.withRosterSealed(8))).isFalse();
-  }
-
-  @Property(seed = "1")
-  void sealedRostersKeepTheLaws(
-      @ForAll("sealedCuts") Cut a, @ForAll("sealedCuts") Cut b, @ForAll("needs") Need need) {
-    assertThat(!a.meet(b).covers(need) || (a.covers(need) && b.covers(need))).isTrue();
-    assertThat(a.meet(b)).isEqualTo(b.meet(a));
-    assertThat(a.includes(a.meet(b))).isTrue();
-    aCutCoversWhatACutThatItIncludesCovers(a, b, need);
-    cutsAndNeedsSurviveTheWire(a, need);
-  }
-
-  @Provide
-  Arbitrary<Cut> sealedCuts() {
-    return Combinators.combine(cuts(), times()).as((cut, time) -> cut.withRosterSealed(time));
+    assertThat(cut.resolve(Depots.named(List.of("a", "new")))).isEqualTo(Depots.ALL);
   }
 
   @Test

@@ -27,7 +27,7 @@ public sealed interface Wait {
   /** Every tick up to that time is known: some finite close has reached it, or none can follow. */
   record Ticks(List<Term> through) implements Wait {}
 
-  /** Which depots. A name that the roster lacks waits until no depot can join so early. */
+  /** Which depots. A name that the roster lacks stands for every depot. */
   sealed interface Owners {}
 
   record Every() implements Owners {}

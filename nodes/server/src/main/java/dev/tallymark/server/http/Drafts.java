@@ -16,8 +16,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.seal.Depots;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
@@ -197,13 +195,7 @@ final class Drafts {
           .writeName("row");
       text.row(answer.relation(), answer.tuple().values());
       json.writeArrayPropertyStart("needs");
-      // A trial closes all depots together.
-      Need.of(
-              answer.tuple().need().parts().stream()
-                  .map(part -> new Need.Part(part.stream(), part.through(), Depots.ALL))
-                  .toList())
-          .parts()
-          .forEach(part -> Events.need(json, schema, part));
+      answer.tuple().need().parts().forEach(part -> Events.need(json, schema, part));
       json.writeEndArray().writeEndObject();
     }
     json.writeEndArray().writeNumberProperty("undefined_results", outcome.undefinedResults());

@@ -80,13 +80,9 @@ final class Events {
     text.row(answer.relation(), answer.values());
     json.writeNumberProperty("version", answer.version());
     json.writeBooleanProperty("final", true).writeObjectPropertyStart("seal").writeName("id");
-    List<Need.Part> closes = answer.need().withoutUnlisted().parts();
-    answer
-        .seal()
-        .filter(_ -> !closes.isEmpty())
-        .ifPresentOrElse(json::writeString, json::writeNull);
+    answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
     json.writeArrayPropertyStart("needs");
-    closes.forEach(part -> need(json, schema, part));
+    answer.need().parts().forEach(part -> need(json, schema, part));
     json.writeEndArray();
     writtenOff(json, answer.need().writtenOff());
     if (since > 0) {

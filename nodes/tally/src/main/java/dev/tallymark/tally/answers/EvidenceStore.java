@@ -127,7 +127,7 @@ final class EvidenceStore {
 
   /** "Every depot" is those that had joined by then (I7). */
   private static List<String> depotsOf(Need.Part part, Fleet fleet) {
-    return part.depots().withoutUnlisted() instanceof Depots.Named(var names)
+    return part.depots() instanceof Depots.Named(var names)
         ? names
         : fleet.sites().values().stream()
             .filter(site -> site.joinedAt().orElse(Time.FOR_EVER) < part.through())

@@ -170,10 +170,7 @@ public record Lookup(
         rows.add(
             new Row(
                 plan.plan().outputs().get(output),
-                new Tuple(
-                    tuple.values(),
-                    tuple.stamp(),
-                    labeled(tuple.need().within(cut.roster()), fleet))));
+                new Tuple(tuple.values(), tuple.stamp(), labeled(tuple.need(), fleet))));
       }
     }
     return rows;

@@ -365,14 +365,6 @@ final class Evaluation implements InputOwner {
   }
 
   /** At rest: what each stage waits for. */
-  boolean awaitsRosterSealed(StageCuts cuts, long through) {
-    return stages.entrySet().stream()
-        .anyMatch(
-            stage ->
-                cuts.at(stage.getKey()) instanceof Cut cut
-                    && stage.getValue().awaitsRosterSealed(cut, through));
-  }
-
   List<Due> dues() {
     return stages.values().stream().map(stage -> stage.engine().due()).toList();
   }

@@ -13,7 +13,6 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Suspended;
-import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileStore;
@@ -46,7 +45,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -458,24 +456,6 @@ final class Evaluations {
   void stop() {
     ids().forEach(this::drop);
     arrangements.close();
-  }
-
-  /** The distinct cuts that the programs' first stages have been given. */
-  List<Cut> cutsOfDepots() {
-    return inputs.values().stream()
-        .flatMap(cuts -> Stream.ofNullable(cuts.at(1)))
-        .distinct()
-        .toList();
-  }
-
-  /** Whether a program at rest would go on, if no further depot could join up to that time. */
-  boolean awaitRosterSealedThrough(long through) {
-    var awaits = new AtomicBoolean();
-    askResting(
-        Stream.concat(unfiled.stream(), sleepers.reachedBy(inputs).stream()).distinct().toList(),
-        one -> one.awaitsRosterSealed(inputOf(one.program().id()), through),
-        (_, does) -> awaits.compareAndSet(false, does));
-    return awaits.get();
   }
 
   boolean areAtRest() {

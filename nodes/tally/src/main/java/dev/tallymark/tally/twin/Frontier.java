@@ -187,7 +187,6 @@ final class Frontier implements DepotSource.Owner {
     }
     sources.values().forEach(isDormant() ? DepotSource::disconnect : DepotSource::link);
     sources.values().stream().filter(DepotSource::isFenced).forEach(source -> source.link().stop());
-    cuts.sealRoster(fleet.membership().rosterSealedThrough());
     cuts.discard();
   }
 

@@ -38,7 +38,8 @@ final class LaggingDepots {
   }
 
   private List<Close> closesOf(Group group) {
-    List<String> depots = cut.awaited(group.stream, group.depots);
+    List<String> depots =
+        cut.resolve(group.depots) instanceof Depots.Named(var names) ? names : cut.roster().names();
     return depots.stream()
         .map(depot -> new Close(depot, cut.through(group.stream, depot)))
         .sorted(Comparator.comparingLong(Close::through))

@@ -258,9 +258,8 @@ final class Notary {
               () -> abandoned.add(answer));
       return true;
     }
-    Need closes = need.parts().isEmpty() ? need : need.within(frontier.roster());
-    closes.parts().forEach(this::show);
-    answers.add(labeled(answer, closes));
+    need.parts().forEach(this::show);
+    answers.add(labeled(answer));
     return true;
   }
 
@@ -272,10 +271,10 @@ final class Notary {
         .isPresent();
   }
 
-  private Item.Derived labeled(Item.Derived answer, Need closes) {
+  private Item.Derived labeled(Item.Derived answer) {
     Tuple tuple = answer.tuple();
-    Need need = fence.label(answer.program(), closes);
-    return need.equals(tuple.need())
+    Need need = fence.label(answer.program(), tuple.need());
+    return need.writtenOff().isEmpty()
         ? answer
         : new Item.Derived(
             answer.program(),

@@ -8,7 +8,6 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.exchange.Mostly;
 import java.util.BitSet;
@@ -56,7 +55,6 @@ final class ProgramCuts {
   private final Map<Long, Cut> heldAt = new HashMap<>();
   private ProgramSet held = ProgramSet.NONE;
   private @Nullable Mostly<Cut> cuts;
-  private long rosterSealedThrough = Time.NEVER;
   private boolean old;
   private boolean areNew;
   private boolean hasLastClose;
@@ -104,25 +102,12 @@ final class ProgramCuts {
                 made,
                 ofRows.of(depots, depots.names().stream().map(rows::coverage).toList(), lost));
       }
-      made = withRosterSealed(context.switchedOff().raise(made), depots);
+      made = context.switchedOff().raise(made);
       cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made, silentDepots());
       old = false;
       areNew = true;
     }
     return cuts;
-  }
-
-  /** A cut that has been held back may lack a depot that joined before the seal. */
-  private Mostly<Cut> withRosterSealed(Mostly<Cut> made, Roster depots) {
-    return rosterSealedThrough == Time.NEVER
-        ? made
-        : made.map(
-            cut -> cut.roster().equals(depots) ? cut.withRosterSealed(rosterSealedThrough) : cut);
-  }
-
-  /** The roster must have every depot that the catalog had admitted by this seal (I7). */
-  void sealRoster(long through) {
-    rosterSealedThrough = through;
   }
 
   /** How many programs the last cuts had in a backfill. */

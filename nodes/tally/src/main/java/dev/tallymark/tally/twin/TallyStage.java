@@ -54,16 +54,7 @@ final class TallyStage {
   }
 
   boolean awaits(@Nullable Cut cut) {
-    return cut != null && cut != given && hasWorkUnder(cut);
-  }
-
-  boolean awaitsRosterSealed(Cut cut, long through) {
-    Cut sealed = cut.withRosterSealed(through);
-    return sealed != cut && hasWorkUnder(sealed) && !hasWorkUnder(cut);
-  }
-
-  private boolean hasWorkUnder(Cut cut) {
-    return engine.awaits(limit(cut)) || hasTicksLeft(cut);
+    return cut != null && cut != given && (engine.awaits(limit(cut)) || hasTicksLeft(cut));
   }
 
   /** The cut, with no more ticks than the engine should make next. */

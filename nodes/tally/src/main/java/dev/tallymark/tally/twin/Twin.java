@@ -8,7 +8,6 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -108,8 +107,6 @@ public final class Twin {
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
   private final LongPredicate isConfirmed;
-  private final Consumer<Change> propose;
-  private final RosterSealer rosterSealer;
   private final Savings savings;
   private final Lacks lacks;
   private final WriteOffFence fence;
@@ -161,9 +158,7 @@ public final class Twin {
       TwinStore store,
       LongPredicate isSuspendedEverywhere,
       Supplier<DisclosureLimits> disclosureLimits,
-      LongPredicate isConfirmed,
-      Consumer<Change> propose) {
-    this.propose = propose;
+      LongPredicate isConfirmed) {
     this.host = host;
     this.isConfirmed = isConfirmed;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
@@ -205,7 +200,6 @@ public final class Twin {
             closesByClock,
             () -> turn.within(0),
             sender -> leaving.add(() -> sender.sendOn(this::send)));
-    rosterSealer = new RosterSealer(evaluations);
     piles = new TickPiles(evaluations, host.clock());
     links = new LinkFetches(host, shard, fleet.shards().size(), evaluations);
     this.disclosureLimits = disclosureLimits;
@@ -737,7 +731,6 @@ public final class Twin {
       checkpoints.touch();
     }
     checkpoints.releaseDroppedFiles();
-    sealRosterIfAwaited();
     saveClosesAhead();
     dropKeptIfNeedless();
     savings.trim(evaluations.version());
@@ -753,15 +746,6 @@ public final class Twin {
     }
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
-  }
-
-  private void sealRosterIfAwaited() {
-    // A catalog that has lost changes may lack a depot, of which only a sponsor's log still tells.
-    if (fleet.membership().gaps().isEmpty() || frontier.status().hasHeardEveryDepot()) {
-      rosterSealer
-          .look(fleet, host.clock().wallMillis(), isOnWallClock)
-          .ifPresent(through -> propose.accept(new Change.SealRoster(through)));
-    }
   }
 
   private void saveClosesAhead() {

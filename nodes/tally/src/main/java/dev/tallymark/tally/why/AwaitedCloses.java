@@ -157,6 +157,6 @@ final class AwaitedCloses {
       return everyDepot;
     }
     List<String> names = named.stream().map(name -> ((Term.Symbol) name).value()).toList();
-    return closes.awaited(stream, Depots.named(names));
+    return closes.resolve(Depots.named(names)) instanceof Depots.Named ? names : everyDepot;
   }
 }

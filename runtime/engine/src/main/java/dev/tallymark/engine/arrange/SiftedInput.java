@@ -356,7 +356,7 @@ final class SiftedInput extends ArrangedInput {
             .max()
             .orElseThrow();
     return new DueRows(
-        before(Math.max(leading, cut.unlistedThrough(delayStream)), delay.millis()),
+        before(leading, delay.millis()),
         depots.stream().filter(depot -> cut.through(delayStream, depot) > present).toList());
   }
 

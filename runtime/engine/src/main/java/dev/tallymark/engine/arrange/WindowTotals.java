@@ -76,7 +76,10 @@ final class WindowTotals {
       var first = new LinkedHashMap<String, Engine.Holdup>();
       for (CountedWindow window : counter.windowsEndingFrom(from)) {
         for (Partition partition : pendingIn(window).toList()) {
-          List<String> depots = cut.awaited(stream, partition.owners);
+          List<String> depots =
+              cut.resolve(partition.owners) instanceof Depots.Named named
+                  ? named.names()
+                  : cut.roster().names();
           depots.stream()
               .filter(depot -> cut.through(stream, depot) < window.end)
               .forEach(

@@ -195,14 +195,6 @@ public sealed interface Change {
 
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
-  /** No depot that is admitted from now on may have a fact up to this time (I7). */
-  record SealRoster(long through) implements Change {}
-
-  /**
-   * As of that version, no seal of the roster through a close of this depot can have been later.
-   */
-  record ResealRoster(String depot, long through, long version) implements Change {}
-
   record OfferJoin(String depot, JoinOffer offer) implements Change {}
 
   /** A new depot, which takes no facts until it is admitted. */

@@ -5,7 +5,6 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * What a depot's log was when it closed ahead of the clock, before being switched off. It stays
@@ -18,9 +17,6 @@ import java.util.concurrent.TimeUnit;
  */
 public record ClosedAhead(
     LogPoint end, List<Mark> marks, long horizon, List<String> joined, long latestFact) {
-  /** A close that is further ahead of the time of day may well have a wrong year. */
-  public static final long FAR_MILLIS = TimeUnit.DAYS.toMillis(180);
-
   /** How far every stream is closed. */
   public long through() {
     return marks.stream().mapToLong(Mark::through).min().orElse(Time.NEVER);

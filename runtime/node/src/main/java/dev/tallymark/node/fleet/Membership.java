@@ -2,7 +2,6 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,24 +19,18 @@ import java.util.stream.Stream;
  * @param gaps the last few, oldest first
  * @param addedIn by tally node: the {@linkplain Deployment#reign reign} that added it, unless it is
  *     a founder or an older build did that
- * @param rosterSealedThrough no further depot is admitted below this time (I7)
- * @param resealedBy the depots whose closes that time has been raised to since the last gap
  */
 public record Membership(
     SortedSet<String> removed,
     SortedMap<String, Long> certifiedSince,
     List<VersionGap> gaps,
-    SortedMap<String, Long> addedIn,
-    long rosterSealedThrough,
-    SortedSet<String> resealedBy) {
+    SortedMap<String, Long> addedIn) {
   public static final Membership NONE =
       new Membership(
           Collections.emptySortedSet(),
           Collections.emptySortedMap(),
           List.of(),
-          Collections.emptySortedMap(),
-          Time.NEVER,
-          Collections.emptySortedSet());
+          Collections.emptySortedMap());
 
   private static final int GAPS_KEPT = 8;
 
@@ -48,69 +41,25 @@ public record Membership(
   Membership without(String node) {
     var gone = new TreeSet<>(removed);
     gone.add(node);
-    return new Membership(
-        Collections.unmodifiableSortedSet(gone),
-        certifiedSince,
-        gaps,
-        addedIn,
-        rosterSealedThrough,
-        resealedBy);
+    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince, gaps, addedIn);
   }
 
   Membership revoking(String node, long issuedBefore) {
     var since = new TreeMap<>(certifiedSince);
     since.merge(node, issuedBefore, Math::max);
-    return new Membership(
-        removed,
-        Collections.unmodifiableSortedMap(since),
-        gaps,
-        addedIn,
-        rosterSealedThrough,
-        resealedBy);
+    return new Membership(removed, Collections.unmodifiableSortedMap(since), gaps, addedIn);
   }
 
   Membership withGap(VersionGap gap) {
     Stream<VersionGap> kept = gaps.stream().skip(Math.max(0, gaps.size() + 1 - GAPS_KEPT));
     return new Membership(
-        removed,
-        certifiedSince,
-        Stream.concat(kept, Stream.of(gap)).toList(),
-        addedIn,
-        rosterSealedThrough,
-        Collections.emptySortedSet());
+        removed, certifiedSince, Stream.concat(kept, Stream.of(gap)).toList(), addedIn);
   }
 
   Membership adding(String tally, long reign) {
     var more = new TreeMap<>(addedIn);
     more.put(tally, reign);
-    return new Membership(
-        removed,
-        certifiedSince,
-        gaps,
-        Collections.unmodifiableSortedMap(more),
-        rosterSealedThrough,
-        resealedBy);
-  }
-
-  Membership sealingRoster(long through) {
-    return new Membership(removed, certifiedSince, gaps, addedIn, through, resealedBy);
-  }
-
-  Membership resealingRoster(String depot, long through) {
-    var more = new TreeSet<>(resealedBy);
-    more.add(depot);
-    return new Membership(
-        removed,
-        certifiedSince,
-        gaps,
-        addedIn,
-        Math.max(rosterSealedThrough, through),
-        Collections.unmodifiableSortedSet(more));
-  }
-
-  /** Whether a gap may have had a seal of the roster through a close of this depot. */
-  public boolean mayHaveLostSealOf(String depot) {
-    return !gaps.isEmpty() && !resealedBy.contains(depot);
+    return new Membership(removed, certifiedSince, gaps, Collections.unmodifiableSortedMap(more));
   }
 
   /** The reign that added a tally node, or 0 if that is not known. */
@@ -130,9 +79,7 @@ public record Membership(
 
   Membership withEachGap(UnaryOperator<VersionGap> change) {
     List<VersionGap> next = gaps.stream().map(change).toList();
-    return next.equals(gaps)
-        ? this
-        : new Membership(removed, certifiedSince, next, addedIn, rosterSealedThrough, resealedBy);
+    return next.equals(gaps) ? this : new Membership(removed, certifiedSince, next, addedIn);
   }
 
   /** Whether it may have had this gap, and dropped it for newer ones. */
@@ -143,12 +90,9 @@ public record Membership(
   public void write(Out out) {
     out.list(removed, (node, o) -> o.text(node));
     out.list(certifiedSince.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
-    if (!gaps.isEmpty() || !addedIn.isEmpty() || rosterSealedThrough != Time.NEVER) {
+    if (!gaps.isEmpty() || !addedIn.isEmpty()) {
       out.list(gaps, VersionGap::write);
       out.list(addedIn.entrySet(), (one, o) -> o.text(one.getKey()).fixed(one.getValue()));
-    }
-    if (rosterSealedThrough != Time.NEVER || !resealedBy.isEmpty()) {
-      out.signed(rosterSealedThrough).list(resealedBy, (depot, o) -> o.text(depot));
     }
   }
 
@@ -163,12 +107,6 @@ public record Membership(
     for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
       addedIn.put(in.text(), in.fixed());
     }
-    return new Membership(
-        removed,
-        certifiedSince,
-        gaps,
-        addedIn,
-        in.hasMore() ? in.signed() : Time.NEVER,
-        new TreeSet<>(in.hasMore() ? in.list(In::text) : List.<String>of()));
+    return new Membership(removed, certifiedSince, gaps, addedIn);
   }
 }

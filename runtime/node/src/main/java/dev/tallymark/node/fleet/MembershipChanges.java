@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -54,26 +53,6 @@ final class MembershipChanges {
   static Transition narrowGap(Fleet fleet, VersionGap gap) {
     Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
     return Transition.changed(next.with(fleet.membership().narrowing(gap)));
-  }
-
-  static Transition sealRoster(Fleet fleet, long through) {
-    if (through == Time.FOR_EVER || through <= fleet.membership().rosterSealedThrough()) {
-      return Transition.unchanged(fleet, through != Time.FOR_EVER);
-    }
-    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
-    return Transition.changed(next.with(fleet.membership().sealingRoster(through)));
-  }
-
-  static Transition resealRoster(Fleet fleet, Change.ResealRoster seal) {
-    Membership held = fleet.membership();
-    if (!held.mayHaveLostSealOf(seal.depot())) {
-      return Transition.unchanged(fleet, true);
-    }
-    if (seal.through() == Time.FOR_EVER || seal.version() < held.gaps().getLast().resumedAt()) {
-      return Transition.unchanged(fleet, false);
-    }
-    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
-    return Transition.changed(next.with(held.resealingRoster(seal.depot(), seal.through())));
   }
 
   /** Like {@link #narrowGap}, it always takes a version. */

@@ -104,8 +104,6 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.DrawDisclosures draw -> Blinding.draw(fleet, draw);
       case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
       case Change.NoteInferences(InferenceAccount more) -> Blinding.note(fleet, more);
-      case Change.SealRoster(long through) -> MembershipChanges.sealRoster(fleet, through);
-      case Change.ResealRoster seal -> MembershipChanges.resealRoster(fleet, seal);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
@@ -359,7 +357,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition admit(Fleet fleet, Change.Admit admit) {
     Site site = fleet.sites().get(admit.depot());
-    var at = OptionalLong.of(Math.max(admit.joinedAt(), fleet.membership().rosterSealedThrough()));
+    var at = OptionalLong.of(admit.joinedAt());
     if (site == null || site.joinedAt().isPresent()) {
       return unchanged(fleet, site != null && site.joinedAt().equals(at));
     }

@@ -116,8 +116,7 @@ final class Run {
     var closes = new ArrayList<String>();
     for (Need.Part part : need.parts()) {
       List<String> depots =
-          part.depots() instanceof Depots.Named(var names)
-                  && names.stream().allMatch(cut.roster()::has)
+          cut.resolve(part.depots()) instanceof Depots.Named(var names)
               ? names
               : cut.roster().names();
       String behind =
