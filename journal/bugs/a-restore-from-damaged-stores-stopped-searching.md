@@ -11,4 +11,4 @@ Keeping the site stopped until both had searched would have cost its scanners th
 
 **Test.** `MendingTest.theSearchBeyondAHoleGoesOnOnceTheSiteServes`. Its first form, with 12,000 entries, lost nothing without the fix, because the search won the race.
 
-**Open.** A spare's damaged store is not searched beyond a hole.
+A spare's store was still not searched, [until every node got a search of its own](d26-a-spares-damaged-store-was-not-searched.md).

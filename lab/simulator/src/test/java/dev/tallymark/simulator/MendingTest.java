@@ -17,8 +17,10 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither member of a site has a whole store, but between them they may have every entry. */
 class MendingTest {
   private static final int SCANS = 20;
+  private static final List<String> WITH_SPARE = List.of("d000-a", "d000-b", "d000-c");
   private static final Predicate<byte[]> HEAD =
       key -> Arrays.equals(key, Space.LOG.key().octet(0).toBytes());
 
@@ -256,6 +259,98 @@ class MendingTest {
     assertThat(warning).get().asString().contains("still searching");
     assertThat(replica.node().warning()).get().asString().contains("has set aside");
     assertThat(replica.disk().items()).doesNotContainKey(consent().key());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d000-c, d000-a, 9",
+    "d000-c, d000-b, 9",
+    "d000-c, d000-c, 9",
+    "d000-c, d000-c, 0",
+    "d000-b, d000-a, 9",
+    "d000-a, d000-c, 9"
+  })
+  void consentAtAnyNodeHasEveryNodeSearch(String holder, String consenting, int hole) {
+    int intact = leaveOneDamagedStore(holder, hole);
+    consentAt(consenting);
+    fleet.member("d000-c").start();
+    expectStopped();
+
+    assertThat(salvaged()).hasSize(intact);
+    assertThat(fleet.member(holder).node().warning()).get().asString().contains("has set aside");
+    assertThat(fleet.member("d000-c").disk().items()).doesNotContainKey(consent().key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400, 700})
+  void alsoThroughPowerCuts(int millis) {
+    int intact = leaveOneDamagedStore("d000-c", 9);
+    consentAt("d000-c");
+    for (int round = 1; round <= 5; round++) {
+      WITH_SPARE.forEach(node -> fleet.member(node).start());
+      fleet.world.run((long) round * millis);
+      WITH_SPARE.forEach(node -> fleet.member(node).powerCut());
+    }
+    fleet.member("d000-c").start();
+    expectStopped();
+
+    assertThat(salvaged()).hasSize(intact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-c"})
+  void aNodeOfASiteThatIsWrittenOffStillSearches(String holder) {
+    int intact = leaveOneDamagedStore(holder, 9);
+    fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
+    consentAt(holder);
+    fleet.member(holder).start();
+    fleet.world.run(30_000);
+
+    assertThat(salvaged()).hasSize(intact);
+  }
+
+  @Test
+  void aSpareThatHasCaughtUpKeepsNoConsent() {
+    addSpareAndScan();
+    condemn("d000-c", entry(9));
+    consentAt("d000-c");
+    fleet.member("d000-c").start();
+    fleet.settle();
+
+    assertThat(fleet.member("d000-c").disk().items()).doesNotContainKey(consent().key());
+    assertThat(fleet.member("d000-c").node().warning()).isEmpty();
+  }
+
+  private void addSpareAndScan() {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    fleet.startDepotNode("d000-c");
+    scanAll();
+    fleet.settle();
+  }
+
+  /** Returns how many scans it has intact. */
+  private int leaveOneDamagedStore(String holder, int hole) {
+    addSpareAndScan();
+    int lost = fleet.member(holder).node().log().read(hole) instanceof Entry.Facts ? 1 : 0;
+    fleet.member(holder).disk().keepAsDamaged(entry(hole));
+    WITH_SPARE.forEach(node -> fleet.member(node).wipe());
+    return SCANS - lost;
+  }
+
+  /** From every node that can be backed up. */
+  private Set<Object> salvaged() {
+    var parcels = new HashSet<Object>();
+    for (String node : WITH_SPARE) {
+      var disk = FakeDisk.viewOf(fleet.member(node).disk().copy());
+      if (SiteBackup.objection(disk::get, node).isEmpty()) {
+        var log = new Log(disk, new Streams(ScriptedFleet.SCHEMA));
+        parcels.addAll(OldDiskAfterRestoreTest.parcelsIn(log));
+        log.setAside()
+            .forEachStranded(
+                facts -> facts.rows().forEach(row -> parcels.add(Values.decode(row).getFirst())));
+      }
+    }
+    return parcels;
   }
 
   @Test

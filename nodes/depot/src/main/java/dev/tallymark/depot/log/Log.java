@@ -6,6 +6,7 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
@@ -149,6 +150,15 @@ public final class Log {
 
   public SetAsideFacts setAside() {
     return setAside;
+  }
+
+  /** Keeps entries from beyond a hole, with the schema that a salvage needs to read them. */
+  void strand(List<Stored> entries, List<SchemaChanges> theirSchemas) {
+    theirSchemas.forEach(streams.known()::learn);
+    var batch = new Batch();
+    schema.keep(streams.known().changes(), batch);
+    disk.write(batch);
+    setAside.strand(entries);
   }
 
   /** What a {@link LogFollower} goes by. */

@@ -2,6 +2,7 @@ package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.DamagedStore;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
@@ -84,8 +85,17 @@ public final class LogRemnants {
         }
       }
     }
-    log.setAside().strand(found);
+    if (!found.isEmpty()) {
+      log.strand(found, schemas());
+    }
     return !foundAny && at >= greatestLength() ? OptionalLong.empty() : OptionalLong.of(at);
+  }
+
+  private List<SchemaChanges> schemas() {
+    return stores.stream()
+        .flatMap(store -> store.readable(SchemaRecord.KEY).stream())
+        .map(bytes -> SchemaChanges.read(new In(bytes)))
+        .toList();
   }
 
   /** The log was at least so long. */

@@ -10,7 +10,7 @@ import dev.tallymark.seal.Out;
 
 /** Keeps the schema that a log has brought, so that the log can be read after a restart. */
 final class SchemaRecord {
-  private static final byte[] KEY = Space.LOG.key().octet(9).toBytes();
+  static final byte[] KEY = Space.LOG.key().octet(9).toBytes();
 
   private final KnownSchema known;
 
@@ -27,10 +27,15 @@ final class SchemaRecord {
 
   /** The batch writes the news, which is at this position of the log. */
   void add(SchemaChanges news, long at, Batch batch) {
-    known.learnFromLog(news);
     revision = news.revision();
     position = at;
-    if (revision > 0) {
+    keep(news, batch);
+  }
+
+  /** For facts that are in the store, whether or not its log has the news. */
+  void keep(SchemaChanges news, Batch batch) {
+    known.learnFromLog(news);
+    if (news.revision() > 0) {
       var out = new Out();
       known.changes().write(out);
       batch.put(KEY, out.toBytes());

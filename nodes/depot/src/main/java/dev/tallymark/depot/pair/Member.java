@@ -420,6 +420,9 @@ public final class Member {
       }
       case Message.Want want -> mending.receive(from.name, want);
       case Message.Offer offer -> mending.receive(from.name, offer);
+      case Message.Consent() -> mending.spareHasConsent();
+      case Message.Search order -> mending.receive(from.name, order);
+      case Message.Searches reply -> mending.receive(from.name, reply);
       case Message.FactsUnderWay(OptionalLong age) -> listener.peerHasFactsUnderWay(from.name, age);
       case Message.TurnedAway() -> listener.peerTurnedAway();
       case Message.WasBusy(long millis) -> allowForCallsOf(millis);
@@ -533,6 +536,7 @@ public final class Member {
   }
 
   private void warmed(Warm.Outcome outcome) {
+    mending.useUpConsent();
     boolean known = ofAnotherHistory;
     ofAnotherHistory = outcome == Warm.Outcome.OF_ANOTHER_HISTORY;
     if (ofAnotherHistory && !known) {
@@ -644,6 +648,8 @@ public final class Member {
     }
     if (!isRetired()) {
       mending.tick(lost != null);
+    } else if (self.site().isWrittenOff()) {
+      mending.useUpConsent();
     }
     takeTailFromCatalog();
     newLog.tick(passedMillis);

@@ -8,7 +8,6 @@ import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Space;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,20 +23,14 @@ import java.util.Set;
  * log again. The result counts as a restored copy, which the tally nodes must confirm.
  *
  * <p>If the damage hides where the log ended, or leaves a hole, it goes on only with the operator's
- * consent, and then takes entries until no node of the site has another. The facts beyond a hole
- * are set aside, to be salvaged. That search goes on to its end, even if the site serves sooner.
+ * consent, and then takes entries until no node of the site has another. Consent at any node holds
+ * for the site. Each node then searches its own damaged stores for the facts beyond the hole.
  *
  * <p>A member with a whole log never answers, so that its partner is refilled in the usual way.
  */
 final class Mending {
   /** Present while the operator consents to a log whose end is not known. */
   static final byte[] CONSENT = Space.PAIR.key().octet(2).toBytes();
-
-  /** The value of a consent that has been used, and of which only the search is left. */
-  private static final byte[] USED = {1};
-
-  /** A node that serves pauses so many times as long as a step of the search took. */
-  private static final int SEARCH_PAUSE_FACTOR = 2;
 
   private final Self self;
   private final Peers peers;
@@ -55,13 +48,10 @@ final class Mending {
 
   private boolean hasConsent;
 
-  /** Whether it has a whole log again, and must search on by itself. */
-  private boolean owesSearch;
+  private final StrandedSearch search;
 
-  private boolean searchesOn;
-
-  /** From where it has yet to look for facts beyond a hole. */
-  private OptionalLong unsearched = OptionalLong.of(0);
+  /** The nodes, this one too, that have taken up the search from what it has reached. */
+  private final Set<String> searchers = new HashSet<>();
 
   /** The nodes that have nothing to add to what it has reached. */
   private final Set<String> exhausted = new HashSet<>();
@@ -70,14 +60,13 @@ final class Mending {
     this.self = self;
     this.peers = peers;
     this.beforeChange = beforeChange;
-    byte[] consent = self.host.disk().get(CONSENT);
-    owesSearch = Arrays.equals(consent, USED);
-    hasConsent = consent != null && !owesSearch;
+    search = new StrandedSearch(self, this::isNeeded);
+    hasConsent = self.host.disk().get(CONSENT) != null;
   }
 
   /** Present while its damaged stores may have facts that are nowhere else. */
   Optional<String> warning() {
-    return owesSearch || (hasConsent && self.isMember() && unsearched.isPresent())
+    return search.isUnderWay() || (hasConsent && !searchers.contains(self.name()))
         ? Optional.of(
             "it is still searching its damaged stores, so a backup or a salvage may lack facts; keep the damaged-TIME directories")
         : Optional.empty();
@@ -85,11 +74,8 @@ final class Mending {
 
   /** {@code lost} says that the owner has found no whole log in the pair. */
   void tick(boolean lost) {
-    if (owesSearch && !searchesOn) {
-      searchesOn = true;
-      searchOn();
-    }
-    if (isNeeded() && (!damagedStores().isEmpty() || (lost && peers.includeSpares()))) {
+    if (isNeeded()
+        && (hasConsent || !damagedStores().isEmpty() || (lost && peers.includeSpares()))) {
       want(self.partner(), true);
     }
   }
@@ -110,6 +96,9 @@ final class Mending {
       entries = inLog ? log.chunk(point.position(), log.length()) : entries;
       entries = entries.isEmpty() ? remnants.after(point, Long.MAX_VALUE) : entries;
       base = ours && log.start() > point.position() ? Optional.of(log.base()) : remnants.base();
+    }
+    if (hasConsent && !self.isMember()) {
+      self.send(from, new Message.Consent());
     }
     boolean restoredSpare = ours && self.isRestored() && !self.isMember();
     self.send(
@@ -135,6 +124,29 @@ final class Mending {
     }
   }
 
+  void spareHasConsent() {
+    if (isNeeded() && !hasConsent) {
+      hasConsent = true;
+      self.host.disk().write(SiteBackup.restoringFromDamagedStores());
+    }
+  }
+
+  void receive(String from, Message.Search order) {
+    if (self.site().log().equals(OptionalLong.of(order.log()))) {
+      search.beginAt(order.from());
+      if (!self.isMember()) {
+        dropConsent();
+      }
+      self.host.disk().sync(() -> self.send(from, new Message.Searches(order.from())));
+    }
+  }
+
+  void receive(String from, Message.Searches reply) {
+    if (isNeeded() && reply.from() == reached().position()) {
+      searchers.add(from);
+    }
+  }
+
   /** The pair has a whole log again, so nothing that was claimed before may be claimed anew. */
   void reconciled() {
     isSuperseded = true;
@@ -143,32 +155,24 @@ final class Mending {
     if (hasWholeLog()) {
       self.host.disk().supersedeDamagedStores();
 
-      if (hasConsent) {
-        hasConsent = false;
-        owesSearch = unsearched.isPresent();
-        self.host
-            .disk()
-            .write(owesSearch ? new Batch().put(CONSENT, USED) : new Batch().delete(CONSENT));
-      }
+      useUpConsent();
     }
   }
 
-  /** The log may have grown past the hole by now, so its end does not say where to begin. */
-  private void searchOn() {
-    if (unsearched.isEmpty()) {
-      owesSearch = false;
+  /** No log is to be mended any more, but its damaged stores may have facts that this one lacks. */
+  void useUpConsent() {
+    if (hasConsent && !searchers.contains(self.name())) {
+      search.beginAt(0);
+    }
+    dropConsent();
+    searchers.clear();
+  }
+
+  private void dropConsent() {
+    if (hasConsent) {
+      hasConsent = false;
       self.host.disk().write(new Batch().delete(CONSENT));
-      self.host.disk().sync(() -> {});
-      return;
     }
-    long began = self.host.clock().steadyMillis();
-    searchFrom(self.log.start());
-    long pause = 1 + SEARCH_PAUSE_FACTOR * (self.host.clock().steadyMillis() - began);
-    self.host.disk().sync(() -> self.host.clock().after(pause, this::searchOn));
-  }
-
-  private void searchFrom(long earliest) {
-    unsearched = remnants().strand(Math.max(unsearched.orElseThrow(), earliest), self.log);
   }
 
   /** Returns whether anything has changed. */
@@ -183,20 +187,25 @@ final class Mending {
       return false;
     }
     if (take(offer, Long.MAX_VALUE)) {
-      exhausted.clear();
       return true;
     }
     exhausted.add(from);
     if (!peers.all().stream().allMatch(peer -> exhausted.contains(peer.name))) {
       return false;
     }
-    if (unsearched.isPresent()) {
-      searchFrom(reached().position());
-      self.host.disk().sync(() -> {});
-      return true;
+    long hole = reached().position();
+    if (searchers.add(self.name())) {
+      search.beginAt(hole);
+    }
+    if (!searchers.contains(from)) {
+      // A spare gives up its consent on this order, so the copy here must be durable.
+      var order = new Message.Search(logName(), hole);
+      self.host.disk().sync(() -> self.send(from, order));
     }
     // An empty log would pass for that of a quiet depot.
-    return reached().position() > 0
+    return hole > 0
+        && !search.isUnderWay()
+        && peers.all().stream().allMatch(peer -> searchers.contains(peer.name))
         && finish(new Claim(logName(), true, SiteBackup.WEAKEST_TERM, Ancestry.NONE, reached()));
   }
 
@@ -214,6 +223,8 @@ final class Mending {
       return false;
     }
     beforeChange.run();
+    exhausted.clear();
+    searchers.clear();
     self.belongTo(logName(), true);
     if (base.isPresent()) {
       self.log.restart(base.get());

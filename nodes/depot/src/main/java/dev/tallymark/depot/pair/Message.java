@@ -102,6 +102,15 @@ sealed interface Message {
   record Offer(Point from, List<Entry> entries, Optional<Base> base, Optional<Claim> claim)
       implements Message {}
 
+  /** Comes with a spare's offer, if the operator has asked it to restore from damaged stores. */
+  record Consent() implements Message {}
+
+  /** No node can fill a hole at this position, so each is to search its damaged stores beyond. */
+  record Search(long log, long from) implements Message {}
+
+  /** The sender will see that search through. */
+  record Searches(long from) implements Message {}
+
   /** A call of this weight is about to occupy the members, so silence means less for a while. */
   record Heavy(long weight) implements Message {}
 

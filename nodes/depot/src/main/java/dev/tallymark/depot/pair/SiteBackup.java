@@ -16,11 +16,12 @@ public final class SiteBackup {
 
   /** Why this store, which is read by key, is no use as a backup, if it is not. */
   public static Optional<String> objection(Function<byte[], byte @Nullable []> store, String node) {
+    if (SetAsideFacts.areStrandedIn(store)) {
+      return Optional.empty();
+    }
     Optional<Standing> standing = standingIn(store);
     if (standing.isEmpty() || (standing.get().synced() == 0 && !standing.get().registered())) {
-      return SetAsideFacts.areStrandedIn(store)
-          ? Optional.empty()
-          : Optional.of(node + " has no copy of the depot's log");
+      return Optional.of(node + " has no copy of the depot's log");
     }
     return standing
         .filter(it -> it.synced() == 0 && it.pair().has(node))
@@ -57,8 +58,8 @@ public final class SiteBackup {
   }
 
   /**
-   * What to write into a member's store, so that it takes all that the site's damaged stores still
-   * have for a backup, although they do not say where the log ended.
+   * What to write into any node's store, so that a member takes all that the site's damaged stores
+   * still have for a backup, although they do not say where the log ended.
    */
   public static Batch restoringFromDamagedStores() {
     return new Batch().put(Mending.CONSENT, new byte[0]);

@@ -48,6 +48,9 @@ final class Wire {
         m.claim().ifPresent(claim -> claim.write(out));
         m.base().ifPresent(base -> base.write(out));
       }
+      case Message.Consent _ -> out.octet(50);
+      case Message.Search m -> out.octet(51).fixed(m.log()).natural(m.from());
+      case Message.Searches m -> out.octet(52).natural(m.from());
       case Message.Ping _ -> out.octet(15);
       case Message.Pong _ -> out.octet(16);
       case Message.FactsUnderWay m -> out.octet(30).natural(m.ageMillis().orElse(-1) + 1);
@@ -149,6 +152,9 @@ final class Wire {
         yield new Message.Want(log, Point.read(in), entries);
       }
       case 14 -> offer(in);
+      case 50 -> new Message.Consent();
+      case 51 -> new Message.Search(in.fixed(), in.natural());
+      case 52 -> new Message.Searches(in.natural());
       case 15 -> new Message.Ping();
       case 16 -> new Message.Pong();
       default -> throw new In.Malformed("not a message of the pair");
