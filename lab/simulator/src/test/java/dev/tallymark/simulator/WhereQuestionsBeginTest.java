@@ -23,6 +23,15 @@ class WhereQuestionsBeginTest {
   private static final String[] ALL = {"d000", "d001", "d002"};
   private static final String QUIET =
       ".decl o(w: time) .output o o(w) :- tick(1d, w), !{ scan{at: t}, w <= t, t < w + 1d }.";
+  private static final String SINCE =
+      """
+      .decl since, early, o(d: symbol, w: time) .output o
+      since("old", 0). since("new", %s).
+      .decl quiet(w: time)
+      quiet(w) :- tick(1d, w), !{ scan{at: t}, w <= t, t < w + 1d }.
+      early(d, w) :- quiet(w), since(d, s), w < s.
+      o(d, w) :- quiet(w), %s.
+      """;
 
   private final QuestionFleet fleet =
       new QuestionFleet(
@@ -61,7 +70,12 @@ class WhereQuestionsBeginTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"b = 19999d", "tick(1d, b), a = 19999, b / 1d = a"})
+  @ValueSource(
+      strings = {
+        "b = 19999d",
+        "tick(1d, b), a = 19999, b / 1d = a",
+        "tick(1d, b), n = count : { scan{at: u}, b <= u, u < b + 1d }, b / 1d + 5 * n = 19999"
+      })
   void noStartIsChosenIfItCouldDropTheRowsOfAnotherRule(String deadline) {
     scan("d000", IN_2024 + HOUR);
     fleet.closeAll(IN_2024 + DAY - 1, ALL);
@@ -70,6 +84,74 @@ class WhereQuestionsBeginTest {
     assertThatThrownBy(() -> ask(QUIET + other)).hasMessageContainingAll("1970", "`start`");
     assertThat(ask(QUIET.replace("!{", "w >= 20000d, !{") + other))
         .containsExactly(List.of("o", IN_2024 - DAY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o(w) :- tick(1d, w), n = count : %s, n = 1.",
+        "o(w) :- tick(1d, w), w %% 2d = 0, n = count : %s, m = 2 * n, m = 2.",
+        ".decl c(w: time, n: number) c(w, n) :- tick(1d, w), n = count : %s. o(w) :- c(w, n), n > 0.",
+        ".decl k(n: number) k(1). o(w) :- tick(1d, w), k(m), n = count : %s, n = m.",
+        "o(w) :- tick(1d, w), w >= 19000d, w < 30000d, n = count : %s, n = 1.",
+        "o(w) :- tick(1d, w), m = max t : %s, m != 19000d.",
+        ".decl c(w: time) c(w) :- tick(1d, w), !%s. o(w) :- tick(1d, w), !c(w)."
+      })
+  void aRuleThatNeedsAFactHasNoRowBeforeTheFirst(String busy) {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 2 * DAY - 1, ALL);
+
+    assertThat(ask(QUIET + " " + busy.formatted("{ scan{at: t}, w <= t, t < w + 1d }")))
+        .containsExactlyInAnyOrder(List.of("o", IN_2024), List.of("o", IN_2024 + DAY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".decl none(n: number) o(w) :- none(_), tick(1d, w), w > 19000d, %s.",
+        "o(w) :- tick(1d, w), w %% 2d = 1, %s.",
+        "o(w) :- tick(1d, w), w >= 20001d, %s.",
+        "o(w) :- w = 20001d, %s.",
+        ".decl day(w: time) day(20001d). o(w) :- day(w), tick(1d, w), %s.",
+        "o(w) :- o(v), tick(1d, w), w = v + 7d, %s."
+      })
+  void norHasOneThatItsTablesOrTestsKeepFromAnsweringThen(String other) {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 2 * DAY - 1, ALL);
+
+    assertThat(ask(QUIET + " " + other.formatted("!{ scan{at: t}, w <= t, t < w + 1d }")))
+        .containsExactly(List.of("o", IN_2024 + DAY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "since(d, s), w >= s",
+        "since(d, s), s <= w, w < s + 9000d",
+        "since(d, s), day = w / 1d, s / 1d - day <= 0",
+        "since(d, _), !{ since(d, s), w < s }",
+        "since(d, _), _ = max s : { since(d, s), s <= w }",
+        "since(d, _), !early(d, w)"
+      })
+  void noStartIsChosenIfATableGivesSomeRowsOfARuleADate(String bound) {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 2 * DAY - 1, ALL);
+
+    assertThatThrownBy(() -> ask(SINCE.formatted("19990d", bound)))
+        .hasMessageContainingAll("1970", "`start`");
+  }
+
+  @Test
+  void butOneIsIfThatDateIsAfterTheFirstFact() {
+    scan("d000", IN_2024 + HOUR);
+    fleet.closeAll(IN_2024 + 3 * DAY - 1, ALL);
+
+    assertThat(ask(SINCE.formatted("20002d", "since(d, s), w >= s")))
+        .containsExactlyInAnyOrder(
+            List.of("o", "old", IN_2024 + DAY),
+            List.of("o", "old", IN_2024 + 2 * DAY),
+            List.of("o", "new", IN_2024 + 2 * DAY));
+    assertThat(ask(SINCE.formatted("19990d", "since(d, _), !since(d, w)"))).hasSize(4);
   }
 
   @Test

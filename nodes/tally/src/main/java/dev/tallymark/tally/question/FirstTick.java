@@ -12,6 +12,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.twin.TicksFrom1970;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Where a question begins, if its caller has not said. One that would answer from 1970 on, with no
@@ -34,16 +35,19 @@ final class FirstTick {
         || lacksFacts(caller.fleet())) {
       return StartPoint.BEGINNING;
     }
-    FactlessRun.Outcome in1970 =
-        caller.compute(source, () -> Result.of(new FactlessRun(question).on(tables), List.of()));
-    StartPoint start =
-        in1970 == FactlessRun.Outcome.SILENT
-            ? StartPoint.BEGINNING
-            : atFirstFact(caller, question, through);
-    if (in1970 == FactlessRun.Outcome.MIXED && !start.equals(StartPoint.BEGINNING)) {
+    Predicate<Predicate<FactlessRun>> in1970 =
+        test ->
+            caller.compute(
+                source, () -> Result.of(test.test(new FactlessRun(question, tables)), List.of()));
+    if (!in1970.test(FactlessRun::ticksGiveAnswers)) {
+      return StartPoint.BEGINNING;
+    }
+    StartPoint start = atFirstFact(caller, question, through);
+    if (!start.equals(StartPoint.BEGINNING)
+        && in1970.test(run -> run.mayHaveDatedRowsBy(start.start()))) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
-          "Some of its rules tick from 1970, and others may have answers before the first fact, which is after %d. Give a `start`, or bound every tick in the rules."
+          "Some of its rows tick from 1970, and others may begin at a date before the first fact, which is after %d. Give a `start`, or bound every tick in the rules."
               .formatted(start.start()));
     }
     return start;

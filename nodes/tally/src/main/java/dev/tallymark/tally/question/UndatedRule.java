@@ -1,0 +1,90 @@
+package dev.tallymark.tally.question;
+
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.tally.question.TickTests.Varies;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Weakens the body of a rule that reads no stream, so that it holds in 1970 if it holds at any time
+ * up to a start.
+ */
+final class UndatedRule {
+  private final Rule rule;
+  private final TickTests tests;
+  private final TickTests.Body body;
+  private final List<Term> awaited;
+  private final Term start;
+
+  /** No row of the rule is final before any of the {@code awaited} times. */
+  UndatedRule(Rule rule, TickTests tests, List<Term> awaited, long start) {
+    this.rule = rule;
+    this.tests = tests;
+    this.awaited = awaited;
+    this.start = new Term.Numeric(start, Type.TIME);
+    body = tests.of(rule);
+  }
+
+  boolean testsTheDate() {
+    return rule.body().stream().anyMatch(one -> body.test(one) == Varies.WITH_THE_DATE);
+  }
+
+  /** The terms of the head that are the same at every tick. */
+  List<Term> series() {
+    Set<Variable> bound = Variables.bound(without(Varies.WITH_THE_DATE), Set.of());
+    return rule.head().arguments().stream()
+        .filter(term -> isFixed(term) && bound.containsAll(Variables.of(term)))
+        .toList();
+  }
+
+  /** The body without the tests that vary so or more, and without what needs their values. */
+  List<Literal> without(Varies least) {
+    var kept = new ArrayList<Literal>();
+    for (Literal literal : rule.body()) {
+      if (body.test(literal).compareTo(least) < 0) {
+        kept.add(literal);
+      } else if (literal instanceof Literal.Comparison(var operator, var left, var right, _)) {
+        atBestTick(operator, left, right)
+            .or(() -> atBestTick(operator.turned(), right, left))
+            .ifPresent(kept::add);
+      }
+    }
+    awaited.stream()
+        .filter(this::isFixed)
+        .map(time -> new Term.Call(Functor.WAIT_TIME, List.of(time), Type.TIME))
+        .forEach(time -> kept.add(compare(Literal.Operator.LESS_OR_EQUAL, time, start)));
+    Set<Variable> bound = Variables.bound(kept, Set.of());
+    return kept.stream().filter(one -> bound.containsAll(Variables.of(one))).toList();
+  }
+
+  /** A bound of a tick holds for some tick only if it does for the first or the last. */
+  private Optional<Literal> atBestTick(Literal.Operator operator, Term tick, Term bound) {
+    if (!isFixed(bound) || !tests.isTick(rule, tick)) {
+      return Optional.empty();
+    }
+    return switch (operator) {
+      case GREATER, GREATER_OR_EQUAL, EQUAL ->
+          Optional.of(compare(Literal.Operator.GREATER_OR_EQUAL, start, bound));
+      case LESS, LESS_OR_EQUAL ->
+          Optional.of(compare(operator, new Term.Numeric(0, Type.TIME), bound));
+      default -> Optional.empty();
+    };
+  }
+
+  private boolean isFixed(Term term) {
+    return body.value(term) == Varies.NEVER;
+  }
+
+  private static Literal compare(Literal.Operator operator, Term left, Term right) {
+    return new Literal.Comparison(operator, left, right, Span.NOWHERE);
+  }
+}
