@@ -327,7 +327,7 @@ public final class StretchGuards {
   }
 
   /** A late fact belongs to the version in whose stretch its event was. */
-  static Optional<Term> clockOf(Literal.Atom atom, Program program) {
+  public static Optional<Term> clockOf(Literal.Atom atom, Program program) {
     int column = LookBackAnalysis.clockOf(program.relation(atom.relation()));
     return column < 0
         ? Optional.empty()

@@ -183,7 +183,7 @@ public final class VersionDivider {
   }
 
   /** The latest time that the version can wait for, with no fact or tick after this one. */
-  long lastWait(ProgramVersion version, long newest) {
+  public long lastWait(ProgramVersion version, long newest) {
     return ask(version, bounds -> bounds.lastWait(newest));
   }
 

@@ -114,7 +114,7 @@ final class AwaitedCloses {
   }
 
   /** A time that has no value asks for no wait. */
-  private OptionalLong through(Map<Variable, Term> key) {
+  OptionalLong through(Map<Variable, Term> key) {
     long[] registers = new long[leaves.size() + 1];
     for (int i = 0; i < leaves.size(); i++) {
       List<Term> value =

@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The candidates of one way to derive a row, and what has become of each.
@@ -31,6 +34,8 @@ final class Candidates {
    * @param witnessed the negations that have a witness
    * @param failed whether what the next phase adds has turned out not to hold
    * @param awaits empty if it is refuted
+   * @param waitsThrough the latest time in the waits that it has met, whether they are over or not
+   * @param mayWaitLonger whether it is undecided, and may still be so after that time
    */
   record Fate(
       Rule rule,
@@ -38,22 +43,27 @@ final class Candidates {
       Map<Variable, Term> key,
       List<Literal.Negation> witnessed,
       boolean failed,
-      Set<AwaitedCloses.Close> awaits) {
+      Set<AwaitedCloses.Close> awaits,
+      long waitsThrough,
+      boolean mayWaitLonger) {
     Fate withValues(UnaryOperator<Term> valueOf) {
       var values = new LinkedHashMap<>(key);
       values.replaceAll((_, value) -> valueOf.apply(value));
-      return new Fate(rule, phase, values, witnessed, failed, awaits);
+      return new Fate(rule, phase, values, witnessed, failed, awaits, waitsThrough, mayWaitLonger);
     }
   }
 
   private final Rule rule;
   private final List<PhaseRows> phases = new ArrayList<>();
+  private final Optional<Share.OfRule> own;
+  private boolean leavesAny;
 
   /** Adds what it has to know to the probe. */
   Candidates(
       Subject subject,
       TickArithmetic ticks,
       ProbeProgram probe,
+      Share share,
       Rule rule,
       boolean inWindows,
       Set<Variable> withheld) {
@@ -63,6 +73,10 @@ final class Candidates {
           inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
       phases.add(new PhaseRows(subject, ticks, probe, searched));
     }
+    own =
+        phases.stream()
+            .findFirst()
+            .map(first -> share.new OfRule(subject, probe, rule, first.phase));
   }
 
   static List<Phase> phasesOf(
@@ -73,7 +87,7 @@ final class Candidates {
     return all.size() > 1 || !all.getFirst().negations().isEmpty() ? all : List.of();
   }
 
-  /** For a probe that is complete under these closes, and has not derived the row. */
+  /** The fates of the version's own candidates, by a probe that is complete under these closes. */
   List<Fate> judge(ProbeRows rows, Cut closes) {
     if (phases.isEmpty()) {
       return List.of();
@@ -83,7 +97,24 @@ final class Candidates {
       phase.load(rows, parentKey);
       parentKey = phase.phase.key().size();
     }
-    return fates(0, List.of(), Set.of(), closes);
+    Share.OfRule share = own.orElseThrow();
+    share.load(rows);
+    var fates = new ArrayList<>(fates(0, List.of(), Set.of(), closes));
+    leavesAny = fates.removeIf(fate -> !share.has(fate));
+    return fates;
+  }
+
+  /** Whether {@link #judge} has left out a candidate of another version's time. */
+  boolean leavesAny() {
+    return leavesAny;
+  }
+
+  /** The times that a binding has had to wait for, up to this phase. */
+  private LongStream waitsOf(int number, Map<Variable, Term> key) {
+    return phases.stream()
+        .limit(number + 1L)
+        .flatMap(PhaseRows::waits)
+        .flatMapToLong(wait -> wait.through(key).stream());
   }
 
   /**
@@ -126,9 +157,10 @@ final class Candidates {
     Map<Variable, Term> key = ProbeRows.binding(phase.key(), row);
     List<Literal.Negation> witnessed = rows.witnessed(row);
     boolean failed = rows.failed.contains(row);
+    long through = waitsOf(number, key).filter(it -> it != Time.FOR_EVER).max().orElse(Time.NEVER);
     List<Fate> refuted =
         failed || !witnessed.isEmpty()
-            ? List.of(new Fate(rule, phase, key, witnessed, failed, Set.of()))
+            ? List.of(new Fate(rule, phase, key, witnessed, failed, Set.of(), through, false))
             : List.of();
     if (phase.exact() && !refuted.isEmpty()) {
       return refuted;
@@ -143,7 +175,10 @@ final class Candidates {
     awaits.addAll(nextAwaits);
     // A probe can pass an aggregate as a threshold, where the program waits for its value.
     if (!awaits.isEmpty() && (!passed || moreMayPass || fates.isEmpty())) {
-      fates.add(new Fate(rule, phase, key, List.of(), false, awaits));
+      boolean mayWaitLonger =
+          waitsOf(number, key).anyMatch(it -> it == Time.FOR_EVER)
+              || phases.stream().skip(number + 1L).flatMap(PhaseRows::waits).findAny().isPresent();
+      fates.add(new Fate(rule, phase, key, List.of(), false, awaits, through, mayWaitLonger));
     } else {
       // If it awaits nothing and is not refuted, its facts came while the probe was ending.
       fates.addAll(refuted);
@@ -191,6 +226,10 @@ final class Candidates {
           waits.add(new AwaitedCloses(subject, probe, phase, close));
         }
       }
+    }
+
+    Stream<AwaitedCloses> waits() {
+      return Stream.concat(negationWaits.stream(), nextWaits.stream());
     }
 
     void load(ProbeRows rows, int parentKey) {

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Threshold;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.lookback.StretchGuards;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Clause;
@@ -119,6 +120,23 @@ final class Subject {
         && relation(atom.relation()).kind() instanceof Relation.Tick;
   }
 
+  /** Empty unless the literal is an atom of a stream, or a tick. */
+  Optional<Term> clockOf(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        ? StretchGuards.clockOf(atom, program)
+        : Optional.empty();
+  }
+
+  /** Whether it gives a derivation positive facts or ticks that its first {@link Phase} lacks. */
+  boolean addsFactsLater(Literal literal, Rule rule) {
+    return switch (literal) {
+      case Literal.Atom atom -> isTick(atom) || mayBeUndecided(atom.relation());
+      case Literal.Aggregate fold ->
+          !awaited.contains(fold.span()) && Threshold.of(fold, rule, needs.ranges()).isPresent();
+      default -> false;
+    };
+  }
+
   /** How many atoms of the rule are in a recursion with its head. */
   long recursiveAtoms(Rule rule) {
     int component = needs.dependencies().componentOf(rule.head().relation());
@@ -138,6 +156,16 @@ final class Subject {
   /** The same for the point's own variables, so that its body can join an enclosing one. */
   Literal.Point fresh(Literal.Point point) {
     return (Literal.Point) renaming(point.outer()).apply(point);
+  }
+
+  /** The rule's body, with its head equal to the atom. */
+  List<Literal> instance(Rule written, Literal.Atom atom) {
+    Rule rule = fresh(written);
+    var body = new ArrayList<>(rule.body());
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      body.add(Literals.equal(rule.head().arguments().get(i), atom.arguments().get(i)));
+    }
+    return body;
   }
 
   Substitution renaming(Collection<Variable> kept) {

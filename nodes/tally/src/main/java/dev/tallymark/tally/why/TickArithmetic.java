@@ -99,7 +99,7 @@ final class TickArithmetic {
         Span.NOWHERE);
   }
 
-  private static long leastConstant(List<Linear> bounds) {
+  static long leastConstant(List<Linear> bounds) {
     return bounds.stream()
         .filter(Linear::isConstant)
         .mapToLong(Linear::constant)

@@ -2,6 +2,7 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -13,11 +14,11 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * The probe that finds the verdict on a row: the answers that match it, and else its candidates.
@@ -26,10 +27,8 @@ import java.util.Set;
  * probe has that relation's rules in its place, as far as a few limits allow.
  */
 final class VerdictProbe {
-  private static final int MAX_ALTERNATIVES = 12;
-  private static final int MAX_DEPTH = 5;
-
   private final Subject subject;
+  private final Share share;
   private final List<String> answers = new ArrayList<>();
   private final List<List<Literal>> answerBodies = new ArrayList<>();
   private final List<Rule> alternatives = new ArrayList<>();
@@ -47,11 +46,13 @@ final class VerdictProbe {
   VerdictProbe(
       Subject subject,
       TickArithmetic ticks,
+      Share share,
       String relation,
       Map<Integer, Term> row,
       boolean inWindows,
       boolean byRules) {
     this.subject = subject;
+    this.share = share;
     List<Variable> columns = subject.freshColumns(relation);
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
     var given = new ArrayList<Literal>();
@@ -62,14 +63,12 @@ final class VerdictProbe {
       answers.add(probe.output(columns, Subject.join(body, given)));
       answerBodies.add(Subject.join(body, given));
     }
-    for (Rule rule : subject.rules(relation)) {
-      for (List<Literal> body : unfolded(instance(rule, asked), Set.of(relation))) {
-        alternatives.add(Subject.unified(new Rule(asked, Subject.join(body, given), rule.span())));
-      }
-    }
+    alternatives.addAll(new Unfolding(subject, subject::mayBeUndecided).rulesOf(asked, given));
     this.inWindows = inWindows;
     alternatives.forEach(
-        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, Set.of())));
+        rule ->
+            candidates.add(
+                new Candidates(subject, ticks, probe, share, rule, inWindows, Set.of())));
     if (!subject.isDerived(relation)) {
       alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
     }
@@ -78,6 +77,7 @@ final class VerdictProbe {
 
   private VerdictProbe(VerdictProbe exact, TickArithmetic ticks, Set<Variable> withheld) {
     subject = exact.subject;
+    share = exact.share;
     askedRow = exact.askedRow;
     inWindows = exact.inWindows;
     alternatives.addAll(exact.alternatives);
@@ -85,7 +85,9 @@ final class VerdictProbe {
     List<Variable> columns = List.copyOf(Variables.of(askedRow.getFirst()));
     exact.answerBodies.forEach(body -> answers.add(probe.output(columns, body)));
     alternatives.forEach(
-        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, withheld)));
+        rule ->
+            candidates.add(
+                new Candidates(subject, ticks, probe, share, rule, inWindows, withheld)));
     program = probe.build();
   }
 
@@ -114,7 +116,9 @@ final class VerdictProbe {
   }
 
   private List<List<Literal>> instances(Literal.Atom asked) {
-    return subject.rules(asked.relation()).stream().map(rule -> instance(rule, asked)).toList();
+    return subject.rules(asked.relation()).stream()
+        .map(rule -> subject.instance(rule, asked))
+        .toList();
   }
 
   /** The row as a body. */
@@ -124,6 +128,15 @@ final class VerdictProbe {
 
   Program program() {
     return program;
+  }
+
+  SortedMap<String, Stretch> stretches() {
+    return probe.stretches();
+  }
+
+  /** Whether it has found a candidate of another version's time. Call it after judging. */
+  boolean leavesCandidates() {
+    return candidates.stream().anyMatch(Candidates::leavesAny);
   }
 
   /** The same without the candidates. */
@@ -194,44 +207,5 @@ final class VerdictProbe {
       }
     }
     return !(owner instanceof Term.Symbol(String name)) || name.equals(depot);
-  }
-
-  /** The rule's body, with its head equal to the atom. */
-  private List<Literal> instance(Rule written, Literal.Atom atom) {
-    Rule rule = subject.fresh(written);
-    var body = new ArrayList<>(rule.body());
-    for (int i = 0; i < atom.arguments().size(); i++) {
-      body.add(Literals.equal(rule.head().arguments().get(i), atom.arguments().get(i)));
-    }
-    return body;
-  }
-
-  /** {@code path} has the relations that are being unfolded, so that a recursion ends. */
-  private List<List<Literal>> unfolded(List<Literal> body, Set<String> path) {
-    List<List<Literal>> bodies = List.of(List.of());
-    for (Literal literal : body) {
-      List<List<Literal>> ways = waysOf(literal, path);
-      List<List<Literal>> chosen =
-          bodies.size() * ways.size() <= MAX_ALTERNATIVES ? ways : List.of(List.of(literal));
-      bodies =
-          bodies.stream()
-              .flatMap(start -> chosen.stream().map(way -> Subject.join(start, way)))
-              .toList();
-    }
-    return bodies;
-  }
-
-  private List<List<Literal>> waysOf(Literal literal, Set<String> path) {
-    if (!(literal instanceof Literal.Atom atom)
-        || !subject.mayBeUndecided(atom.relation())
-        || path.contains(atom.relation())
-        || path.size() >= MAX_DEPTH) {
-      return List.of(List.of(literal));
-    }
-    var longer = new HashSet<>(path);
-    longer.add(atom.relation());
-    return subject.rules(atom.relation()).stream()
-        .flatMap(rule -> unfolded(instance(rule, atom), longer).stream())
-        .toList();
   }
 }

@@ -32,6 +32,8 @@ import dev.tallymark.tally.replace.VersionDivider;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,15 @@ public final class Why {
   private final Subject subject;
   private final Fleet fleet;
   private final TreeSet<String> unreachable = new TreeSet<>();
+  private final VersionDivider versionDivider;
+
+  /** By the probes of all versions in this call. */
+  private final Set<Guesses> charged;
+
   private StartPoint covered;
+
+  /** Whether a probe of this version has found a candidate of another's time. */
+  private boolean leavesCandidates;
 
   /** The stamp of the row, if a probe of this version has derived it. */
   private long derivedAt = Time.NEVER;
@@ -70,10 +80,11 @@ public final class Why {
   private List<Literal> asked = List.of();
 
   public Why(Caller caller, Deployment deployment) {
-    this(caller, deployment, deployment.history().getLast());
+    this(caller, deployment, deployment.history().getLast(), new HashSet<>());
   }
 
-  private Why(Caller caller, Deployment deployment, ProgramVersion version) {
+  private Why(Caller caller, Deployment deployment, ProgramVersion version, Set<Guesses> charged) {
+    this.charged = charged;
     this.version = version;
     this.caller = caller;
     this.deployment = deployment;
@@ -93,6 +104,7 @@ public final class Why {
     probes = new Probes(caller, deployment, source, covered, hidden, allowed, conventions);
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
+    versionDivider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
   }
 
   /** Only the newest version's plan is stored. */
@@ -134,21 +146,25 @@ public final class Why {
     return deployment.fullHistory(fleet.revisions()).stream()
         .filter(other -> other.number() == log.version())
         .findAny()
-        .map(other -> other.equals(version) ? this : new Why(caller, deployment, other))
+        .map(other -> other.equals(version) ? this : new Why(caller, deployment, other, charged))
         .map(why -> why.derived(output, answers, new ProofTree(why.subject, why.ticks())))
         .orElseGet(() -> byAForgottenVersion(output, answers, log.version()));
   }
 
   /**
-   * A row is ruled out only if no version can give it whose rows are not all in the log. Where one
-   * derives it from facts that are not its own, the verdict is that of the version before.
+   * A row is ruled out only if no version can give it whose rows are not all in the log, and has no
+   * candidate only if no version has refuted one of its own. Where one derives it from facts that
+   * are not its own, the verdict is that of the version before.
    */
   private Explanation probeEachVersion(
       Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
     long progress = Math.max(log.progress(), deployment.requestedStart().start());
     Optional<Explanation> ruledOut = Optional.empty();
+    Optional<Explanation> refuted = Optional.empty();
     // Present while the last version that was asked leaves the row, of this stamp, to another.
     OptionalLong leftAt = OptionalLong.empty();
+    boolean leftCandidates = false;
+    var timesByText = new HashMap<String, FactTimes>();
     List<Timeline.Period> periods =
         new Timeline(
                 dividing(divider -> JudgingVersions.of(deployment, fleet.revisions(), divider)))
@@ -156,44 +172,93 @@ public final class Why {
     for (Timeline.Period period : periods.reversed()) {
       boolean isNewest = period.replacedAt() == Time.FOR_EVER;
       boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
-      if (isNewest || isItsTime || progress < period.tenure().until()) {
-        Why why = by(period);
-        Optional<Explanation> found = why.probe(period, output, row, log, true);
-        if (found.isPresent() && !isRuledOut(found.get())) {
-          return found.get();
-        }
+      boolean mayGive = isNewest || isItsTime || progress < period.tenure().until();
+      boolean mayRefute =
+          mayGive || (refuted.isEmpty() && mayHaveCandidates(period, output, row, timesByText));
+      boolean mayDerive = mayGive || mayHaveUnloggedRows(period, log);
+      if (!mayRefute && !mayDerive) {
+        continue;
+      }
+      Why why = by(period);
+      Optional<Explanation> found =
+          why.probe(period, output, row, log, mayRefute)
+              .filter(one -> mayDerive || one.verdict() != Verdict.DERIVED);
+      if (found.isPresent() && !isRuledOut(found.get())) {
+        return found.get();
+      }
+      refuted = refuted.or(() -> found.filter(one -> one.verdict() == Verdict.REFUTED));
+      leftCandidates = why.leavesCandidates;
+      if (mayGive) {
         if (found.isEmpty() && ruledOut.isEmpty()) {
           leftAt = OptionalLong.of(why.derivedAt);
         } else if (isItsTime) {
           leftAt = OptionalLong.empty();
         }
         ruledOut = ruledOut.or(() -> found);
-      } else if (mayHaveUnloggedRows(period, log)) {
-        Optional<Explanation> derived = by(period).probe(period, output, row, log, false);
-        if (derived.isPresent() && !isRuledOut(derived.get())) {
-          return derived.get();
-        }
       }
     }
-    return ruledOut.orElseThrow(
-        () ->
-            periods.getFirst().tenure().from() == Time.NEVER
-                ? new QuestionFailed(
-                    QuestionFailed.Kind.REFUSED,
-                    "Each version derives this row only from facts that belong to another, so it is not among the answers.")
-                : new QuestionFailed(
-                    QuestionFailed.Kind.EXPIRED,
-                    "This row is of the time of a version that is no longer remembered."));
+    Timeline.Period oldest = periods.getFirst();
+    boolean remembersAll = oldest.tenure().from() == Time.NEVER;
+    boolean mayBeForgotten =
+        leftCandidates
+            && !remembersAll
+            && timesOf(oldest, output, row, timesByText).first() <= oldest.tenure().from();
+    Optional<Explanation> known = ruledOut.filter(_ -> !mayBeForgotten);
+    return refuted
+        .or(() -> known)
+        .orElseThrow(
+            () ->
+                remembersAll
+                    ? new QuestionFailed(
+                        QuestionFailed.Kind.REFUSED,
+                        "Each version derives this row only from facts that belong to another, so it is not among the answers.")
+                    : new QuestionFailed(
+                        QuestionFailed.Kind.EXPIRED,
+                        "This row is of the time of a version that is no longer remembered."));
+  }
+
+  /** So a row that shows its time takes few probes, however many tables there have been. */
+  private boolean mayHaveCandidates(
+      Timeline.Period period,
+      Relation output,
+      Map<Integer, Term> row,
+      Map<String, FactTimes> byText) {
+    if (!isKept(period)) {
+      return false;
+    }
+    FactTimes times = timesOf(period, output, row, byText);
+    long from = period.tenure().from();
+    return times.first() <= Share.endOf(period)
+        && (from < times.last()
+            || from < dividing(divider -> divider.lastWait(period.version(), times.last())));
+  }
+
+  private FactTimes timesOf(
+      Timeline.Period period,
+      Relation output,
+      Map<Integer, Term> row,
+      Map<String, FactTimes> byText) {
+    return byText.computeIfAbsent(
+        period.version().source(),
+        _ -> {
+          Why why = by(period);
+          return why.probes.compute(() -> FactTimes.of(why.subject, output.name(), row));
+        });
   }
 
   private Why by(Timeline.Period period) {
-    return period.version().equals(version) ? this : new Why(caller, deployment, period.version());
+    return period.version().equals(version)
+        ? this
+        : new Why(caller, deployment, period.version(), charged);
   }
 
-  /** Those whose facts have expired too are beyond what any explanation covers. */
   private boolean mayHaveUnloggedRows(Timeline.Period period, LoggedAnswers log) {
-    return period.tenure().from() < log.lacksThrough()
-        && period.tenure().until() > fleet.retention().expiredThrough()
+    return period.tenure().from() < log.lacksThrough() && isKept(period);
+  }
+
+  /** A version whose facts have expired is beyond what any explanation covers. */
+  private boolean isKept(Timeline.Period period) {
+    return period.tenure().until() > fleet.retention().expiredThrough()
         && !fleet.revisions().hasDroppedAny(period.version().tables().values());
   }
 
@@ -214,12 +279,12 @@ public final class Why {
       LoggedAnswers log,
       boolean explainsAbsence) {
     try {
-      return probe(period, output, row, log, explainsAbsence, false);
+      return probe(period, output, row, log, explainsAbsence, false, false);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;
       }
-      return probe(period, output, row, log, explainsAbsence, true);
+      return probe(period, output, row, log, explainsAbsence, true, false);
     }
   }
 
@@ -229,7 +294,8 @@ public final class Why {
       SortedMap<Integer, Term> row,
       LoggedAnswers log,
       boolean explainsAbsence,
-      boolean inWindows) {
+      boolean inWindows,
+      boolean locatesFacts) {
     TickArithmetic ticks = ticks();
     var tree = new ProofTree(subject, ticks);
     List<List<Term>> answers;
@@ -237,13 +303,17 @@ public final class Why {
       RunScope scope = scopeOf(period);
       Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
       boolean byWindows = stretch.filter(Stretch::hasWindowGuards).isPresent();
+      var share = new Share(period, output.name(), stretch, log.progress(), locatesFacts);
       VerdictProbe exact =
           probes.compute(
-              () -> new VerdictProbe(subject, ticks, output.name(), row, inWindows, byWindows));
+              () ->
+                  new VerdictProbe(
+                      subject, ticks, share, output.name(), row, inWindows, byWindows));
       asked = exact.asked();
-      if (!inWindows) {
-        // A second try makes the same guesses.
-        caller.charge(probes.compute(() -> guessesOf(exact)));
+      Guesses guesses = probes.compute(() -> guessesOf(exact));
+      // A second try makes the same guesses.
+      if (!inWindows && charged.add(guesses)) {
+        caller.charge(guesses);
       }
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
       VerdictProbe probe = exact.withinLimits(probes, ticks, expired);
@@ -252,34 +322,41 @@ public final class Why {
               stretch.isEmpty()
                   && probe.isDerived(rows)
                   && period.tenure().includes(probe.stamp(rows));
-      Predicate<ProbeRows> enough = rows -> isItsOwn.test(rows) || rows.size() > MAX_VERDICT_ROWS;
+      Predicate<ProbeRows> enough =
+          rows ->
+              isItsOwn.test(rows)
+                  || rows.sizeWithout(probe.stretches().keySet()) > MAX_VERDICT_ROWS;
+      Probes guarded = probes.within(probe.stretches());
       Optional<QuestionFailed> looseTicks = Optional.empty();
       Probes.Outcome ran;
       try {
-        ran = probes.run(probe.program(), expired, enough);
+        ran = guarded.run(probe.program(), expired, enough);
       } catch (QuestionFailed failed) {
         if (failed.diagnostics().stream().noneMatch(it -> it.code().equals("tick-without-need"))) {
           throw failed;
         }
         looseTicks = Optional.of(failed);
-        ran = probes.runWithLooseTicks(probe.program(), expired, enough);
+        ran = guarded.runWithLooseTicks(probe.program(), expired, enough);
       }
       Probes.Outcome outcome = ran;
       answers = probe.answers(outcome.rows());
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
       if (!answers.isEmpty() && !isItsOwn.test(outcome.rows())) {
         ProbeRows own = ownAnswers(probe, scope, stretch, looseTicks.isPresent());
-        if (!probe.isDerived(own)) {
+        answers = probe.answers(own);
+        if (probe.isDerived(own)) {
+          derivedAt = probe.stamp(own);
+        } else if (!explainsAbsence) {
           return Optional.empty();
         }
-        answers = probe.answers(own);
-        derivedAt = probe.stamp(own);
       }
       if (!answers.isEmpty()) {
         answers = confirmed(answers, output, log);
       } else {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
-        covered = outcome.covered();
+        covered =
+            new StartPoint(
+                outcome.covered().start(), outcome.covered().since(), probes.facts().scope());
         unreachable.addAll(logs.silent());
         if (!explainsAbsence && unreachable.isEmpty()) {
           return Optional.empty();
@@ -291,6 +368,13 @@ public final class Why {
             outcome.rows().replaceAll(probes.hidden()::disclose);
           }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
+          if (share.isInDoubt()) {
+            return probe(period, output, row, log, explainsAbsence, inWindows, true);
+          }
+          leavesCandidates = probe.leavesCandidates();
+          if (fates.isEmpty() && probe.isDerived(outcome.rows()) && unreachable.isEmpty()) {
+            return Optional.empty();
+          }
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
           if (isRuledOut(absent) && mayLackRows && !probe.refutesEveryCandidate()) {
             throw looseTicks.orElseGet(Why::waitsLonger);
@@ -356,9 +440,8 @@ public final class Why {
   }
 
   private <T> T dividing(Function<VersionDivider, T> work) {
-    var divider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
     try {
-      return probes.conventions().during(() -> work.apply(divider));
+      return probes.conventions().during(() -> work.apply(versionDivider));
     } catch (VersionDivider.Refused refused) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
