@@ -400,7 +400,7 @@ final class ChangeFamilies {
       long at = random.nextLong(20 + 4L * i);
       long due = at + 15 + 7L * i % 40;
       history.add(scan("p" + i, at, "new", due, random));
-      if (COMPOSED.contains(family)) {
+      if (COMPOSED.contains(family) || SwapFamilies.ALL.contains(family)) {
         history.add(scan("p" + i, at + random.nextLong(1, 30), "mid", due, random));
       }
       if (random.nextBoolean()) {

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,8 +38,8 @@ import org.junit.jupiter.api.Test;
  * <p>Each row here stands for one fact, window or deadline. The chain must give every row that all
  * its versions give, and none that none gives. So an edited comment changes no row. Nor may a
  * deadline give a row once a table has cancelled it or put it off, nor a window get two. A change
- * that a fleet would refuse is counted, and left out. So is a row that neither version had open at
- * a change, which is a known bug.
+ * that a fleet would refuse is counted, and left out. So is a row that shows no window, and that
+ * neither version had open at a change of its scan, which is a known bug.
  */
 class ChangesAgainstEachAloneTest {
   /** Only here can a change be read in two ways. */
@@ -51,8 +52,10 @@ class ChangesAgainstEachAloneTest {
           "daily deadlines",
           "windows from a table");
 
-  /** A parcel has a deadline under each rule, and a join that spans a change is both versions'. */
-  private static final Set<String> MAY_ALERT_TWICE = Set.of("a list and a default", "minima");
+  /** Only here can a row that shows no window come to rest on another scan. */
+  private static final Set<String> MAY_NEVER_BE_OPEN =
+      Set.of(
+          "listed or picked up", "a list and a default", "alerts from any scan", "swapped alerts");
 
   private final Collection<String> failures = new ConcurrentLinkedQueue<>();
   private final Collection<String> neverOpen = new ConcurrentLinkedQueue<>();
@@ -70,6 +73,11 @@ class ChangesAgainstEachAloneTest {
     checkAll(480, ChangeFamilies.COMPOSED);
   }
 
+  @Test
+  void andOneThatSwapsTheScansThatCount() {
+    checkAll(150, SwapFamilies.ALL);
+  }
+
   private void checkAll(int chains, List<Family> families) {
     try (var pool = new ForkJoinPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(chains).parallel().forEach(seed -> check(seed, families)))
@@ -82,7 +90,7 @@ class ChangesAgainstEachAloneTest {
     assertThat(failures.stream().sorted(Comparator.comparingInt(String::length)).limit(6))
         .as("%d failures", failures.size())
         .isEmpty();
-    assertThat(calledOff).hasPositiveValue();
+    assertThat(calledOff.get() > 0).isEqualTo(families.stream().anyMatch(Family::isListed));
   }
 
   /**
@@ -148,7 +156,7 @@ class ChangesAgainstEachAloneTest {
         times.add(at);
         List<String> doubts = chain.change(next, at, true);
         if (!doubts.isEmpty()) {
-          assertThat(kind < 6 && MAY_BE_UNCLEAR.contains(family.name()))
+          assertThat(kind < 6 && mayBeRefused(family, last, next))
               .as("refused: %s", doubts)
               .isTrue();
           refusals.merge(
@@ -186,6 +194,27 @@ class ChangesAgainstEachAloneTest {
     }
   }
 
+  private static boolean mayBeRefused(Family family, Case old, Case next) {
+    boolean altersTheTotal = !total(old).equals(total(next));
+    boolean altersTheLateness = !lateness(old).equals(lateness(next));
+    return switch (family.name()) {
+      case "counts by a field", "swapped measures" -> altersTheTotal || altersTheLateness;
+
+      case "swapped days" -> Stream.of(old, next).anyMatch(SwapFamilies::waitsAfterARecursion);
+      default -> MAY_BE_UNCLEAR.contains(family.name());
+    };
+  }
+
+  private static String total(Case version) {
+    return version.program().replaceAll("(?s).* n = | }[.].*", "");
+  }
+
+  private static String lateness(Case version) {
+    return version.program().contains(".late")
+        ? version.program().replaceAll("(?s).*[.]late|ms.*", "")
+        : "";
+  }
+
   private void judge(Family family, List<Case> versions, List<Long> times, Set<Row> given) {
     List<Set<Row>> alone = versions.stream().map(one -> Row.all(one.model())).toList();
     assertThat(given)
@@ -196,18 +225,50 @@ class ChangesAgainstEachAloneTest {
     alone.forEach(rows -> owed.retainAll(subjects(family, rows)));
     subjects(family, given).forEach(owed::remove);
     for (Object subject : List.copyOf(owed)) {
-      if (isOverForOneBeforeItBeginsForTheOther(family, subject, versions, times)) {
+      if (MAY_NEVER_BE_OPEN.contains(family.name())
+          && isOverForOneBeforeItBeginsForTheOther(family, subject, versions, times)) {
         owed.remove(subject);
         neverOpen.add(subject + " of " + family.name());
       }
     }
     assertThat(owed).as("lost").isEmpty();
-    if (!family.isListed() && !MAY_ALERT_TWICE.contains(family.name())) {
-      assertThat(subjects(family, given)).as("answered twice").doesNotHaveDuplicates();
+    if (!family.isListed()) {
+      var single = new HashSet<>(given);
+      single.removeAll(rowsOfTheirOwn(family, versions, times));
+      assertThat(subjects(family, single)).as("answered twice").doesNotHaveDuplicates();
     }
   }
 
-  /** At some change it was final for the new version, and the old one still lacked a fact. */
+  /**
+   * Those that may come beside another for their parcel: a listed deadline's, and an old version's
+   * for a join that spans its end.
+   */
+  private static Set<Row> rowsOfTheirOwn(Family family, List<Case> versions, List<Long> times) {
+    var rows = new HashSet<Row>();
+    for (int place = 0; place < versions.size(); place++) {
+      long end = place + 1 < times.size() ? times.get(place + 1) : Event.FOR_EVER;
+      Predicate<Derivation> isApart;
+      switch (family.name()) {
+        case "a list and a default" -> isApart = way -> !way.mayHaveAFact();
+        case "minima" ->
+            isApart = way -> way.place() == Derivation.Place.INSIDE && end < way.lastFact();
+        default -> {
+          return rows;
+        }
+      }
+      Case version = versions.get(place);
+      Derivations all = version.oracle().derivations(version.facts(), HORIZON);
+      all.rows("o").stream()
+          .filter(
+              row ->
+                  all.of("o", row, new Stretch(Event.NEVER, end, Event.NEVER)).stream()
+                      .anyMatch(isApart))
+          .forEach(row -> rows.add(new Row("o", row)));
+    }
+    return rows;
+  }
+
+  /** At some change it was final for a later version, and the old one still lacked a fact. */
   private static boolean isOverForOneBeforeItBeginsForTheOther(
       Family family, Object subject, List<Case> versions, List<Long> times) {
     return IntStream.range(1, versions.size())
@@ -215,8 +276,13 @@ class ChangesAgainstEachAloneTest {
             place ->
                 ways(family, subject, versions.get(place - 1))
                         .allMatch(way -> way.hasAnEvent() && way.lastFact() > times.get(place))
-                    && ways(family, subject, versions.get(place))
-                        .allMatch(way -> way.finalTime().latest() <= times.get(place)));
+                    && versions.stream()
+                        .skip(place)
+                        .anyMatch(
+                            later ->
+                                ways(family, subject, later)
+                                    .allMatch(
+                                        way -> way.finalTime().latest() <= times.get(place))));
   }
 
   private static Stream<Derivation> ways(Family family, Object subject, Case version) {

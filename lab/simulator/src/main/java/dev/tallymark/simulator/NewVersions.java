@@ -39,6 +39,8 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
+  private static final Pattern ALTERED =
+      Pattern.compile("alters (?:(an aggregate)|both which facts give the rows) of `([^`]+)`");
   private static final Pattern FORGOTTEN =
       Pattern.compile("gave up to (-?\\d+), but those answers");
   private static final int TRIES = 20;
@@ -198,13 +200,16 @@ final class NewVersions {
     // A random change may leave a row with no fact in doubt. Other tests judge ordinary changes.
     if (reason.contains("nothing tells which were moved")
         || reason.contains("a wait whose end the tables do not tell")) {
-      return cluster.fleets().values().stream()
-          .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
-          .anyMatch(program -> RuleShapes.of(program).mayAnswerWithNoFact());
+      return shapesOf(name).anyMatch(RuleShapes::mayAnswerWithNoFact);
     }
-    // It may also give a report windows that share no edge with the old ones.
-    if (reason.contains("no old one ends soon where a new one begins")) {
-      return true;
+    Matcher altered = ALTERED.matcher(reason);
+    if (altered.find()) {
+      return shapesOf(name)
+          .anyMatch(
+              rules ->
+                  altered.group(1) == null
+                      ? rules.mayShowAComputedValue(altered.group(2))
+                      : rules.mayShowAnAggregate(altered.group(2)));
     }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()
@@ -228,6 +233,12 @@ final class NewVersions {
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+  }
+
+  private Stream<RuleShapes> shapesOf(String name) {
+    return cluster.fleets().values().stream()
+        .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+        .map(RuleShapes::of);
   }
 
   private Stream<Judge> judgesOf(String name) {

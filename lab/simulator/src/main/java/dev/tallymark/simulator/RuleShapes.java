@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What the form of a program's rules says, with no help from the analyzer. */
 record RuleShapes(Program program) {
@@ -41,6 +42,44 @@ record RuleShapes(Program program) {
       }
     }
     return program.outputs().stream().anyMatch(factless::contains);
+  }
+
+  /** Whether some rule that the relation rests on shows what an aggregate may have given. */
+  boolean mayShowAnAggregate(String relation) {
+    return rulesBeneath(relation)
+        .flatMap(rule -> rule.body().stream())
+        .anyMatch(Literal.Aggregate.class::isInstance);
+  }
+
+  /** Whether some rule that it rests on shows a value that none of its atoms holds. */
+  boolean mayShowAComputedValue(String relation) {
+    return mayShowAnAggregate(relation)
+        || rulesBeneath(relation)
+            .anyMatch(
+                rule ->
+                    !atomsOf(rule)
+                        .flatMap(atom -> atom.arguments().stream())
+                        .filter(Term.Variable.class::isInstance)
+                        .toList()
+                        .containsAll(rule.head().arguments()));
+  }
+
+  private Stream<Rule> rulesBeneath(String relation) {
+    var read = new HashSet<>(List.of(relation));
+    for (int known = -1; known < read.size(); ) {
+      known = read.size();
+      for (Rule rule : program.rules()) {
+        if (read.contains(rule.head().relation())) {
+          atomsOf(rule).forEach(atom -> read.add(atom.relation()));
+        }
+      }
+    }
+    return program.rules().stream().filter(rule -> read.contains(rule.head().relation()));
+  }
+
+  private static Stream<Literal.Atom> atomsOf(Rule rule) {
+    return rule.body().stream()
+        .flatMap(one -> one instanceof Literal.Atom atom ? Stream.of(atom) : Stream.empty());
   }
 
   /** The same program, with the rows of these tables written in it as facts. */

@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are not yet final when their program is edited, or gets a new table. */
 class RowsOpenAtAChangeTest {
@@ -30,6 +32,7 @@ class RowsOpenAtAChangeTest {
   private static final String SCHEMA =
       """
       .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)
+      .stream brief(parcel: symbol, depot: symbol owner, at: time clock, status: symbol) offsite 3d
       .static promise(parcel: symbol, by: time)
       .static cut_off(route: symbol, hour: number)
       .static holiday(route: symbol, day: time)
@@ -190,6 +193,9 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
+    assertThat(offer(old.replace("void", "pickup")).toString()).contains("one after the other");
+    edit(old.replaceFirst("void", "pickup"));
+    close(2 * DAY + HOUR);
     edit(old.replace("void", "pickup"));
     close(10 * DAY);
 
@@ -197,7 +203,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("the alert that all three texts give")
   void anEditToAnEarlierScanInTwoStepsKeepsTheAlert() {
     String head = ".decl out(parcel: symbol, due: time) .output out ";
     String arrival =
@@ -219,7 +224,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("one count for the day")
   void aCountByDueDayGetsOneRow() {
     String old =
         """
@@ -230,11 +234,85 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "arrive");
     scanDueOnDay5("P2", DAY, "arrive");
     close(2 * DAY);
-    edit(old.replace("arrive", "pickup"));
+    assertThat(offer(old.replace("arrive", "pickup")).toString())
+        .contains("a total from each version", "handover=false");
+    edit(old.replaceFirst("arrive", "pickup"));
     scanDueOnDay5("P3", 3 * DAY, "pickup");
     close(10 * DAY);
 
     assertThat(rows()).as("one count for the day").hasSize(1);
+  }
+
+  @Test
+  void aTableThatSwapsTheStatusThatCountsKeepsTheAlert() {
+    deploy(
+        """
+        .decl out(parcel: symbol, due: time) .output out
+        out(p, x) :- scan{parcel: p, status: s, due: x}, cut_off(s, _),
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+        """);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+    put("cut_off", List.of(List.of("pickup", 0L)));
+    scanDueOnDay5("P1", 3 * DAY, "early");
+    close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY));
+  }
+
+  @Test
+  void aRuleThatIsDroppedAfterAnotherWasAddedDecidesItsOpenAlerts() {
+    String head = ".decl out(parcel: symbol) .output out ";
+    String arrival =
+        """
+        out(p) :- scan{parcel: p, status: "arrive", at: t},
+            !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= t + 1d }.
+        """;
+    String pickup = arrival.replace("arrive", "pickup");
+    deploy(head + arrival);
+    scanDueOnDay5("P1", HOUR, "pickup");
+    scanDueOnDay5("P1", 40 * HOUR, "arrive");
+    close(2 * DAY);
+    edit(head + arrival + pickup);
+    close(2 * DAY + HOUR);
+    edit(head + arrival + pickup + "// edited");
+    close(2 * DAY + 2 * HOUR);
+    edit(head + pickup);
+    close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void versionsOverlapUnderABoundOffSite() {
+    String old =
+        """
+        .decl out(parcel: symbol) .output out
+        out(p) :- brief{parcel: p, status: "arrive", at: t},
+            !{ brief{parcel: p, status: "delivered", at: u}, t <= u, u <= t + 1d }.
+        """;
+    deploy(old);
+    fleet.play(new Fact("brief", "d000", HOUR, List.of("P1", "d000", HOUR, "pickup")));
+    fleet.play(new Fact("brief", "d000", 5 * DAY, List.of("P1", "d000", 5 * DAY, "arrive")));
+    close(5 * DAY + HOUR);
+    edit(old.replace("arrive", "pickup"));
+    close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void aStreamingRowThatShowsItsDateAsTextComesIfBothTextsGiveIt() {
+    String old =
+        """
+        .decl seen(parcel: symbol, day: symbol) .output seen
+        seen(p, format_time(t, "%F")) :- scan{parcel: p, status: "depart", at: t}.
+        """;
+    deploy(old);
+    scanDueOnDay5("both", DAY + HOUR, "arrive");
+    close(DAY + 9 * HOUR);
+    edit(old.replace("depart", "arrive"));
+    scanDueOnDay5("both", DAY + 23 * HOUR, "depart");
+    scanDueOnDay5("only old", DAY + 23 * HOUR, "depart");
+    close(4 * DAY);
+    assertThat(rows()).containsExactly(List.of("both", "1970-01-02"));
   }
 
   @Test
@@ -272,14 +350,16 @@ class RowsOpenAtAChangeTest {
     assertThat(program().earlierRuns()).isEmpty();
   }
 
-  @Test
-  void theOldVersionFindsTheMinimumOfItsCandidateAndThenEnds() {
+  @ParameterizedTest
+  @ValueSource(strings = {"due", "due + 1ms"})
+  void theOldVersionFindsTheMinimumOfItsCandidateAndThenEnds(String end) {
     deploy(
         """
         .decl first(parcel: symbol, at: time) .output first
         first(p, m) :- scan{parcel: p, status: "pickup", at: t, due: due}, promise(p, _),
-            m = min u : { scan{parcel: p, status: "delivered", at: u}, t < u, u <= due }.
-        """);
+            m = min u : { scan{parcel: p, status: "delivered", at: u}, t < u, u <= %s }.
+        """
+            .formatted(end));
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
@@ -345,7 +425,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("a row that is no answer stays at its depot")
   void anOverlapSendsNoRowThatWasFinalBetweenTheStartAndTheEdit() {
     assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
         .as("a row that is no answer stays at its depot")
@@ -406,6 +485,10 @@ class RowsOpenAtAChangeTest {
   }
 
   private void edit(String source) {
+    assertThat(offer(source)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome offer(String source) {
     var next =
         new NewSource(
             "p",
@@ -416,10 +499,8 @@ class RowsOpenAtAChangeTest {
             OptionalLong.empty(),
             "ann",
             0);
-    ReplaceOutcome outcome =
-        fleet.await(
-            (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
-    assertThat(outcome).isInstanceOf(ReplaceOutcome.Done.class);
+    return fleet.await(
+        (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
   }
 
   private void put(String table, List<List<Object>> rows) {

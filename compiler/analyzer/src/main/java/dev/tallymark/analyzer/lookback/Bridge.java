@@ -13,7 +13,7 @@ import java.util.List;
  * @param clock the next version passes over the derivations with no fact after this
  * @param through the old version's facts up to this clock are held against those
  * @param listed and so are these deadlines
- * @param firstKept the facts before this clock are gone
+ * @param firstKept the facts before this clock are gone, or of no interest
  */
 public record Bridge(
     Sequel next, String output, long clock, long through, Listed listed, long firstKept) {
@@ -30,12 +30,8 @@ public record Bridge(
     static final Listed NONE = new Listed(false, Time.NEVER, List.of());
   }
 
-  Bridge upTo(long last) {
-    return new Bridge(next, output, clock, last, listed, firstKept);
-  }
-
   Bridge withFactsFrom(long first) {
-    return new Bridge(next, output, clock, through, listed, first);
+    return new Bridge(next, output, clock, through, listed, Math.max(first, firstKept));
   }
 
   void write(Out out) {

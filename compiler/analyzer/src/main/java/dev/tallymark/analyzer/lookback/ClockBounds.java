@@ -348,7 +348,8 @@ public final class ClockBounds {
     }
     // A tick belongs to a stretch that its period only touches, unless that is empty.
     long latest = Math.min(until, latestFact(analysis, output, until, after >= clock));
-    PassedOver kept = end.passedOver().getOrDefault(output, PassedOver.NONE).readingBack(false);
+    PassedOver kept =
+        end.passedOver().getOrDefault(output, PassedOver.NONE).readingBack(false).widening(false);
     return latest <= clock
             && (kept.equals(PassedOver.NONE)
                 || (kept.equals(PassedOver.NONE.endingTicks()) && until == end.factlessUntil()))

@@ -44,7 +44,8 @@ public record Division(
 
   /**
    * Divides each output at the earliest clock, not below the one before, such that neither version
-   * can make a derivation with a later positive fact final by the time of the change.
+   * can make a derivation with a later positive fact final by the time of the change. Where the
+   * versions overlap, the clock may be that time.
    *
    * @param before the division with which the old version began
    * @param firstFact the program sees no fact with an earlier clock
@@ -66,10 +67,11 @@ public record Division(
       long after = before.clockOf(output);
       long own = old.latestFact(output, at, tables);
       long latest = Math.max(own, next.latestFact(output, at, tables));
-      long clock = latest == Time.NEVER ? at : Math.max(after, latest);
+      long earliest = latest == Time.NEVER ? at : Math.max(after, latest);
       OutputCut.Outcome cut =
-          new OutputCut(old, next, tables, output, at, clock)
+          new OutputCut(old, next, tables, output, at, earliest)
               .find(before, own != Time.NEVER, doubts);
+      long clock = cut.clock();
       if (cut.hasClock()) {
         clocks.put(output, clock);
       }
@@ -99,7 +101,9 @@ public record Division(
     var edges = new TreeMap<>(passedOver);
     edges.replaceAll(
         (_, kept) ->
-            kept.lastWindow().isPresent() ? kept : PassedOver.NONE.readingBack(kept.readsBack()));
+            kept.lastWindow().isPresent()
+                ? kept
+                : PassedOver.NONE.readingBack(kept.readsBack()).widening(kept.widens()));
     edges.values().removeIf(PassedOver.NONE::equals);
     return new Division(
         clocks, Time.NEVER, Time.NEVER, time, Collections.unmodifiableSortedMap(edges));
@@ -151,6 +155,10 @@ public record Division(
 
   boolean readsBack(String output) {
     return passedOver.getOrDefault(output, PassedOver.NONE).readsBack();
+  }
+
+  boolean widens(String output) {
+    return passedOver.getOrDefault(output, PassedOver.NONE).widens();
   }
 
   long clockOf(String output) {

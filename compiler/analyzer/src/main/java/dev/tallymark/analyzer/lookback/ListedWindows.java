@@ -140,6 +140,9 @@ record ListedWindows(int column, long at, long lastShared, List<Pair> pairs) {
             .filter(
                 i ->
                     Linear.isInteger(columns.get(i).type())
+                        && before.needs().dependencies().rules(output).stream()
+                            .anyMatch(
+                                rule -> !(rule.head().arguments().get(i) instanceof Term.Numeric))
                         && ways.stream().allMatch(way -> way.timed().contains(i)))
             .findFirst()
             .orElse(-1);

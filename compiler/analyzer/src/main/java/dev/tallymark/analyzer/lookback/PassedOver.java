@@ -23,6 +23,8 @@ import java.util.stream.Stream;
  * @param endsTicks whether it gives a row of ticks and tables only if that is final by the change,
  *     or is among the deadlines
  * @param readsBack whether the next version gives all its open rows, however early their facts
+ * @param widens whether the next version may derive a row from facts that it passes over, and owe
+ *     it by a later one. A further change that drops such later facts must then overlap.
  * @param bridge it also keeps the rows that this finds
  */
 public record PassedOver(
@@ -33,6 +35,7 @@ public record PassedOver(
     Optional<WindowEdge> lastWindow,
     boolean endsTicks,
     boolean readsBack,
+    boolean widens,
     Optional<Bridge> bridge) {
   static final PassedOver NONE = ticksUpTo(Time.NEVER);
 
@@ -42,7 +45,16 @@ public record PassedOver(
       long lastDeadline,
       List<String> nextTables,
       Optional<WindowEdge> lastWindow) {
-    this(lastTick, deadlines, lastDeadline, nextTables, lastWindow, false, false, Optional.empty());
+    this(
+        lastTick,
+        deadlines,
+        lastDeadline,
+        nextTables,
+        lastWindow,
+        false,
+        false,
+        false,
+        Optional.empty());
   }
 
   static PassedOver ticksUpTo(long lastTick) {
@@ -58,20 +70,24 @@ public record PassedOver(
   }
 
   PassedOver endingTicks() {
-    return with(true, readsBack, bridge);
+    return with(true, readsBack, widens, bridge);
   }
 
   PassedOver readingBack(boolean does) {
-    return with(endsTicks, does, bridge);
+    return with(endsTicks, does, widens, bridge);
+  }
+
+  PassedOver widening(boolean does) {
+    return with(endsTicks, readsBack, does, bridge);
   }
 
   PassedOver with(Optional<Bridge> other) {
-    return with(endsTicks, readsBack, other);
+    return with(endsTicks, readsBack, widens, other);
   }
 
-  private PassedOver with(boolean ends, boolean back, Optional<Bridge> other) {
+  private PassedOver with(boolean ends, boolean back, boolean wider, Optional<Bridge> other) {
     return new PassedOver(
-        lastTick, deadlines, lastDeadline, nextTables, lastWindow, ends, back, other);
+        lastTick, deadlines, lastDeadline, nextTables, lastWindow, ends, back, wider, other);
   }
 
   /** The names of the next version's tables, if the old one reads them. */
@@ -84,7 +100,7 @@ public record PassedOver(
     out.list(byOutput.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
     boolean overlaps =
         byOutput.values().stream()
-            .anyMatch(one -> !one.equals(one.with(false, false, Optional.empty())));
+            .anyMatch(one -> !one.equals(one.with(false, false, false, Optional.empty())));
     if (overlaps
         || byOutput.values().stream()
             .anyMatch(
@@ -96,7 +112,7 @@ public record PassedOver(
     }
     if (overlaps) {
       for (PassedOver one : byOutput.values()) {
-        out.flag(one.endsTicks).flag(one.readsBack).flag(one.bridge.isPresent());
+        out.flag(one.endsTicks).flag(one.readsBack).flag(one.widens).flag(one.bridge.isPresent());
         one.bridge.ifPresent(bridge -> bridge.write(out));
       }
     }
@@ -122,6 +138,7 @@ public record PassedOver(
       byOutput.replaceAll(
           (_, one) ->
               one.with(
+                  in.flag(),
                   in.flag(),
                   in.flag(),
                   in.flag() ? Optional.of(Bridge.read(in)) : Optional.empty()));

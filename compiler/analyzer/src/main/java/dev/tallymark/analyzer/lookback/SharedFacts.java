@@ -7,108 +7,379 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.rules.LateUnions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Tries to show that two versions derive the rows of an output from the same facts, so that a clock
- * gives each row to one of them. Where that fails, the change gets a {@link Bridge}.
+ * Tries to prove that a clock divides an output between two versions.
+ *
+ * <p>The clock loses a row that the old version derives only from later facts, and the next only
+ * from earlier ones. So for each old way and each new way that could give one row, the facts of one
+ * must give it in the other version too, or the row must tell on which side its facts lie. A shape
+ * that this class does not know is not proved.
  */
 final class SharedFacts {
-  private final Analysis old;
-  private final Analysis next;
-  private final TableChange tables;
-  private final boolean isListed;
-
-  /** The old version's ways whose facts the next may lack, and the reverse. */
-  private final List<Selection> losing;
-
-  private final List<Selection> gaining;
-
-  SharedFacts(Analysis old, Analysis next, TableChange tables, String output) {
-    this.old = old;
-    this.next = next;
-    this.tables = tables;
-    Optional<List<Selection>> had = Selection.allOf(output, old);
-    Optional<List<Selection>> has = Selection.allOf(output, next);
-    isListed = had.isPresent() && has.isPresent();
-    losing = uncovered(had.orElse(List.of()), has.orElse(List.of()));
-    gaining = uncovered(has.orElse(List.of()), had.orElse(List.of()));
+  /** In order of how little is proved. */
+  enum Verdict {
+    /** The old version derives each row that both give from all the facts that the next does. */
+    NO_WIDER,
+    /** The clock loses nothing, but the next version may have earlier facts for such a row too. */
+    WIDER,
+    /** A row may rest on other facts. */
+    MOVED
   }
 
+  private record Way(Selection selection, RowShape shape, Picking picking, boolean hasFacts) {}
+
+  /**
+   * @param fromOther proves its bodies from the other version's
+   * @param fromOwn and from its own
+   */
+  private record Version(
+      FixedRules fixed, List<Way> ways, Implication fromOther, Implication fromOwn) {
+    boolean computes(Way other) {
+      return ways.stream().anyMatch(way -> way.shape.formulas().equals(other.shape.formulas()));
+    }
+
+    boolean shows(int column, Term constant) {
+      return ways.stream().anyMatch(way -> way.selection.row().get(column).equals(constant));
+    }
+  }
+
+  /** The clocks from one to another. */
+  record Clocks(long first, long last) {}
+
+  /** Over a year, in milliseconds. */
+  private static final int LONGEST_WINDOW_BITS = 35;
+
+  private final Version old;
+  private final Version next;
+  private final Predicate<String> isUnchanged;
+  private final Map<List<Object>, Boolean> picked = new HashMap<>();
+  private final Map<RowShape, Set<String>> endingWindows = new HashMap<>();
+  private final long clock;
+
+  SharedFacts(Analysis old, Analysis next, TableChange tables, String output, long clock) {
+    this.clock = clock;
+    var unchanged = new HashMap<String, Boolean>();
+    isUnchanged =
+        name ->
+            unchanged.computeIfAbsent(
+                name,
+                _ ->
+                    old.program().relations().containsKey(name)
+                        && next.program().relations().containsKey(name)
+                        && tables.leavesAlone(name, old, next));
+    var before = new FixedRules(old, tables.before());
+    var after = new FixedRules(next, tables.after());
+    var kept = new Inclusions(before, after, isUnchanged);
+    var had = new Inclusions(after, before, isUnchanged);
+    List<Optional<List<Selection>>> ways =
+        List.of(Selection.allOf(output, old), Selection.allOf(output, next));
+    boolean areListed = ways.stream().allMatch(Optional::isPresent);
+    this.old =
+        version(
+            before,
+            areListed ? ways.getFirst().orElseThrow() : Selection.ofEachRule(output, old),
+            new Implication(had, kept));
+    this.next =
+        version(
+            after,
+            areListed ? ways.getLast().orElseThrow() : Selection.ofEachRule(output, next),
+            new Implication(kept, had));
+  }
+
+  private static Version version(FixedRules fixed, List<Selection> all, Implication fromOther) {
+    var ways = new ArrayList<Way>();
+    for (Selection way : all) {
+      if (!way.events().isEmpty()) {
+        var shape = new RowShape(way, fixed.analysis());
+        boolean hasFacts =
+            way.events().stream().anyMatch(one -> !(kindOf(one, fixed) instanceof Relation.Tick));
+        ways.add(new Way(way, shape, Picking.of(way, shape), hasFacts));
+      }
+    }
+    var same = new Inclusions(fixed, fixed, _ -> true);
+    return new Version(fixed, ways, fromOther, new Implication(same, same));
+  }
+
+  /** Whether some fact may be a candidate for the old version alone. */
   boolean mayLoseFacts() {
-    return !isListed || losing.stream().anyMatch(way -> hasFacts(way, old));
+    return hasOwnCandidates(old, next);
   }
 
   boolean mayGainFacts() {
-    return !isListed || gaining.stream().anyMatch(way -> hasFacts(way, next));
+    return hasOwnCandidates(next, old);
   }
 
-  /** Whether a row may leave a fact or a tick for another fact, or a fact for a tick. */
-  boolean mayMoveARow() {
-    for (Selection from : losing) {
-      for (Selection to : gaining) {
-        if ((hasFacts(from, old) || hasFacts(to, next)) && !restOnTheSame(from, to)) {
-          return true;
+  /**
+   * @param wasWidened whether the old version has passed over some facts of the rows that it owes
+   * @param joinsLaterFacts whether it gives its derivations that have facts on both sides
+   */
+  Verdict verdict(boolean wasWidened, boolean joinsLaterFacts) {
+    boolean isWider = false;
+    for (Way from : old.ways) {
+      for (Way to : next.ways) {
+        if (!mayShareARow(from, to) || (joinsLaterFacts && tellTheirSide(from, to))) {
+          continue;
+        }
+        boolean narrows = derives(old, from, to);
+        if (!narrows || wasWidened) {
+          boolean keepsEveryFact =
+              joinsLaterFacts
+                  || (narrows && from.selection.events().size() == to.selection.events().size());
+          if (!(keepsEveryFact && derives(next, to, from))) {
+            return Verdict.MOVED;
+          }
+          isWider |= !narrows;
         }
       }
     }
-    return !isListed;
+    return isWider ? Verdict.WIDER : Verdict.NO_WIDER;
   }
 
-  /** A new table applies to later facts. It does not make one fact stand for another. */
-  private boolean restOnTheSame(Selection from, Selection to) {
-    return (from.covers(to) && picksAsBefore(from)) || (to.covers(from) && picksAsBefore(to));
+  /**
+   * Covers the windows about a time that both versions show in a form that bounds no clock, such as
+   * the text of a date. Their values are sampled, so it may be up to twice as wide.
+   */
+  Clocks windowsAround(long time) {
+    var shown = new TreeMap<String, Term>();
+    old.ways.forEach(way -> shown.putAll(way.shape.ofAClockAlone()));
+    shown
+        .keySet()
+        .removeIf(
+            key -> next.ways.stream().noneMatch(way -> way.shape.ofAClockAlone().containsKey(key)));
+    return new Clocks(
+        time - reach(shown.values(), time, -1), time + reach(shown.values(), time, 1));
   }
 
-  /** A list in the text may change what it says of the facts, but not swap some for others. */
-  private boolean picksAsBefore(Selection way) {
-    Set<Variable> ofFacts = Variables.of(way.events());
-    for (Literal.Atom list : Literals.atoms(way.conditions())) {
-      if (TableChange.textOf(list.relation(), old)
-          .equals(TableChange.textOf(list.relation(), next))) {
-        continue;
+  private long reach(Collection<Term> windows, long time, long direction) {
+    long reach = 0;
+    for (Term window : windows) {
+      var samples = new ArrayList<Term>();
+      for (int bits = 0; bits <= LONGEST_WINDOW_BITS; bits++) {
+        samples.add(RowShape.at(time + (direction << bits), window));
       }
-      if (!old.program()
-          .relation(list.relation())
-          .columns()
-          .equals(next.program().relation(list.relation()).columns())) {
-        return false;
-      }
-      List<Term> joined = list.arguments().stream().filter(ofFacts::contains).toList();
-      if (!joined.isEmpty()
-          && !(new FixedRules(old, tables.before()).rows(joined, List.of(list)).orElse(null)
-                  instanceof Set<List<Term>> had
-              && new FixedRules(next, tables.after()).rows(joined, List.of(list)).orElse(null)
-                  instanceof Set<List<Term>> has
-              && (had.containsAll(has) || has.containsAll(had)))) {
-        return false;
+      samples.add(RowShape.at(time, window));
+      for (List<Term> values : old.fixed.rows(samples, List.of()).orElse(Set.of())) {
+        long same = values.stream().takeWhile(values.getLast()::equals).count();
+        reach = Math.max(reach, same == values.size() ? 0 : (1L << same) - 1);
       }
     }
-    return true;
+    return reach;
   }
 
-  private List<Selection> uncovered(List<Selection> ways, List<Selection> others) {
-    return ways.stream()
-        .filter(way -> !way.events().isEmpty())
-        .filter(
-            way ->
-                others.stream()
-                    .noneMatch(
-                        other ->
-                            !other.events().isEmpty() && other.covers(way) && readsTheSame(other)))
-        .toList();
+  /** Whether the next version picks each fact that the old one does, and shows it alike. */
+  boolean keepsEveryRow() {
+    return !mayAnswerAFactTwice()
+        && old.ways.stream()
+            .allMatch(
+                from ->
+                    next.ways.stream()
+                        .anyMatch(
+                            to ->
+                                differingColumns(from, to).findAny().isEmpty()
+                                    && picks(next, to, from, false)));
   }
 
-  private boolean readsTheSame(Selection way) {
-    return Literals.atoms(way.conditions()).stream()
-        .allMatch(atom -> tables.leavesAlone(atom.relation(), old, next));
+  boolean showAnAggregate() {
+    return Stream.concat(old.ways.stream(), next.ways.stream())
+        .anyMatch(way -> !way.shape.foldColumns().isEmpty());
   }
 
-  private static boolean hasFacts(Selection way, Analysis version) {
-    return way.events().stream()
+  /** Whether a fact that both versions decide may get a different row from each. */
+  boolean mayAnswerAFactTwice() {
+    return anyPair(
+        (from, to) ->
+            mayShareAFact(from, to)
+                && !nameOtherThings(from, to)
+                && (foldOtherwise(from, to, RowShape::foldColumns)
+                    || !(next.computes(from) || old.computes(to))));
+  }
+
+  /** Whether a group with facts on both sides of the clock may get a different total from each. */
+  boolean mayAnswerAGroupTwice() {
+    return anyPair(
+        (from, to) ->
+            from.hasFacts
+                && to.hasFacts
+                && foldOtherwise(from, to, RowShape::groupColumns)
+                && !tellTheirSide(from, to)
+                && groupAcrossTheClock(from, to));
+  }
+
+  /** Windows of another length are other groups. */
+  private boolean groupAcrossTheClock(Way from, Way to) {
+    Map<String, Boolean> windows = from.shape.groupingWindows(clock, old.fixed);
+    return !windows.containsValue(true)
+        && windows.equals(to.shape.groupingWindows(clock, next.fixed));
+  }
+
+  private boolean anyPair(BiPredicate<Way, Way> test) {
+    return old.ways.stream()
+        .anyMatch(from -> next.ways.stream().anyMatch(to -> test.test(from, to)));
+  }
+
+  /** Whether their rows can differ just in these aggregates, as neither version's own rows do. */
+  private boolean foldOtherwise(Way from, Way to, Function<RowShape, Set<Integer>> folds) {
+    if (Collections.disjoint(folds.apply(from.shape), folds.apply(to.shape))
+        || !differingColumns(from, to).allMatch(from.shape.foldColumns()::contains)) {
+      return false;
+    }
+    Function<Way, List<String>> had =
+        way -> way.shape.formulas(name -> isUnchanged.test(name) ? name : "old " + name);
+    Function<Way, List<String>> has = way -> way.shape.formulas(name -> name);
+    return next.ways.stream().map(has).noneMatch(had.apply(from)::equals)
+        && old.ways.stream().map(had).noneMatch(has.apply(to)::equals);
+  }
+
+  private static IntStream differingColumns(Way from, Way to) {
+    return IntStream.range(0, from.shape.formulas().size())
+        .filter(i -> !from.shape.formulas().get(i).equals(to.shape.formulas().get(i)));
+  }
+
+  /** Ticks alone are divided as deadlines are. A label that both versions use tells rows apart. */
+  private boolean mayShareARow(Way from, Way to) {
+    return (from.hasFacts || to.hasFacts)
+        && differingColumns(from, to)
+            .noneMatch(
+                i -> {
+                  Term had = from.selection.row().get(i);
+                  Term has = to.selection.row().get(i);
+                  return areOtherConstants(had, has) && next.shows(i, had) && old.shows(i, has);
+                });
+  }
+
+  private boolean tellTheirSide(Way from, Way to) {
+    return !Collections.disjoint(from.shape.clockColumns(), to.shape.clockColumns())
+        || !Collections.disjoint(endingWindows(from, old), endingWindows(to, next));
+  }
+
+  private Set<String> endingWindows(Way way, Version version) {
+    return endingWindows.computeIfAbsent(
+        way.shape, shape -> shape.windowsEndingAt(clock, version.fixed));
+  }
+
+  /** Whether a version that has a row by one way also derives it from the other version's facts. */
+  private boolean derives(Version version, Way own, Way other) {
+    List<Variable> columns = Picking.columns(own.selection);
+    List<Literal> ofOwn = own.picking.ofTheRow().stream().flatMap(List::stream).toList();
+    List<Literal> ofOther = other.picking.ofTheRow().stream().flatMap(List::stream).toList();
+    return picks(version, own, other, true)
+        || version.ways.stream()
+            .filter(way -> mayShareARow(way, own) && picks(version, way, other, false))
+            .anyMatch(
+                way ->
+                    way.picking.ofTheRow().stream()
+                        .allMatch(
+                            test ->
+                                version.fromOther.holds(ofOther, test, columns)
+                                    || version.fromOwn.holds(ofOwn, test, columns)));
+  }
+
+  /** Whether a way picks all the facts that one of the other version does, for the same row. */
+  private boolean picks(Version version, Way way, Way other, boolean hasTheRow) {
+    return picked.computeIfAbsent(
+        List.of(way.shape, other.shape, hasTheRow),
+        _ -> {
+          var own = new ArrayList<Term>();
+          var others = new ArrayList<Term>();
+          var settled = new HashSet<Variable>();
+          var wanted = new ArrayList<>(way.picking.picks());
+          for (int i = 0; i < way.shape.formulas().size(); i++) {
+            if (way.shape.formulas().get(i).equals(other.shape.formulas().get(i))) {
+              own.add(way.selection.row().get(i));
+              others.add(other.selection.row().get(i));
+              if (hasTheRow && own.getLast() instanceof Variable shown) {
+                settled.add(shown);
+              }
+            }
+          }
+          if (!hasTheRow) {
+            // What the row takes from a table must then be the same too.
+            Variables.ofTerms(own).stream()
+                .filter(Variables.of(wanted)::contains)
+                .forEach(shown -> wanted.add(Literals.equal(shown, shown)));
+          }
+          return !nameOtherThings(way, other)
+              && version.fromOther.holds(
+                  other.selection.body(),
+                  wanted,
+                  Map.of(),
+                  settled,
+                  images -> Implication.matches(own, others, new HashMap<>(images)));
+        });
+  }
+
+  /** As when one shows an item, and the other its container. */
+  private static boolean nameOtherThings(Way from, Way to) {
+    Set<Integer> names = new HashSet<>(from.shape.nameColumns());
+    names.retainAll(to.shape.nameColumns());
+    return !names.isEmpty() && differingColumns(from, to).boxed().toList().containsAll(names);
+  }
+
+  private boolean mayShareAFact(Way from, Way to) {
+    return from.selection.events().stream()
         .anyMatch(
-            atom -> !(version.program().relation(atom.relation()).kind() instanceof Relation.Tick));
+            had ->
+                to.selection.events().stream()
+                    .anyMatch(
+                        has ->
+                            kindOf(had, old.fixed) instanceof Relation.Derived
+                                || kindOf(has, next.fixed) instanceof Relation.Derived
+                                || mayBeOneFact(had, has)));
+  }
+
+  private static boolean mayBeOneFact(Literal.Atom had, Literal.Atom has) {
+    return LateUnions.writtenName(had.relation()).equals(LateUnions.writtenName(has.relation()))
+        && IntStream.range(0, Math.min(had.arguments().size(), has.arguments().size()))
+            .noneMatch(i -> areOtherConstants(had.arguments().get(i), has.arguments().get(i)));
+  }
+
+  private static boolean areOtherConstants(Term one, Term other) {
+    return (one instanceof Term.Symbol && other instanceof Term.Symbol && !one.equals(other))
+        || (one instanceof Term.Numeric a
+            && other instanceof Term.Numeric b
+            && a.bits() != b.bits());
+  }
+
+  private static Relation.Kind kindOf(Literal.Atom atom, FixedRules version) {
+    return version.analysis().program().relation(LateUnions.writtenName(atom.relation())).kind();
+  }
+
+  private static boolean hasOwnCandidates(Version version, Version other) {
+    return version.ways.stream()
+        .filter(Way::hasFacts)
+        .anyMatch(
+            way ->
+                other.ways.stream()
+                    .noneMatch(
+                        one ->
+                            other.fromOther.holds(
+                                way.selection.body(), beforeItsWaits(one, other), List.of())));
+  }
+
+  private static List<Literal> beforeItsWaits(Way way, Version version) {
+    var body = new ArrayList<Literal>(way.selection.events());
+    way.selection.tests().stream()
+        .filter(version.fixed.analysis().needs()::timeless)
+        .forEach(body::add);
+    Set<Variable> bound = Variables.bound(body, Set.of());
+    body.removeIf(test -> !bound.containsAll(Variables.of(test)));
+    return body;
   }
 }

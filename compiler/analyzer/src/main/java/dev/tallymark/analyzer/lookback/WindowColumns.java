@@ -96,38 +96,27 @@ final class WindowColumns {
     return found;
   }
 
-  /** The columns that move with the very clock of a fact, so that a row stands for that fact. */
-  Set<Integer> ofOneFact() {
-    return columnsWhere(one -> one.contains(CLOCK) && !one.contains(ROUNDED));
+  /**
+   * Whether a column moves with the very clock of a fact, so that some row stands for that fact.
+   */
+  boolean mayShowOneFact() {
+    return analysis.needs().dependencies().rules(output).stream()
+        .flatMap(
+            rule ->
+                IntStream.range(0, rule.head().arguments().size())
+                    .mapToObj(column -> formula(timeOf(rule, column), rule)))
+        .anyMatch(one -> one.contains(CLOCK) && !one.contains(ROUNDED));
   }
 
   /** Whether some column is computed from a fact's clock or a tick, in every rule. */
   boolean followAClock() {
-    return !columnsWhere(one -> one.contains(CLOCK) || one.contains(ROUNDED)).isEmpty();
-  }
-
-  private Set<Integer> columnsWhere(Predicate<String> test) {
     List<Rule> rules = analysis.needs().dependencies().rules(output);
     return IntStream.range(0, analysis.program().relation(output).columns().size())
-        .filter(
+        .anyMatch(
             column ->
-                rules.stream().map(rule -> formula(timeOf(rule, column), rule)).allMatch(test))
-        .boxed()
-        .collect(Collectors.toSet());
-  }
-
-  /**
-   * How each rule computes its row. Empty if an aggregate or a changed table has a part in that.
-   */
-  Optional<Set<List<String>>> rowFormulas() {
-    return Optional.of(
-            analysis.needs().dependencies().rules(output).stream()
-                .map(
-                    rule ->
-                        rule.head().arguments().stream().map(one -> formula(one, rule)).toList())
-                .collect(Collectors.toSet()))
-        .filter(
-            rows -> rows.stream().flatMap(List::stream).noneMatch(one -> one.contains(UNKNOWN)));
+                rules.stream()
+                    .map(rule -> formula(timeOf(rule, column), rule))
+                    .allMatch(one -> one.contains(CLOCK) || one.contains(ROUNDED)));
   }
 
   boolean waits() {

@@ -25,9 +25,10 @@ record WindowCut(
   /**
    * @param isSettled whether each window is shown to be one version's
    * @param edge empty if the clock divides the output
+   * @param doubt why its windows have no edge
    */
-  record Verdict(boolean isSettled, Optional<WindowEdge> edge) {
-    static final Verdict NO_SHARED_WINDOWS = new Verdict(false, Optional.empty());
+  record Verdict(boolean isSettled, Optional<WindowEdge> edge, Optional<String> doubt) {
+    static final Verdict NO_SHARED_WINDOWS = new Verdict(false, Optional.empty(), Optional.empty());
   }
 
   /**
@@ -47,15 +48,15 @@ record WindowCut(
           .or(
               () ->
                   isReport
-                          && before.ofOneFact().isEmpty()
+                          && !before.mayShowOneFact()
                           && !tables.leavesAlone(output, old.analysis(), next.analysis())
                       ? byListing(foldAlike(before, after), earlier, doubts)
                       : Optional.empty())
-          .map(edge -> new Verdict(true, unlessTheClockWillDo(edge)))
+          .map(edge -> new Verdict(true, unlessTheClockWillDo(edge), Optional.empty()))
           .orElse(Verdict.NO_SHARED_WINDOWS);
     } catch (Unproved unproved) {
-      doubts.accept(requireNonNull(unproved.getMessage()));
-      return Verdict.NO_SHARED_WINDOWS;
+      return new Verdict(
+          false, Optional.empty(), Optional.of(requireNonNull(unproved.getMessage())));
     }
   }
 

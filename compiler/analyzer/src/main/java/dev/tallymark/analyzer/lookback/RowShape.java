@@ -1,0 +1,276 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What the row of one {@link Selection} shows, and so what it stands for. */
+final class RowShape {
+  private static final Set<Functor> ROUNDING =
+      EnumSet.of(Functor.BUCKET, Functor.START_OF, Functor.END_OF, Functor.DIVIDE);
+
+  private final Selection way;
+  private final Analysis version;
+  private final Set<Variable> ofEvents;
+  private final Set<Variable> clocks = new LinkedHashSet<>();
+  private final List<String> formulas;
+  private final Map<List<Term>, Boolean> ends = new HashMap<>();
+
+  RowShape(Selection way, Analysis version) {
+    this.way = way;
+    this.version = version;
+    ofEvents = Variables.of(way.events());
+    ofEvents.stream().filter(one -> isClock(one, way, new HashMap<>())).forEach(clocks::add);
+    formulas = formulas(LateUnions::writtenName);
+  }
+
+  /** How it computes each column, whatever the relations hold. */
+  List<String> formulas() {
+    return formulas;
+  }
+
+  /** The same, with these names for the relations that its aggregates read. */
+  List<String> formulas(UnaryOperator<String> relations) {
+    return way.row().stream().map(spelling(relations, new HashMap<>())::of).toList();
+  }
+
+  /** The columns from which the clock of one of its facts follows. */
+  Set<Integer> clockColumns() {
+    return columnsWhere(this::tellsAClock);
+  }
+
+  /** The columns that show an aggregate over facts. */
+  Set<Integer> foldColumns() {
+    return columnsShowing(_ -> true);
+  }
+
+  /** Those of them whose aggregate is the same for many facts, such as all that are due one day. */
+  Set<Integer> groupColumns() {
+    return columnsShowing(fold -> !isOfOneFact(fold));
+  }
+
+  boolean isOfOneFact(Literal.Aggregate fold) {
+    return way.groups().getOrDefault(fold.result(), List.of()).stream().anyMatch(this::tellsAClock);
+  }
+
+  /** The columns that show a name from a fact, such as its parcel. */
+  Set<Integer> nameColumns() {
+    return columnsWhere(one -> one.type() == Type.SYMBOL && ofEvents.contains(one));
+  }
+
+  /** The rounded clocks in its columns that begin a new window just after this time. */
+  Set<String> windowsEndingAt(long clock, FixedRules fixed) {
+    return IntStream.range(0, way.row().size())
+        .boxed()
+        .flatMap(
+            i ->
+                roundedClocks(way.row().get(i))
+                    .filter(window -> endsAt(clock, window, fixed))
+                    .map(window -> i + spelled(window)))
+        .collect(Collectors.toSet());
+  }
+
+  /** The rounded clocks by which its aggregates group, and whether each ends at this time. */
+  Map<String, Boolean> groupingWindows(long clock, FixedRules fixed) {
+    var found = new HashMap<String, Boolean>();
+    Variables.ofTerms(way.row()).stream()
+        .flatMap(shown -> way.groups().getOrDefault(shown, List.of()).stream())
+        .flatMap(this::roundedClocks)
+        .forEach(window -> found.put(spelled(window), endsAt(clock, window, fixed)));
+    return found;
+  }
+
+  private boolean endsAt(long clock, Term window, FixedRules fixed) {
+    return ends.computeIfAbsent(
+        List.of(at(clock, window), at(clock + 1, window)),
+        around ->
+            fixed.rows(around, List.of()).orElse(Set.of()).stream()
+                .anyMatch(pair -> !pair.getFirst().equals(pair.getLast())));
+  }
+
+  private String spelled(Term term) {
+    return spelling(name -> name, new HashMap<>()).of(term);
+  }
+
+  /** The values of the columns that follow from one clock alone, by column and formula. */
+  Map<String, Term> ofAClockAlone() {
+    var found = new TreeMap<String, Term>();
+    for (int i :
+        columnsWhere(
+            one -> Variables.of(one).size() == 1 && clocks.containsAll(Variables.of(one)))) {
+      found.put(i + formulas.get(i), way.row().get(i));
+    }
+    return found;
+  }
+
+  static Term at(long clock, Term ofAClock) {
+    return Substitution.by(_ -> new Term.Numeric(clock, Type.TIME)).apply(ofAClock);
+  }
+
+  private Stream<Term.Call> roundedClocks(Term term) {
+    if (!(term instanceof Term.Call call)) {
+      return Stream.empty();
+    }
+    return ROUNDING.contains(call.functor())
+            && Variables.of(call).size() == 1
+            && (tellsAClock(call.arguments().getFirst())
+                || roundedClocks(call.arguments().getFirst())
+                    .anyMatch(call.arguments().getFirst()::equals))
+        ? Stream.of(call)
+        : call.arguments().stream().flatMap(this::roundedClocks);
+  }
+
+  private Set<Integer> columnsShowing(Predicate<Literal.Aggregate> chosen) {
+    var results = new HashSet<Variable>();
+    for (Literal test : way.tests()) {
+      if (test instanceof Literal.Aggregate fold
+          && !version.needs().timeless(fold)
+          && chosen.test(fold)) {
+        results.add(fold.result());
+      }
+    }
+    results.removeAll(clocks);
+    return columnsWhere(one -> !Collections.disjoint(Variables.of(one), results));
+  }
+
+  private Set<Integer> columnsWhere(Predicate<Term> test) {
+    return IntStream.range(0, way.row().size())
+        .filter(i -> test.test(way.row().get(i)))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private boolean tellsAClock(Term term) {
+    if (!Linear.isInteger(term.type())) {
+      return false;
+    }
+    List<Term> moving =
+        addends(term)
+            .filter(
+                one ->
+                    Variables.of(one).stream()
+                        .anyMatch(used -> ofEvents.contains(used) || isComputedFromFacts(used)))
+            .toList();
+    return moving.size() == 1 && clocks.contains(moving.getFirst());
+  }
+
+  private boolean isComputedFromFacts(Variable variable) {
+    return way.tests().stream()
+        .noneMatch(
+            test ->
+                version.needs().timeless(test)
+                    && ((test instanceof Literal.Atom atom && atom.arguments().contains(variable))
+                        || (test instanceof Literal.Aggregate fold
+                            && fold.result().equals(variable))));
+  }
+
+  private static Stream<Term> addends(Term term) {
+    return term instanceof Term.Call call
+            && (call.functor() == Functor.ADD || call.functor() == Functor.SUBTRACT)
+        ? call.arguments().stream().flatMap(RowShape::addends)
+        : Stream.of(term);
+  }
+
+  private boolean isClock(Term value, Selection in, Map<String, Boolean> known) {
+    return value instanceof Variable
+        && in.events().stream()
+            .filter(event -> event.arguments().contains(value))
+            .anyMatch(
+                event ->
+                    switch (version.program().relation(event.relation()).kind()) {
+                      case Relation.Stream _ ->
+                          StretchGuards.clockOf(event, version.program())
+                              .equals(Optional.of(value));
+                      case Relation.Derived _ ->
+                          holdsClocks(event.relation(), event.arguments().indexOf(value), known);
+                      default -> false;
+                    });
+  }
+
+  /** A recursion may assume that it does. */
+  private boolean holdsClocks(String relation, int column, Map<String, Boolean> known) {
+    String key = relation + "." + column;
+    if (known.putIfAbsent(key, true) instanceof Boolean found) {
+      return found;
+    }
+    boolean holds =
+        Selection.ofEachRule(relation, version).stream()
+            .allMatch(rule -> isClock(rule.row().get(column), rule, known));
+    if (!holds) {
+      known.replaceAll((_, _) -> false); // they may have rested on that assumption
+    }
+    return holds;
+  }
+
+  private Formulas spelling(UnaryOperator<String> relations, Map<Variable, String> known) {
+    return new Formulas(
+        variable -> {
+          if (known.putIfAbsent(variable, "itself") instanceof String found) {
+            return found;
+          }
+          // A digest, since aggregates of aggregates would double in length at each step.
+          String source = sourceOf(variable, spelling(relations, known));
+          String name = UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8)).toString();
+          known.put(variable, name);
+          return name;
+        },
+        relations);
+  }
+
+  private String sourceOf(Variable variable, Formulas spelling) {
+    if (clocks.contains(variable)) {
+      return "clock";
+    }
+    for (Literal test : way.tests()) {
+      if (test instanceof Literal.Aggregate fold && fold.result().equals(variable)) {
+        return spelling.of(fold);
+      }
+    }
+
+    for (Literal literal : way.body()) {
+      if (literal instanceof Literal.Atom atom && atom.arguments().contains(variable)) {
+        Relation relation = version.program().relation(atom.relation());
+        int column = atom.arguments().indexOf(variable);
+        return relation.kind() instanceof Relation.Stream || LateUnions.isUnion(relation.name())
+            ? "field " + relation.columns().get(column).name()
+            : relation.name() + "." + column;
+      }
+    }
+    for (Literal test : way.tests()) {
+      if (test instanceof Literal.Range range && range.value().equals(variable)) {
+        return spelling.ofAll(Formulas.boundsOf(range));
+      }
+      if (test instanceof Literal.Comparison(var operator, var left, var right, _)
+          && operator == Literal.Operator.EQUAL
+          && (left.equals(variable) || right.equals(variable))) {
+        return spelling.of(left.equals(variable) ? right : left);
+      }
+    }
+    return variable.name();
+  }
+}
