@@ -25,4 +25,4 @@ Anything else overlaps. If an overlap could give one fact two different rows, or
 
 **What is still taken on trust.** A column that the two versions compute differently is left out of the proof, and so is a value that is computed from a changed table. Two such rows from different facts are equal only by chance, and that row is not owed. Rows of ticks and tables alone are still paired by `MovedDeadlines`.
 
-**Wrong at first.** The planner's rewrite of bounded minima made a change of their bound look like a swap, so the proof reads them as written. The first scan by `t = min u` was taken for a total. And every edit of an unbounded join with a computed column was refused, although such joins may already get a row from each version.
+**Wrong at first.** The planner's rewrite of bounded minima made a change of their bound look like a swap, so the proof reads them as written. The first scan by `t = min u` was taken for a total. A table that only shortened a wait overlapped, and a later question repeated rows from before its start. And every edit of an unbounded join with a computed column was refused, although such joins may already get a row from each version.

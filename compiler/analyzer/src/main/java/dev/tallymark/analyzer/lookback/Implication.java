@@ -4,9 +4,11 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +32,9 @@ import java.util.stream.Stream;
 record Implication(Inclusions forth, Inclusions back) {
   private static final int MAX_MAPPINGS = 64;
 
+  /** Any amount that is not negative. */
+  private static final Variable EXCESS = new Variable("any excess", Type.NUMBER);
+
   /**
    * @param fixed the given terms that some wanted variables stand for
    * @param settled as for {@link Inclusions#hold}
@@ -41,14 +46,57 @@ record Implication(Inclusions forth, Inclusions back) {
       Map<Variable, Term> fixed,
       Set<Variable> settled,
       Predicate<Map<Variable, Term>> accepts) {
-    return mappings(given, wanted, fixed).stream()
-            .filter(accepts)
-            .anyMatch(images -> wanted.stream().allMatch(one -> follows(one, given, images)))
-        && wanted.stream()
-            .allMatch(
-                one ->
-                    !(one instanceof Literal.Atom atom)
-                        || forth.hold(atom, usedBeside(atom, wanted, fixed.keySet()), settled));
+    List<Map<Variable, Term>> found =
+        mappings(given, wanted, fixed).stream().filter(accepts).toList();
+    Predicate<Map<Variable, Term>> proves =
+        images -> wanted.stream().allMatch(one -> follows(one, given, images));
+    if (found.stream().noneMatch(proves)) {
+      return false;
+    }
+    var lacking = new ArrayList<Literal.Atom>();
+    for (Literal literal : wanted) {
+      if (literal instanceof Literal.Atom atom
+          && !forth.hold(
+              atom, usedBeside(atom, wanted, fixed.keySet()), settled, Optional.empty())) {
+        lacking.add(atom);
+      }
+    }
+    if (lacking.size() != 1) {
+      return lacking.isEmpty();
+    }
+    // A table may give a bound, such as the length of a wait, and have moved all its values one
+    // way.
+    Literal.Atom table = lacking.getFirst();
+    Set<Variable> used = usedBeside(table, wanted, fixed.keySet());
+    Set<Variable> bounds = Variables.of(table);
+    bounds.removeAll(
+        usedBeside(
+            table,
+            wanted.stream()
+                .filter(
+                    one -> !(one instanceof Literal.Comparison || one instanceof Literal.Negation))
+                .toList(),
+            fixed.keySet()));
+    return bounds.stream()
+        .filter(one -> used.contains(one) && !settled.contains(one) && Linear.isInteger(one.type()))
+        .flatMap(
+            one -> Stream.of(new Inclusions.Shift(one, true), new Inclusions.Shift(one, false)))
+        .anyMatch(
+            shift ->
+                found.stream().map(images -> shifted(images, shift)).anyMatch(proves)
+                    && forth.hold(table, used, settled, Optional.of(shift)));
+  }
+
+  private static Map<Variable, Term> shifted(Map<Variable, Term> images, Inclusions.Shift shift) {
+    var moved = new HashMap<>(images);
+    moved.computeIfPresent(
+        shift.bound(),
+        (_, value) ->
+            new Term.Call(
+                shift.isUp() ? Functor.ADD : Functor.SUBTRACT,
+                List.of(value, EXCESS),
+                value.type()));
+    return moved;
   }
 
   /** The same, where both bodies mean the same by these variables. */
@@ -216,7 +264,14 @@ record Implication(Inclusions forth, Inclusions back) {
     try {
       return slack(known)
           .flatMap(has -> slack(wanted).map(needs -> needs.minus(has)))
-          .filter(more -> more.isConstant() && more.constant() >= 0)
+          .filter(
+              more ->
+                  more.constant() >= 0
+                      && more.parts().entrySet().stream()
+                          .allMatch(
+                              part ->
+                                  part.getKey().equals(new Linear.Leaf(EXCESS))
+                                      && part.getValue() > 0))
           .isPresent();
     } catch (ArithmeticException _) {
       return false;

@@ -11,12 +11,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Tells whether all that a relation holds in one version is there in another. */
 final class Inclusions {
+  /** The wanted version may have a greater value for this variable, or else a smaller one. */
+  record Shift(Variable bound, boolean isUp) {}
+
   private final FixedRules given;
   private final FixedRules wanted;
   private final Predicate<String> isUnchanged;
@@ -42,7 +47,8 @@ final class Inclusions {
    * @param used its other variables may have any value
    * @param settled the wanted version is known to have some row with these values
    */
-  boolean hold(Literal.Atom atom, Set<Variable> used, Set<Variable> settled) {
+  boolean hold(
+      Literal.Atom atom, Set<Variable> used, Set<Variable> settled, Optional<Shift> shift) {
     String name = LateUnions.writtenName(atom.relation());
     if (isUnchanged(atom.relation()) && !givenLateness.containsKey(name)) {
       return true;
@@ -53,22 +59,29 @@ final class Inclusions {
     var pattern = new ArrayList<Term>();
     var keys = new ArrayList<Term>();
     var values = new ArrayList<Term>();
+    Term bound = new Term.Numeric(0, Type.NUMBER);
     for (Term argument : atom.arguments()) {
       boolean isConstant = argument instanceof Term.Symbol || argument instanceof Term.Numeric;
       pattern.add(
           isConstant ? argument : new Variable("column " + pattern.size(), argument.type()));
-      if (settled.contains(argument)) {
+      if (shift.isPresent() && shift.get().bound.equals(argument)) {
+        bound = pattern.getLast();
+      } else if (settled.contains(argument)) {
         keys.add(pattern.getLast());
       } else if (!(argument instanceof Variable) || used.contains(argument)) {
         values.add(pattern.getLast());
       }
     }
+    values.add(bound);
+    boolean isUp = shift.filter(Shift::isUp).isPresent();
     return known.computeIfAbsent(
-        List.of(name, pattern, keys, values),
-        _ -> holdOfTables(new Literal.Atom(name, pattern, Span.NOWHERE), keys, values));
+        List.of(name, pattern, keys, values, isUp),
+        _ -> holdOfTables(new Literal.Atom(name, pattern, Span.NOWHERE), keys, values, isUp));
   }
 
-  private boolean holdOfTables(Literal.Atom atom, List<Term> keys, List<Term> values) {
+  /** The last value is the bound. */
+  private boolean holdOfTables(
+      Literal.Atom atom, List<Term> keys, List<Term> values, boolean isUp) {
     if (!(given.analysis().program().relations().get(atom.relation()) instanceof Relation relation
         && relation
             .columns()
@@ -79,15 +92,24 @@ final class Inclusions {
     }
     var row = new ArrayList<>(keys);
     row.addAll(values);
-    row.add(new Term.Numeric(0, Type.NUMBER));
+
     if (!(given.rows(row, List.of(atom)).orElse(null) instanceof Set<List<Term>> had
         && wanted.rows(row, List.of(atom)).orElse(null) instanceof Set<List<Term>> has)) {
       return false;
     }
     Set<List<Term>> listed =
         has.stream().map(one -> one.subList(0, keys.size())).collect(Collectors.toSet());
+    ToLongFunction<List<Term>> reach =
+        one ->
+            isUp ? ((Term.Numeric) one.getLast()).bits() : ~((Term.Numeric) one.getLast()).bits();
+    var furthest = new HashMap<List<Term>, Long>();
+    has.forEach(
+        one -> furthest.merge(one.subList(0, row.size() - 1), reach.applyAsLong(one), Math::max));
     return had.stream()
         .filter(one -> keys.isEmpty() || listed.contains(one.subList(0, keys.size())))
-        .allMatch(has::contains);
+        .allMatch(
+            one ->
+                furthest.get(one.subList(0, row.size() - 1)) instanceof Long most
+                    && reach.applyAsLong(one) <= most);
   }
 }
