@@ -257,24 +257,53 @@ class TwinFilesTest {
     assertAnsweredBy("t1");
   }
 
+  /** No close lets {@code again} go on without the expired scan, so the copy stays its last. */
   @ParameterizedTest
   @ValueSource(ints = {10, 30})
   void anEmptyTwinGivesNothingUpWhileTheLastCopyIsDamaged(int closedHours) {
-    fleet.wipeAndStart("t1");
-    files("t0").damage(largest("t0"), 0);
-    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), now, true));
-    fleet.scan("later", "d000", now + 1, "arrive");
-    fleet.close(now + closedHours * HOUR, "d000");
+    String source =
+        """
+        .decl again(parcel: symbol) .output again
+        again(p) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1000d.""";
+    fleet.catalog.apply(new Change.AddProgram("again", source, now, true));
+    Deployment again = Objects.requireNonNull(fleet.catalog.fleet().programs().get("again"));
+    fleet.scan("twice", "d000", now + 1, "delivered");
+    now += 4 * HOUR;
+    fleet.close(now, "d000");
+    fleet.world.run(45_000);
+    FakeFiles.Name harmed = damageTheLastCopyAndClose(closedHours);
     fleet.world.run(60_000);
 
     assertThat(fleet.tally("t1").node().suspended(missing)).isEmpty();
-    boolean hasPendingExpiredScans = closedHours < 20;
-    if (hasPendingExpiredScans) {
-      IntStream.range(1, 256).forEach(_ -> files("t0").damage(largest("t0"), 0));
-    }
+    assertThat(saved("t0")).as("the last copy").contains(harmed);
+    IntStream.range(1, 256).forEach(_ -> files("t0").damage(harmed, 0));
     fleet.world.run(60_000);
-    lost.add("later");
+    fleet.scan("twice", "d000", now + 40 * HOUR, "delivered");
     assertAnsweredBy("t1");
+    assertThat(fleet.answers("t1", again)).containsExactly(List.of("twice"));
+  }
+
+  @Test
+  void thatCopyGoesOnlyOnceNoProgramReadsAnExpiredFact() {
+    FakeFiles.Name harmed = damageTheLastCopyAndClose(30);
+
+    assertThat(fleet.world.runUntil(() -> !files("t0").names().contains(harmed), 60_000)).isTrue();
+    long expired = fleet.catalog.fleet().retention().expiredThrough();
+    assertThat(fleet.catalog.fleet().programs().values()).allMatch(one -> one.since() > expired);
+    assertThat(fleet.tally("t1").node().suspended(missing)).isEmpty();
+    fleet.world.run(60_000);
+    assertAnsweredBy("t1");
+  }
+
+  private FakeFiles.Name damageTheLastCopyAndClose(int hours) {
+    fleet.wipeAndStart("t1");
+    FakeFiles.Name harmed = largest("t0");
+    files("t0").damage(harmed, 0);
+    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), now, true));
+    fleet.scan("later", "d000", now + 1, "arrive");
+    lost.add("later");
+    fleet.close(now + hours * HOUR, "d000");
+    return harmed;
   }
 
   @Test
