@@ -9,8 +9,6 @@
 | So does an edit from a parcel's last scan to its first | `Selection` leaves away what waits | no |
 | A count by the day of `due` gets two final counts | Its facts have no bound in time | no |
 | After a new table, `why` says `no candidate` for a row that an ended version refuted | `Why.probeEachVersion` passes that version over | no |
-| The voters restart while a depot is off, and a spare is removed. An addition to the schema then gets 503. Seen once | The removal resets `IntactLogs.since` | yes |
-| An added depot with a moved member needs `accept-loss` if the fleet restarts before its first start. Seen once | Not traced | no |
 
 A lead that nobody followed: under `offsite` the versions seem not to overlap, which may lose rows in silence.
 

@@ -22,6 +22,8 @@ import dev.tallymark.tally.replace.LostAdditions.Objections;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog loses the column {@code weight}, which d000 has stored, and is given {@code fee}. */
 class LostAdditionTest {
@@ -124,6 +126,51 @@ class LostAdditionTest {
     assertThat(fleet.catalogOf("t0").current().membership().gaps()).isNotEmpty();
 
     assertThat(objectionsTo(FEE, fleet)).isEqualTo(Objections.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a removal", "a reboot then", "a reboot later"})
+  void norWhateverElseBefallsTheNodeThatIsAsked(String event) {
+    var fleet = ScriptedFleet.withRealCatalog(2, 3);
+    crash(fleet, "d000");
+    if (event.equals("a reboot then")) {
+      fleet.tally("t0").powerCut();
+    }
+    TALLIES.forEach(node -> fleet.tally(node).crash());
+    TALLIES.forEach(node -> fleet.tally(node).start());
+    fleet.world.run(30_000);
+    if (event.equals("a removal")) {
+      fleet.propose(new Change.AddSpare("d001", "d001-c"));
+      fleet.propose(new Change.RemoveSpare("d001", "d001-c"));
+    } else if (event.equals("a reboot later")) {
+      fleet.tally("t0").powerCut();
+      fleet.tally("t0").start();
+      fleet.world.run(30_000);
+    }
+
+    assertThat(objectionsTo(FEE, fleet)).isEqualTo(Objections.NONE);
+  }
+
+  @Test
+  void itDoesAtAnIntactVoterThatMissedWhatTheOthersLost() {
+    var fleet = ScriptedFleet.withRealCatalog(2, 3);
+    crash(fleet, "d001");
+    fleet.tally("t0").crash();
+    fleet.world.run(10_000);
+    List<String> others = List.of("t1", "t2");
+    var old = others.stream().map(node -> fleet.tally(node).disk().copy()).toList();
+    fleet
+        .tally("t1")
+        .call(_ -> fleet.catalogOf("t1").propose(new Change.ExtendSchema(WEIGHT), _ -> {}));
+    fleet.world.run(20_000);
+    weigh(fleet);
+    crash(fleet, "d000");
+    others.forEach(node -> fleet.tally(node).restore(old.get(others.indexOf(node))));
+    TALLIES.forEach(node -> fleet.tally(node).start());
+    start(fleet, "d001");
+    fleet.world.run(30_000);
+
+    assertThat(objectionsTo(FEE, fleet)).isEqualTo(new Objections(List.of(), List.of("d000")));
   }
 
   @Test

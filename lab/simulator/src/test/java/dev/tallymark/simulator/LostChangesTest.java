@@ -74,7 +74,7 @@ class LostChangesTest {
   }
 
   private static Fleet skip(Fleet last, long reign) {
-    Fleet next = after(last, new Change.SkipVersions(last.version()));
+    Fleet next = after(last, new Change.SkipVersions(last.version(), true));
     return next.withGap(VersionGap.between(GENESIS, last, next.version(), reign));
   }
 

@@ -6,8 +6,10 @@ import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.VersionGap;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new depot's first machines may have been replaced, and the catalog may have lost its log. */
 class MovedNewcomerTest {
@@ -40,6 +42,26 @@ class MovedNewcomerTest {
 
     assertThat(fleet.catalog.fleet().sites().lastEntry().getValue().log().isEmpty())
         .isEqualTo(lost.equals("since"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoAfterARestartOfTheVotersUnlessTheirDisksWentBack(boolean wentBack) {
+    var real = ScriptedFleet.withRealCatalog(1, 3);
+    real.propose(new Change.AddSite("d001", ScriptedFleet.site("d001"), "a hash"));
+    var voters = Stream.of("t0", "t1", "t2").map(real::tally).toList();
+    voters.forEach(voter -> voter.crash());
+    if (wentBack) {
+      voters.forEach(voter -> voter.restore(voter.disk().copy()));
+    }
+    voters.forEach(voter -> voter.start());
+    real.world.run(30_000);
+    real.startDepot("d001");
+    real.member("d001-b").disk().grant(Permit.MOVED);
+    real.world.run(20_000);
+
+    assertThat(real.catalogOf("t0").current().sites().lastEntry().getValue().log().isEmpty())
+        .isEqualTo(wentBack);
   }
 
   private void loseTheCatalogsLog() {

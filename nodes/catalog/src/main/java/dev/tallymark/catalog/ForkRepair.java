@@ -81,7 +81,7 @@ final class ForkRepair {
 
   private void skipPast(String node, long version) {
     catalog.propose(
-        new Change.SkipVersions(Math.max(version, catalog.current().version())),
+        new Change.SkipVersions(Math.max(version, catalog.current().version()), true),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             underWay.remove(node);

@@ -115,7 +115,8 @@ final class Forms {
       }
       case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.ShrinkTables c -> out.octet(120).list(c.smaller(), StaticTable::write);
-      case Change.SkipVersions c -> out.octet(121).natural(c.after());
+      case Change.SkipVersions c ->
+          out.octet(c.followsDoubtfulDisks() ? 211 : 121).natural(c.after());
       case Change.BeginMerge c -> out.octet(147).natural(c.backup());
       case Change.NarrowGap c -> c.gap().write(out.octet(140));
       case Change.CreateLog c -> c.permit().write(out.octet(224).text(c.depot()).fixed(c.log()));
@@ -263,7 +264,8 @@ final class Forms {
       case 202 -> readSchedule(in, true);
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
-      case 121 -> new Change.SkipVersions(in.natural());
+      case 121 -> new Change.SkipVersions(in.natural(), false);
+      case 211 -> new Change.SkipVersions(in.natural(), true);
       case 147 -> new Change.BeginMerge(in.natural());
       case 140 -> new Change.NarrowGap(VersionGap.read(in));
       case 51 -> new Change.EndPreviousRun(in.natural());

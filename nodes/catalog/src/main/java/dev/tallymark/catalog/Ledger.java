@@ -94,7 +94,7 @@ final class Ledger {
               found.blinding(),
               found.revisions(),
               found.membership());
-      noteGapAfter(found);
+      noteGapAfter(found, false);
     }
   }
 
@@ -106,9 +106,9 @@ final class Ledger {
     lostEveryCopy = true;
   }
 
-  /** For a leader that could not ask every node before it went on from this version. */
-  void skipVersionsAfter(long version) {
-    var _ = change(new Proposal(0, version, new Change.SkipVersions(version)));
+  /** For a leader that could not ask every node before it went on. */
+  void skip(Change.SkipVersions doubt) {
+    var _ = change(new Proposal(0, doubt.after(), doubt));
   }
 
   private Outcome decide(Proposal proposal) {
@@ -163,9 +163,9 @@ final class Ledger {
         case Change.PutModule _, Change.RemoveModule _, Change.SetReaders _, Change.SetGrant _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
-        case Change.SkipVersions _ -> {
+        case Change.SkipVersions skip -> {
           forgottenThrough = fleet.version();
-          noteGapAfter(before);
+          noteGapAfter(before, skip.followsDoubtfulDisks());
         }
         case Change.AddTally(String node) -> fleet = fleet.withTallyAddedIn(node, reign);
         default -> {}
@@ -174,8 +174,11 @@ final class Ledger {
     return transition.outcome();
   }
 
-  private void noteGapAfter(Fleet last) {
-    fleet = fleet.withGap(VersionGap.between(genesis, last, fleet.version(), reign));
+  private void noteGapAfter(Fleet last, boolean followsDoubtfulDisks) {
+    fleet =
+        fleet.withGap(
+            VersionGap.between(genesis, last, fleet.version(), reign)
+                .afterDoubtfulDisks(followsDoubtfulDisks));
   }
 
   private void undone(String subject) {

@@ -1,6 +1,7 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
@@ -8,7 +9,6 @@ import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -20,6 +20,7 @@ final class LedgerMachine implements StateMachine {
   private static final int NEW_LEADER = 2;
   private static final int NEW_LEADER_IN_DOUBT = 3;
   private static final int NEW_LEADER_WITH_NO_COPY = 4;
+  private static final int NEW_LEADER_ON_DOUBTFUL_DISKS = 5;
 
   /** The version that a log reaches with the entry of that index and term. */
   private record Reach(long index, int term, long version) {}
@@ -27,7 +28,7 @@ final class LedgerMachine implements StateMachine {
   private final Copy copy;
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
-  private final OptionalLong doubtfulAfter;
+  private final Optional<Change.SkipVersions> doubt;
   private final boolean followsALoss;
   private final SnapshotSchedule snapshots;
   private final LongFunction<List<Image.Entry>> entriesAfter;
@@ -35,18 +36,18 @@ final class LedgerMachine implements StateMachine {
   private long applied;
   private Reach atStart = new Reach(0, 0, 0);
 
-  /** {@code doubtfulAfter} is a version after which this voter may have lost changes. */
+  /** {@code doubt} is present if this voter may have lost changes. */
   LedgerMachine(
       Copy copy,
       RandomGenerator random,
-      OptionalLong doubtfulAfter,
+      Optional<Change.SkipVersions> doubt,
       boolean followsALoss,
       SnapshotSchedule snapshots,
       LongFunction<List<Image.Entry>> entriesAfter,
       Consumer<Fleet> committed) {
     this.entriesAfter = entriesAfter;
     this.snapshots = snapshots;
-    this.doubtfulAfter = doubtfulAfter;
+    this.doubt = doubt;
     this.followsALoss = followsALoss;
     this.random = random;
     this.copy = copy;
@@ -71,11 +72,9 @@ final class LedgerMachine implements StateMachine {
     switch (in.octet()) {
       case PROPOSAL -> outcome = ledger.apply(Proposal.read(in));
       case NEW_LEADER -> begin(in);
-      case NEW_LEADER_IN_DOUBT -> {
-        long after = in.natural();
-        begin(in);
-        ledger.skipVersionsAfter(after);
-      }
+      case NEW_LEADER_IN_DOUBT -> beginWith(new Change.SkipVersions(in.natural(), false), in);
+      case NEW_LEADER_ON_DOUBTFUL_DISKS ->
+          beginWith(new Change.SkipVersions(in.natural(), true), in);
       case NEW_LEADER_WITH_NO_COPY -> {
         begin(in);
         ledger.noteLossOfEveryCopy();
@@ -84,6 +83,11 @@ final class LedgerMachine implements StateMachine {
     }
     committed.accept(ledger.fleet());
     return outcome;
+  }
+
+  private void beginWith(Change.SkipVersions skip, In in) {
+    begin(in);
+    ledger.skip(skip);
   }
 
   private void begin(In in) {
@@ -124,8 +128,13 @@ final class LedgerMachine implements StateMachine {
   @Override
   public Object getNewTermOperation() {
     Out out =
-        doubtfulAfter.isPresent()
-            ? new Out().octet(NEW_LEADER_IN_DOUBT).natural(doubtfulAfter.getAsLong())
+        doubt.isPresent()
+            ? new Out()
+                .octet(
+                    doubt.get().followsDoubtfulDisks()
+                        ? NEW_LEADER_ON_DOUBTFUL_DISKS
+                        : NEW_LEADER_IN_DOUBT)
+                .natural(doubt.get().after())
             : new Out()
                 .octet(followsALoss && copy.version() == 0 ? NEW_LEADER_WITH_NO_COPY : NEW_LEADER);
     out.fixed(random.nextLong());
@@ -170,13 +179,7 @@ final class LedgerMachine implements StateMachine {
       Ledger from, Image image, Copy copy, RandomGenerator random, Consumer<Fleet> each) {
     var replay =
         new LedgerMachine(
-            copy,
-            random,
-            OptionalLong.empty(),
-            false,
-            new SnapshotSchedule(),
-            _ -> List.of(),
-            each);
+            copy, random, Optional.empty(), false, new SnapshotSchedule(), _ -> List.of(), each);
     replay.ledger = from;
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));

@@ -48,6 +48,9 @@ final class Rejoin {
   /** What each other voter last said that it has. */
   private final Map<String, Permit> permits = new TreeMap<>();
 
+  /** The voters, this one too, whose disks may have gone back in time. */
+  private final Set<String> doubtful = new HashSet<>();
+
   /** The voters whose answers wait for a sync. */
   private final Set<String> telling = new HashSet<>();
 
@@ -81,6 +84,9 @@ final class Rejoin {
 
     unheard.addAll(Catalogs.voters(copy.genesis()));
     unheard.remove(host.name());
+    if (!host.disk().isKnownToBeCurrent()) {
+      doubtful.add(host.name());
+    }
     if (unheard.isEmpty()) {
       host.clock().after(0, this::allHeard);
     }
@@ -105,6 +111,7 @@ final class Rejoin {
     Image image = store.load().neededAfter(theirLast);
     Delta news = copy.version() > theirVersion ? copy.whole() : copy.since(theirVersion);
     Permit permit = host.disk().permit();
+    boolean isDoubtful = runs ? !host.disk().isKnownToBeCurrent() : doubtful.contains(host.name());
     // Addressed now: a later start of the asker must not take this for its own answer.
     Runnable send =
         wire.prepare(
@@ -115,6 +122,7 @@ final class Rejoin {
               image.write(out.flag(runs));
               news.write(out);
               permit.write(out);
+              out.flag(isDoubtful);
             });
     turns.take(
         () ->
@@ -135,6 +143,10 @@ final class Rejoin {
     Image joined = store.load().join(Image.read(in));
     copy.learn(Delta.read(in));
     permits.put(from, Permit.read(in));
+    // Formats 8 do not say.
+    if (!in.hasMore() || in.flag()) {
+      doubtful.add(from);
+    }
     turns.take(() -> store.replace(joined));
     last = joined.last();
     unheard.remove(from);
@@ -200,6 +212,11 @@ final class Rejoin {
   /** Whether the voters began a log anew, by the operator's word that the old one is lost. */
   boolean followsALoss() {
     return followsALoss;
+  }
+
+  /** Each change was on most disks, so none can be lost unless most have gone back. */
+  boolean hasDoubtfulDisks() {
+    return last.index() > 0 && 2 * doubtful.size() > Catalogs.voters(copy.genesis()).size();
   }
 
   private void awaitPermit() {

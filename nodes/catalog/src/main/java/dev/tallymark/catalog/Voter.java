@@ -275,11 +275,15 @@ final class Voter implements Transport {
         host.name(),
         image.term(),
         image.last().index());
+    Optional<Change.SkipVersions> doubt =
+        survey.doubtfulAfter().stream()
+            .mapToObj(version -> new Change.SkipVersions(version, rejoin.hasDoubtfulDisks()))
+            .findAny();
     var machine =
         new LedgerMachine(
             copy,
             host.random(),
-            survey.doubtfulAfter(),
+            doubt,
             rejoin.followsALoss(),
             snapshots,
             store::entriesAfter,
@@ -302,17 +306,15 @@ final class Voter implements Transport {
     turns.take(node::start);
     host.clock().after(LOOK_MILLIS, () -> look(node, node.getTerm().getTerm()));
     checkAlive(node);
-    survey.doubtfulAfter().ifPresent(this::skipVersionsAfter);
+    doubt.ifPresent(this::skip);
   }
 
   /**
    * A leader that shares the doubt does so in its first entry. One that stayed up has to be asked.
    */
-  private void skipVersionsAfter(long version) {
-    if (copy.version() < version + Change.SkipVersions.COUNT) {
-      catalog.propose(
-          new Change.SkipVersions(version),
-          _ -> host.clock().after(ASK_AGAIN_MILLIS, () -> skipVersionsAfter(version)));
+  private void skip(Change.SkipVersions doubt) {
+    if (copy.version() < doubt.after() + Change.SkipVersions.COUNT) {
+      catalog.propose(doubt, _ -> host.clock().after(ASK_AGAIN_MILLIS, () -> skip(doubt)));
     }
   }
 

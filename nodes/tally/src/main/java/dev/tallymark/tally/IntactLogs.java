@@ -53,11 +53,6 @@ final class IntactLogs {
     }
   }
 
-  /** Whether this disk has not gone back since the catalog had that version. */
-  boolean reachBackTo(long version) {
-    return since != null && since.version <= version;
-  }
-
   boolean haveAllOf(Deployment program) {
     return since != null && program.origin() > since.version;
   }

@@ -183,7 +183,7 @@ public final class TallyNode implements Tally {
     progressPoll = new ProgressPoll(host, catalog, answers);
     witnesses = new Witnesses(host, catalog, wasMoved);
     var intact = new IntactLogs(host.disk());
-    lostAdditions = new LostAdditions(catalog, witnesses, intact::reachBackTo);
+    lostAdditions = new LostAdditions(catalog, witnesses);
     recovery =
         new RestartRecovery(
             host.clock(),

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /**
  * Keeps an addition to the schema from taking the number of one that the catalog has lost. A depot
@@ -29,7 +28,6 @@ public final class LostAdditions {
 
   private final Catalog catalog;
   private final Witnesses witnesses;
-  private final LongPredicate isIntactSince;
 
   /** The digests that each node has told, so that not all sites need be up at once. */
   private Map<String, List<Long>> told = new HashMap<>();
@@ -39,9 +37,7 @@ public final class LostAdditions {
 
   private List<Long> toldAtGaps = List.of();
 
-  /** {@code isIntactSince} says whether this node's disk has not gone back since a version. */
-  public LostAdditions(Catalog catalog, Witnesses witnesses, LongPredicate isIntactSince) {
-    this.isIntactSince = isIntactSince;
+  public LostAdditions(Catalog catalog, Witnesses witnesses) {
     this.catalog = catalog;
     this.witnesses = witnesses;
   }
@@ -94,12 +90,10 @@ public final class LostAdditions {
     if (ahead.containsValue(wanted.getLast())) {
       return Objections.NONE;
     }
-    // A lesser gap follows any start of the voters that some node has missed. It counts only if
-    // they may have started from old disks.
     boolean wasLost =
         gaps.stream()
             .filter(gap -> gap.schemaRevision() == present)
-            .anyMatch(gap -> gap.followsALostLog() || !isIntactSince.test(gap.after()));
+            .anyMatch(VersionGap::mayHideChanges);
     return new Objections(
         ahead.keySet().stream().sorted().toList(),
         sites.stream()

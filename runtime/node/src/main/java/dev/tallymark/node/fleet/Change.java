@@ -154,7 +154,7 @@ public sealed interface Change {
    * The voters may have lost changes after this version, which a silent node still holds. So the
    * next few thousand versions are left out, and that node's copy is overwritten when it returns.
    */
-  record SkipVersions(long after) implements Change {
+  record SkipVersions(long after, boolean followsDoubtfulDisks) implements Change {
     public static final long COUNT = 4_096;
   }
 

@@ -74,7 +74,10 @@ public record Membership(
 
   Membership narrowing(VersionGap narrower) {
     return withEachGap(
-        gap -> gap.reign() == narrower.reign() && gap.contains(narrower.after()) ? narrower : gap);
+        gap ->
+            gap.reign() == narrower.reign() && gap.contains(narrower.after())
+                ? narrower.afterDoubtfulDisks(gap.followsDoubtfulDisks())
+                : gap);
   }
 
   Membership withEachGap(UnaryOperator<VersionGap> change) {

@@ -89,11 +89,16 @@ public record Site(
     return switch (permit) {
       case NONE -> false;
       case LOSS_ACCEPTED -> true;
-      // A lesser gap follows any start of the voters that some node has missed.
+      // Voters' disks are in doubt after every reboot, which must not stop a new site.
       case FOUNDING -> losses.noneMatch(VersionGap::followsALostLog);
       // A fleet that is founded again lists its first sites too, and shows no loss.
-      case MOVED -> status.history().addedIn() > 0 && losses.findAny().isEmpty();
+      case MOVED -> wasAdded() && losses.noneMatch(VersionGap::mayHideChanges);
     };
+  }
+
+  /** Of a site that formats 8 have added, only its joining shows that. */
+  private boolean wasAdded() {
+    return status.history().addedIn() > 0 || !joinedAt.equals(OptionalLong.of(Time.NEVER));
   }
 
   /** The offer on which it was admitted. */

@@ -84,7 +84,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ScheduleRuns schedule -> VersionChanges.schedule(fleet, schedule, reign);
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
       case Change.ShrinkTables(List<StaticTable> smaller) -> OldTables.shrink(fleet, smaller);
-      case Change.SkipVersions(long after) -> skipVersions(fleet, after);
+      case Change.SkipVersions skip -> skipVersions(fleet, skip.after());
       case Change.BeginMerge(long backup) -> MembershipChanges.beginMerge(fleet, backup);
       case Change.NarrowGap(VersionGap gap) -> MembershipChanges.narrowGap(fleet, gap);
       case Change.CreateLog create -> createLog(fleet, create);

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *     founding, and were valid at {@code after}
  * @param undone present while a backup is being merged: the digests of the tokens that have been
  *     revoked, and of the names of the programs that have been removed, since that began
+ * @param followsDoubtfulDisks most voters had started on disks that may have gone back in time
  */
 public record VersionGap(
     long after,
@@ -28,12 +29,16 @@ public record VersionGap(
     long reign,
     int schemaRevision,
     List<Long> tokens,
-    Optional<List<Long>> undone) {
+    Optional<List<Long>> undone,
+    boolean followsDoubtfulDisks) {
   /** So many versions are left out when the voters go on from a copy, and not from their log. */
   public static final long LEAP = 1_000_000;
 
   /** A merge whose node never returns must not make the catalog grow for ever. */
   private static final int MOST_UNDONE = 4_096;
+
+  private static final int IS_BEING_MERGED = 1;
+  private static final int FOLLOWS_DOUBTFUL_DISKS = 2;
 
   public static VersionGap between(Fleet genesis, Fleet last, long resumedAt, long reign) {
     List<Long> issued =
@@ -42,7 +47,13 @@ public record VersionGap(
             .map(VersionGap::digestOf)
             .toList();
     return new VersionGap(
-        last.version(), resumedAt, reign, last.schema().revision(), issued, Optional.empty());
+        last.version(),
+        resumedAt,
+        reign,
+        last.schema().revision(),
+        issued,
+        Optional.empty(),
+        false);
   }
 
   public boolean contains(long version) {
@@ -51,6 +62,15 @@ public record VersionGap(
 
   public boolean followsALostLog() {
     return resumedAt - after > LEAP / 2;
+  }
+
+  /** A gap also follows an ordinary start of the voters that some node has missed. */
+  public boolean mayHideChanges() {
+    return followsALostLog() || followsDoubtfulDisks;
+  }
+
+  public VersionGap afterDoubtfulDisks(boolean wereDoubtful) {
+    return new VersionGap(after, resumedAt, reign, schemaRevision, tokens, undone, wereDoubtful);
   }
 
   boolean isOfTheSameSkipAs(VersionGap other) {
@@ -75,7 +95,8 @@ public record VersionGap(
   }
 
   private VersionGap withUndone(List<Long> noted) {
-    return new VersionGap(after, resumedAt, reign, schemaRevision, tokens, Optional.of(noted));
+    return new VersionGap(
+        after, resumedAt, reign, schemaRevision, tokens, Optional.of(noted), followsDoubtfulDisks);
   }
 
   static long digestOf(String hashOrName) {
@@ -85,17 +106,28 @@ public record VersionGap(
   public void write(Out out) {
     out.natural(after).natural(resumedAt).fixed(reign).natural(schemaRevision);
     out.list(tokens, (digest, o) -> o.fixed(digest));
-    out.flag(undone.isPresent());
+    out.octet(
+        (undone.isPresent() ? IS_BEING_MERGED : 0)
+            | (followsDoubtfulDisks ? FOLLOWS_DOUBTFUL_DISKS : 0));
     undone.ifPresent(noted -> out.list(noted, (digest, o) -> o.fixed(digest)));
   }
 
   public static VersionGap read(In in) {
+    long after = in.natural();
+    long resumedAt = in.natural();
+    long reign = in.fixed();
+    int schemaRevision = in.index();
+    List<Long> tokens = List.copyOf(in.list(In::fixed));
+    int flags = in.octet();
     return new VersionGap(
-        in.natural(),
-        in.natural(),
-        in.fixed(),
-        in.index(),
-        List.copyOf(in.list(In::fixed)),
-        in.flag() ? Optional.of(List.copyOf(in.list(In::fixed))) : Optional.empty());
+        after,
+        resumedAt,
+        reign,
+        schemaRevision,
+        tokens,
+        (flags & IS_BEING_MERGED) == 0
+            ? Optional.empty()
+            : Optional.of(List.copyOf(in.list(In::fixed))),
+        (flags & FOLLOWS_DOUBTFUL_DISKS) != 0);
   }
 }
