@@ -110,6 +110,63 @@ class WrongTimeTest {
   }
 
   @Test
+  void theOnlyDepotsPlayedTrafficExpires() {
+    fleet = new ScriptedFleet(1, 2, 1);
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    for (long day : List.of(53 * YEAR, 53 * YEAR + 20 * DAY)) {
+      fleet.scan("P", "d000", day, "arrive");
+      long length = fleet.member("d000-a").node().log().length();
+      fleet.close(day + 10 * DAY, "d000");
+      fleet.world.run(60_000);
+      assertThat(logStart("d000")).isGreaterThanOrEqualTo(length);
+      site("d000").forEach(node -> fleet.member(node).crash());
+      site("d000").forEach(node -> fleet.member(node).start());
+    }
+  }
+
+  @Test
+  void butAScannersWrongYearCostsItNoFactOfThePresent() {
+    fleet = new ScriptedFleet(1, 2, 1);
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.scan("misdated", "d000", 51 * YEAR, "arrive");
+    fleet.close(50 * YEAR - HOUR, "d000");
+    fleet.settle();
+    fleet.scan("P", "d000", 50 * YEAR + HOUR, "arrive");
+    for (int day = 1; day <= 3; day++) {
+      fleet.scan("misdated", "d000", 51 * YEAR + day * DAY, "arrive");
+      fleet.close(51 * YEAR + day * DAY, "d000");
+      fleet.world.run(30_000);
+    }
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+  }
+
+  @Test
+  @KnownBug("a wrong month")
+  void aWrongCloseThatEveryDepotGetsAgesNoHistory() {
+    closeAMonthTooFar(3);
+  }
+
+  @Test
+  @KnownBug("a wrong month")
+  void norDoesANearOneAtTheOnlyDepot() {
+    closeAMonthTooFar(1);
+  }
+
+  private void closeAMonthTooFar(int depots) {
+    fleet = new ScriptedFleet(depots, 2, 1);
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    for (String depot : fleet.catalog.fleet().sites().keySet()) {
+      fleet.scan("P", depot, HOUR, "arrive");
+      fleet.close(31 * DAY, depot);
+    }
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).as("a wrong month").isNegative();
+  }
+
+  @Test
   void aLateFactCanBeSentAgainForAsLongAsItIsKept() {
     retain(7 * DAY);
     fleet.scan("first", "d001", HOUR, "arrive");

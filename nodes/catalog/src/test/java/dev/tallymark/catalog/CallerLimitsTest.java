@@ -80,7 +80,7 @@ class CallerLimitsTest {
     var cluster = new Cluster(4, 3, 2);
     cluster.world.setWallMillis(NOW);
     cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
-    var closes = new SiteCloses(1_000 * NOW, List.of(), true, 1_000 * NOW, NOW);
+    var closes = new SiteCloses(1_000 * NOW, List.of(), true, 1_000 * NOW, NOW, Time.NEVER);
     List.of("d000", "d001")
         .forEach(depot -> cluster.commit(new Change.ReportCloses(depot, closes)));
     cluster.propose(cluster.depots.getFirst(), new Change.Expire(1_000 * NOW - WEEK, WEEK));
@@ -108,7 +108,8 @@ class CallerLimitsTest {
       cluster.commit(
           new Change.ReportCloses(
               "d00" + i,
-              new SiteCloses(closes.get(i), List.of(), true, closes.get(i), closes.get(i))));
+              new SiteCloses(
+                  closes.get(i), List.of(), true, closes.get(i), closes.get(i), Time.NEVER)));
     }
     cluster.propose(cluster.depots.getFirst(), new Change.Expire(NOW + 499 * WEEK, WEEK));
     assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);

@@ -23,6 +23,7 @@ final class ClosesReporter {
   private final Catalog catalog;
   private final Log log;
   private final Lead lead;
+  private final PlayedTraffic playedTraffic;
   private boolean reportingEnds;
 
   /** By stream, the last close of this session that a caller made without saying `ahead`. */
@@ -33,6 +34,7 @@ final class ClosesReporter {
     this.catalog = catalog;
     this.log = log;
     this.lead = lead;
+    playedTraffic = new PlayedTraffic(catalog, log, lead);
   }
 
   /** What the catalog has. */
@@ -65,8 +67,9 @@ final class ClosesReporter {
                         marks.get(stream).through(), plainCloses.getOrDefault(stream, Time.NEVER)))
             .min()
             .orElse(Time.NEVER);
+    long played = playedTraffic.isAllItHasHad() ? plain : Time.NEVER;
     return new Change.ReportCloses(
-        depot, new SiteCloses(through, ended, true, plain, log.index().newestClock()));
+        depot, new SiteCloses(through, ended, true, plain, log.index().newestClock(), played));
   }
 
   static List<Integer> endedStreams(List<Mark> marks) {

@@ -185,6 +185,7 @@ final class Reaper {
         || (known.through() == Time.NEVER && now.through() != Time.NEVER)
         || hasStepped.test(SiteCloses::through)
         || hasStepped.test(SiteCloses::plain)
+        || hasStepped.test(SiteCloses::played)
         || (hasStepped.test(SiteCloses::latestFact) && RetentionTime.isDecidedByOne(fleet))) {
       propose(report, fleet.sites().size());
     }

@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 final class TimeLimits {
   /** More than any mistake of a time zone. */
-  private static final long AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+  static final long AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** A longer shutdown is closed for in steps, so that a wrong unit cannot end a depot. */
   private static final long SHUTDOWN_MILLIS = TimeUnit.DAYS.toMillis(92);

@@ -18,8 +18,9 @@ public final class RetentionTime {
   /**
    * On the wall clock, it is the time of day. Under a manual clock, it is the time that more than
    * half of the open depots have {@link SiteCloses#reached}. Those that are known to have neither
-   * closes nor facts have no say. Nobody can contradict one that is left alone, so its closes never
-   * count past the time of day, and its facts must bear them out.
+   * closes nor facts have no say. Nobody can contradict one that is left alone, so its facts must
+   * bear its closes out, and those count past the time of day only if it has had no fact of the
+   * present to lose.
    */
   public static long of(Fleet fleet, boolean onWallClock, long timeOfDay) {
     if (onWallClock) {
@@ -29,7 +30,10 @@ public final class RetentionTime {
     long[] times = voters.stream().mapToLong(one -> one.reached(timeOfDay)).sorted().toArray();
     return switch (times.length) {
       case 0 -> Time.NEVER;
-      case 1 -> Math.min(timeOfDay, borneOut(fleet, times[0], voters.getFirst().latestFact()));
+      case 1 ->
+          Math.min(
+              Math.max(timeOfDay, voters.getFirst().played()),
+              borneOut(fleet, times[0], voters.getFirst().latestFact()));
       default -> times[(times.length - 1) / 2];
     };
   }

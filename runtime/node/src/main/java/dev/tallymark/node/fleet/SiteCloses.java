@@ -14,9 +14,15 @@ import java.util.stream.Stream;
  * @param reported false if the depot itself has said nothing yet
  * @param plain how far it has closed every stream by calls that did not say `ahead`
  * @param latestFact the latest clock of a fact that it has had
+ * @param played a plain close that it had made while all its facts were dated in the future
  */
 public record SiteCloses(
-    long through, List<Integer> endedStreams, boolean reported, long plain, long latestFact) {
+    long through,
+    List<Integer> endedStreams,
+    boolean reported,
+    long plain,
+    long latestFact,
+    long played) {
   public static final SiteCloses UNKNOWN = unreported(List.of());
 
   /** The {@code through} of a depot that has facts to lose, but has not closed yet. */
@@ -24,11 +30,11 @@ public record SiteCloses(
 
   private static final int REPORTED = 1;
 
-  /** Formats up to 8 lack the last two times. */
+  /** Formats up to 8 lack the last three times. */
   private static final int HAS_TIMES = 2;
 
   static SiteCloses unreported(List<Integer> endedStreams) {
-    return new SiteCloses(Time.NEVER, endedStreams, false, Time.NEVER, Time.NEVER);
+    return new SiteCloses(Time.NEVER, endedStreams, false, Time.NEVER, Time.NEVER, Time.NEVER);
   }
 
   /** Closes pass the time of day only if they are known to be plain, as in played traffic. */
@@ -50,12 +56,16 @@ public record SiteCloses(
             .toList(),
         reported || other.reported,
         Math.max(plain, other.plain),
-        Math.max(latestFact, other.latestFact));
+        Math.max(latestFact, other.latestFact),
+        Math.max(played, other.played));
   }
 
   public void write(Out out) {
     out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream));
-    out.octet(HAS_TIMES | (reported ? REPORTED : 0)).signed(plain).signed(latestFact);
+    out.octet(HAS_TIMES | (reported ? REPORTED : 0))
+        .signed(plain)
+        .signed(latestFact)
+        .signed(played);
   }
 
   public static SiteCloses read(In in) {
@@ -64,7 +74,7 @@ public record SiteCloses(
     int flags = in.octet();
     boolean reported = (flags & REPORTED) != 0;
     return (flags & HAS_TIMES) == 0
-        ? new SiteCloses(through, ended, reported, Time.NEVER, Time.NEVER)
-        : new SiteCloses(through, ended, reported, in.signed(), in.signed());
+        ? new SiteCloses(through, ended, reported, Time.NEVER, Time.NEVER, Time.NEVER)
+        : new SiteCloses(through, ended, reported, in.signed(), in.signed(), in.signed());
   }
 }
