@@ -11,8 +11,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file, apart from the data, that names the first store which a node has claimed on this host.
- * The node's upgrade is then over. A store with no stamp is its own only if it is an earlier state
- * of that one. Until then it is its own unless the {@link StoreWitness} names another store.
+ * The node's upgrade is then over. A store that names no holder is its own only if it is a state of
+ * that one, of one that the operator has added here, or of the one that it last ran on. Until then
+ * it is its own unless the {@link StoreWitness} names another store.
  */
 public record FirstStore(Path file, String fleet, StoreWitness witness) {
   void noteOnce(Path data) {
@@ -26,12 +27,19 @@ public record FirstStore(Path file, String fleet, StoreWitness witness) {
     }
   }
 
-  boolean couldBe(Path data) {
+  void noteToo(Path data) throws IOException {
+    String noted = textOf(file);
+    String earlier = noted.startsWith(fleet) ? noted + "\n" : "";
+    FleetDir.write(file, (earlier + nameOf(data)).getBytes(UTF_8));
+  }
+
+  boolean couldBe(Path data, boolean mayHaveRunHere) {
     try {
       String noted = textOf(file);
+      Path store = data.resolve("store");
       return noted.startsWith(fleet)
-          ? noted.equals(nameOf(data))
-          : !witness.namesAnotherThan(data.resolve("store"));
+          ? noted.lines().anyMatch(nameOf(data)::equals) || witness.names(store)
+          : mayHaveRunHere && !witness.namesAnotherThan(store);
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }

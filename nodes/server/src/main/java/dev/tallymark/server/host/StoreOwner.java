@@ -8,7 +8,9 @@ import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.PermitFile;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,15 +68,30 @@ public record StoreOwner(
   }
 
   public Batch stamp(Batch batch) {
-    return batch.put(KEY, new Out().text(fleet).text(holder).toBytes());
+    return batch.put(KEY, ownStamp());
   }
 
-  /** Stamps a store that has been accepted, unless it has its stamp. */
+  /** Stamps a store that has been accepted, unless it says whose it is. */
   void claim(RocksStore store, Path data) {
     first.ifPresent(it -> it.noteOnce(data));
-    if (store.get(KEY) == null) {
-      store.write((store.isEmpty() ? this : wholeFleet()).stamp(new Batch()));
+    if (!namesItsHolder(store)) {
+      store.write(stamp(new Batch()));
     }
+  }
+
+  /** Lets this node claim the store at its next start. Until then it still fits its own node. */
+  public void adopt(Path data) throws IOException {
+    first.orElseThrow().noteToo(data);
+  }
+
+  /** Formats 8 gave an upgraded store only the fleet's stamp. A site's also names its pair. */
+  private boolean namesItsHolder(RocksStore store) {
+    return store.get(KEY) instanceof byte[] stamp
+        && (Arrays.equals(stamp, ownStamp()) || !SiteBackup.membersIn(store::get).isEmpty());
+  }
+
+  private byte[] ownStamp() {
+    return new Out().text(fleet).text(holder).toBytes();
   }
 
   boolean owns(byte[] stamp) {
@@ -98,12 +115,12 @@ public record StoreOwner(
 
   /** For a store that is whole, since damage could have taken its stamp. */
   void refuseUnstamped(RocksStore store, Path data) {
-    if (store.get(KEY) == null
+    if (!namesItsHolder(store)
         && !store.isEmpty()
-        && !(adoptsUnstamped && first.map(it -> it.couldBe(data)).orElse(true))) {
+        && !first.map(it -> it.couldBe(data, adoptsUnstamped)).orElse(adoptsUnstamped)) {
       throw refusal(
           data,
-          "an earlier build, perhaps of another fleet. If you are sure that it is this fleet's, run `tallymark restore NODE --adopt` on this machine");
+          "an earlier build, perhaps of another fleet or node. If you are sure that it belongs here, run `tallymark restore NODE --adopt` on this machine");
     }
   }
 

@@ -40,8 +40,12 @@ public record StoreWitness(Path directory) {
   }
 
   boolean namesAnotherThan(Path store) {
+    return StoreOrigin.read(directory).isPresent() && !names(store);
+  }
+
+  boolean names(Path store) {
     Optional<String> last = StoreOrigin.read(directory).map(StoreOrigin::lineage);
-    return last.isPresent() && !last.equals(StoreOrigin.read(store).map(StoreOrigin::lineage));
+    return last.isPresent() && last.equals(StoreOrigin.read(store).map(StoreOrigin::lineage));
   }
 
   /** Before the node writes to the store. Returns the marks that each sync is to raise. */

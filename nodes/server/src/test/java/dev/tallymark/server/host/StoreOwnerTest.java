@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -93,7 +94,6 @@ class StoreOwnerTest {
   }
 
   @Test
-  @KnownBug("Expecting code to raise a throwable")
   void aTallyNodeRefusesAnothersUpgradedStore() {
     fill(place());
     assertFilled(new StoreOwner("ours", "t0", true));
@@ -102,9 +102,27 @@ class StoreOwnerTest {
         .isInstanceOf(Store.Foreign.class);
   }
 
+  @Test
+  void alsoOneThatFormats8HaveUpgraded(@TempDir Path host, @TempDir Path other) {
+    var t0 = upgradedOn(host, "t0");
+    var t1 = upgradedOn(other, "t1");
+    fill(place().ownedBy(t0.wholeFleet()));
+    fill(new RocksPlace(other.resolve("data"), RocksSettings.DEPOT).ownedBy(t1.wholeFleet()));
+
+    for (StoreOwner stranger : List.of(t1, new StoreOwner("ours", "t3", false), OURS)) {
+      assertThatThrownBy(() -> assertFilled(stranger)).isInstanceOf(Store.Foreign.class);
+    }
+    assertFilled(t0);
+    assertThatThrownBy(() -> assertFilled(t1.adoptingAny())).hasMessageContaining("t0, not of t1");
+  }
+
   private static StoreOwner upgradedOn(Path host) {
+    return upgradedOn(host, "d000");
+  }
+
+  private static StoreOwner upgradedOn(Path host, String holder) {
     var first = new FirstStore(host.resolve("first"), "ours", new StoreWitness(host));
-    return new StoreOwner("ours", "d000", true, Optional.of(first), Map.of());
+    return new StoreOwner("ours", holder, true, Optional.of(first), Map.of());
   }
 
   private RocksPlace witnessedOn(Path host) {

@@ -74,7 +74,9 @@ public final class BackupCommand extends FleetCommand {
       Folders.delete(claimed);
       try {
         snapshot(dir, node, data, claimed);
-        copy(claimed, node, StoreOwner.of(dir, config, node));
+        StoreOwner owner = StoreOwner.of(dir, config, node);
+        // A snapshot has an identity of its own, but the node that took it has accepted the store.
+        copy(claimed, node, running ? owner.adoptingAny() : owner);
       } finally {
         Folders.delete(claimed);
       }

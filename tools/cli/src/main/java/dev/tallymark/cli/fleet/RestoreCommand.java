@@ -103,6 +103,7 @@ public final class RestoreCommand extends FleetCommand {
       new RocksPlace(data, RocksSettings.DEPOT)
           .ownedBy(owner.adoptingAny())
           .amend(_ -> owner.wholeFleet().stamp(new Batch()));
+      owner.adopt(data);
     } catch (Disk.Failure | Store.Foreign failure) {
       throw new BadConfig("Nothing was adopted: " + failure.getMessage());
     }
