@@ -111,6 +111,37 @@ class NeedlessSuspensionTest {
   }
 
   @Test
+  @KnownBug("expiry")
+  void andAlsoIfTheyReadAllHistoryAndNoCheckpointCouldBeKept() {
+    ScriptedFleet fleet = twins();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    String text =
+        """
+        .decl first(p: symbol, t: time) .output first
+        first(p, t) :- scan{parcel: p, status: "%s", at: t}, !{ scan{parcel: p, at: u}, u < t }.
+        """;
+    Deployment one = fleet.deploy("one", text.formatted("arrive"));
+    Deployment other = fleet.deploy("other", text.formatted("depart"));
+    fleet.scan("old", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    fleet.world.run(45_000);
+    fleet.tally("t0").watchWith(VerdictTest.Lifting.of(one));
+    fleet.tally("t1").watchWith(VerdictTest.Lifting.of(other));
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).disk().setFreeBytes(400 << 20));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.scan("new", "d000", 6 * HOUR, "arrive");
+    long length = fleet.member("d000-a").node().log().length();
+    fleet.close(10 * HOUR, "d000");
+    fleet.world.run(60_000);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).disk().setFreeBytes(1L << 40));
+    fleet.world.run(400_000);
+
+    assertThat(fleet.member("d000-a").node().log().start())
+        .as("expiry")
+        .isGreaterThanOrEqualTo(length);
+  }
+
+  @Test
   void whileThatFaultLastsTheOtherTwinIsMended() {
     ScriptedFleet fleet = twins();
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));

@@ -12,7 +12,10 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every voter's disk goes back to before a program that only one depot has heard of. */
 class ReusedIdTest {
@@ -23,7 +26,7 @@ class ReusedIdTest {
       seen(p) :- scan{parcel: p, status: "%s"}.
       """;
 
-  private final ScriptedFleet fleet = ScriptedFleet.withRealCatalog(2, 1);
+  private ScriptedFleet fleet = ScriptedFleet.withRealCatalog(2, 1);
 
   @Test
   void theDepotDoesNotSendTheLostProgramsTuplesForTheNewOne() {
@@ -120,6 +123,62 @@ class ReusedIdTest {
 
     assertThat(fleet.answers("t0", departed)).containsExactly(List.of("gone"), List.of("later"));
     assertThat(fleet.progressOf("t0", departed)).isEqualTo(5);
+  }
+
+  /** The first is decided at the depot, which has dropped its state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostRemovalHealsThoughTheProgramsFirstFactsHaveExpired(boolean isLocal) {
+    fleet = ScriptedFleet.withRealCatalog(2, 2);
+    var tallies = List.of(fleet.tally("t0"), fleet.tally("t1"));
+    long hour = ScriptedFleet.HOUR;
+    String text = isLocal ? ScriptedFleet.QUIET : ScriptedFleet.example("missing");
+    Deployment program =
+        requireNonNull(
+            fleet.propose(new Change.AddProgram("p", text, 0, true)).programs().get("p"));
+    fleet.propose(new Change.Retain(OptionalLong.of(2 * hour), OptionalLong.empty()));
+    fleet.scan("expired", "d001", hour, "arrive");
+    fleet.scans(List.of("open", "found"), "d001", 5 * hour, "arrive");
+    fleet.close(5 * hour, "d000", "d001");
+    fleet.world.run(60_000);
+    assertThat(fleet.member("d001-a").node().log().start()).isPositive();
+    var backups = tallies.stream().map(tally -> tally.disk().copy()).toList();
+    Runnable mendFirst = deafen("d000");
+    fleet.propose(new Change.RemoveProgram(program.origin()));
+
+    Runnable mendSecond = deafen("d001");
+    tallies.forEach(tally -> tally.restore(backups.get(tallies.indexOf(tally))));
+    mendFirst.run();
+    tallies.forEach(tally -> tally.start());
+    fleet.settle();
+    mendSecond.run();
+    fleet.world.run(60_000);
+    fleet.scan("found", "d001", 5 * hour + 1, "arrive");
+    fleet.close(40 * hour, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrder("expired", "open", "found");
+    assertThat(fleet.catalogOf("d001-a").current().programs()).containsKey("p");
+  }
+
+  @Test
+  void aReusedIdHealsThoughTheNewProgramCanHaveNoOther() {
+    Deployment departed = loseAProgramAndUseItsIdAgain();
+    Runnable mend = deafen("d001");
+    fleet.propose(new Change.AddSite("d002", site("d002"), "a hash"));
+    fleet.startDepot("d002");
+    fleet.scan("burnt", "d002", 1, "arrive");
+    fleet.close(3, "d002");
+    fleet.world.run(20_000);
+    site("d002").forEach(node -> fleet.member(node).crash());
+    fleet.propose(new Change.WriteOffSite("d002", "fire", "admin"));
+    fleet.world.run(20_000);
+    mend.run();
+    fleet.world.run(60_000);
+    scanAndExpectNothingWrong(departed);
+
+    assertThat(fleet.answers("t0", departed)).containsExactly(List.of("gone"));
   }
 
   private Deployment loseAProgramAndUseItsIdAgain() {

@@ -154,6 +154,18 @@ class TwinFilesTest {
   }
 
   @Test
+  @KnownBug("within a minute")
+  void andNeedNotWaitForTheDamagedFiles() {
+    List.of("t0", "t1").forEach(twin -> files(twin).damage(largest(twin), 0));
+    fleet.world.run(40_000);
+    fleet.catalog.apply(
+        new Change.AddProgram("constant", ".decl o(n: number) .output o o(1).", 99 * HOUR, true));
+    Deployment constant = Objects.requireNonNull(fleet.catalog.fleet().programs().get("constant"));
+    fleet.world.run(60_000);
+    assertThat(fleet.answers("t0", constant)).as("within a minute").hasSize(1);
+  }
+
+  @Test
   void aProgramWhoseLookBackIsStoredGoesOnByItself() {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(48 * HOUR), OptionalLong.empty()));
     scan(2_000, now + 25 * HOUR);

@@ -7,6 +7,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -35,6 +36,12 @@ final class Copy {
   private static final byte[] VERSION = Space.CATALOG.key().octet(0).toBytes();
   private static final byte[] ITEMS = Space.CATALOG.key().octet(1).toBytes();
 
+  /**
+   * Present until a depot's next start, which drops all that it keeps by programs' ids. It is then
+   * like a member that has just copied the log. While it runs, its feeds would write more.
+   */
+  private static final byte[] DERIVED_IS_VOID = Space.CATALOG.key().octet(3).toBytes();
+
   private final Disk disk;
   private final Fleet genesis;
   private final int deltasKept;
@@ -60,6 +67,9 @@ final class Copy {
     this.disk = disk;
     this.genesis = genesis;
     this.deltasKept = deltasKept;
+    if (disk.get(DERIVED_IS_VOID) != null) {
+      disk.write(Space.FEED.deleteInEveryLane(new Batch()).delete(DERIVED_IS_VOID));
+    }
     byte[] version = disk.get(VERSION);
     SortedMap<String, byte[]> items = storedItems(disk);
     fleet =
@@ -191,6 +201,13 @@ final class Copy {
       return;
     }
     if (givesAnOldIdANewMeaning(next)) {
+      if (isOfADepot() && hasNoCureByNewIds(next)) {
+        disk.write(new Batch().put(DERIVED_IS_VOID, new byte[0]));
+        save(sources.advance(delta, fleet, next));
+        throw new Disk.Failure(
+            Disk.Failure.Kind.FORGOTTEN,
+            "the catalog has lost changes to its programs, so it derives all again from its log");
+      }
       return;
     }
     if (next.version() >= refused) {
@@ -240,6 +257,14 @@ final class Copy {
       }
     }
     return false;
+  }
+
+  private boolean hasNoCureByNewIds(Fleet next) {
+    return next.restartable()
+        .anyMatch(
+            run ->
+                refusedIds.contains(run.id())
+                    && (run.isStranded() || MissingFacts.ofRun(next, run).isPresent()));
   }
 
   /** A program keeps its origin under a new id, and answers are filed by that. */

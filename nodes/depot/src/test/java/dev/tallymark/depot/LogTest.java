@@ -10,6 +10,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,18 @@ class LogTest {
       assertThat(mark)
           .isEqualTo(new Mark(through, clocks.stream().filter(t -> t <= through).count()));
     }
+  }
+
+  @Test
+  void whatAnyLaneHasDerivedGoesWithAnAbandonedLog() {
+    Disk disk = new World(1).start("a", Host::disk).node();
+    var log = new Log(disk, Scans.STREAMS);
+    log.rename(1);
+    List<byte[]> keys =
+        Stream.of(Lane.values()).map(lane -> Space.FEED.key(lane).fixed(7).toBytes()).toList();
+    keys.forEach(key -> disk.write(new Batch().put(key, key)));
+    log.abandon(new Batch());
+    assertThat(keys).allMatch(key -> disk.get(key) == null);
   }
 
   @Test

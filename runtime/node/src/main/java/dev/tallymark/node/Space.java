@@ -51,6 +51,11 @@ public enum Space {
     return (key[0] & ((1 << LANE_SHIFT) - 1)) == ordinal();
   }
 
+  public Batch deleteInEveryLane(Batch batch) {
+    Lane.BY_PRIORITY.forEach(lane -> batch.deletePrefix(key(lane).toBytes()));
+    return batch;
+  }
+
   /** Starts a key in this space. */
   public Out key() {
     return new Out().octet(ordinal());

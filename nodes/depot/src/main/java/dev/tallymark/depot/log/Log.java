@@ -342,7 +342,7 @@ public final class Log {
       setAside.keep(stored(at));
     }
     setAside.report(true);
-    batch.deletePrefix(Space.FACTS.key().toBytes()).deletePrefix(Space.FEED.key().toBytes());
+    Space.FEED.deleteInEveryLane(batch).deletePrefix(Space.FACTS.key().toBytes());
     SetAsideFacts.deleteRestOfLog(batch);
     disk.write(batch);
   }
@@ -463,7 +463,7 @@ public final class Log {
     if (wasCommittedBeyond(newLength)) {
       lastCommit.set(point(newLength));
       // What the programs have derived here may follow from entries that are about to go.
-      disk.write(new Batch().deletePrefix(Space.FEED.key().toBytes()));
+      disk.write(Space.FEED.deleteInEveryLane(new Batch()));
     }
     schema.truncate(newLength);
     lastSchemaNews.dropFrom(newLength);
