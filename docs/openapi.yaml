@@ -1695,6 +1695,7 @@ components:
         name: {type: string}
         checked: {type: boolean}
         whole: {type: boolean}
+        replayable: {type: boolean, description: 'At a tally node: facts have no retention, none has expired, and no site is written off.'}
         warning: {type: string}
         troubles: {$ref: '#/components/schemas/Troubles'}
     Schema:

@@ -17,4 +17,4 @@
 - A depot that has left and is off is not waited for, and nothing cures a depot that holds another addition.
 - A program whose own facts are expired or written off cannot be given a new id, so [the depot gives way](n44-a-depot-took-no-news-after-a-lost-change.md).
 - No depot can join after the last, [for a reason that stands](k28-k29-limits-that-stay.md). `depot add` now says so at once, where it used to succeed.
-- Two tally nodes with unreadable stores still wait. Breaking the tie by name could set aside the only copy of a shard, whose errors would have passed.
+- [Four other waits](n44-waits-that-guard-a-last-copy.md) each guard the last copy of something.

@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
@@ -157,7 +158,8 @@ final class NodeServer {
       var probe = new HealthProbe(loop, config, tls);
       Api.addWriteOff(routes, supervisor, access, probe);
       // Unlike a site's two members, tally nodes cannot go back to stores that they have set aside.
-      supervisor.keepUnreadableStoreWhile(() -> probe.mayHaveDeviceErrors(otherTallies()).await());
+      supervisor.keepUnreadableStoreWhile(
+          () -> probe.mayNeedOwnStore(otherTallies(), Catalogs.voters(genesis.fleet())).await());
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     }

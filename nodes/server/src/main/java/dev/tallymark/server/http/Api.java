@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
@@ -12,6 +13,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.SiteTrouble;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -128,7 +130,14 @@ public final class Api {
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis::schema, supervisor);
-    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
+    routes.add(
+        "GET",
+        "/v1/health",
+        health(
+            name,
+            supervisor,
+            Tally::health,
+            tally -> tallyHealth(tally, supervisor.catalog().fleet())));
     routes.add("GET", PROGRAMS, gate.forReaders(programs::list));
     var versions = new VersionCalls(supervisor, bodies, programs);
     Consumer<Exchange> put =
@@ -320,8 +329,9 @@ public final class Api {
     return json;
   }
 
-  private static ObjectNode tallyHealth(Tally tally) {
+  private static ObjectNode tallyHealth(Tally tally, Optional<Fleet> fleet) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
+    json.put("replayable", fleet.filter(Fleet::isReplayable).isPresent());
     tally.warning().ifPresent(warning -> json.put("warning", warning));
     List<SiteTrouble> troubles = tally.troubles();
     return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));

@@ -31,10 +31,23 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
   }
 
   /**
+   * Whether a tally node's store may be the last copy of something, given the other tally nodes. It
+   * is not while a voter has the catalog and every answer, and the depots can send everything
+   * again.
+   */
+  public Future<Boolean> mayNeedOwnStore(List<String> others, List<String> voters) {
+    return any(
+            others.stream().filter(voters::contains).toList(),
+            (_, health) ->
+                health.path("whole").asBoolean(false) && health.path("replayable").asBoolean(false))
+        .compose(hasAll -> hasAll ? Future.succeededFuture(false) : mayHaveDeviceErrors(others));
+  }
+
+  /**
    * Whether their stores may be failing too: one says that its device fails calls, or none of them
    * answers, as when the storage that they share keeps them from starting.
    */
-  public Future<Boolean> mayHaveDeviceErrors(List<String> nodes) {
+  Future<Boolean> mayHaveDeviceErrors(List<String> nodes) {
     Future<Boolean> named =
         any(nodes, (_, health) -> health.path("detail").asString("").contains(Store.DEVICE_ERROR));
     Future<Boolean> answers = any(nodes, (_, _) -> true);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.TestPorts;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.NodeChanges;
@@ -16,6 +17,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a tally node learns of the others before it gives up a store that it cannot read (D1). */
 class HealthProbeTest {
@@ -66,12 +69,49 @@ class HealthProbeTest {
     }
   }
 
+  @Test
+  void aSecondFailingStoreIsNoReasonToWaitWhileAVoterHasAll() {
+    failBeside(true, true);
+    assertNeedless();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, t2", "true, false, t2", "true, true, t1"})
+  void butItIsUnlessThatIsWholeAndNothingHasExpired(
+      boolean whole, boolean replayable, String voter) {
+    failBeside(whole, replayable);
+    for (int tries = 0; !probe.mayNeedOwnStore(OTHERS, List.of(voter)).await(); tries++) {
+      assertThat(tries).isLessThan(30);
+    }
+  }
+
+  @Test
+  @KnownBug("the wait")
+  void evenThenTheWaitEnds() {
+    failBeside(true, false);
+    assertNeedless();
+  }
+
+  private void assertNeedless() {
+    for (int tries = 0, inARow = 0; inARow < 3; tries++) {
+      assertThat(tries).as("the wait").isLessThan(30);
+      inARow = probe.mayNeedOwnStore(OTHERS, OTHERS).await() ? 0 : inARow + 1;
+    }
+  }
+
+  private void failBeside(boolean whole, boolean replayable) {
+    answer(nodes.getFirst(), Store.DEVICE_ERROR);
+    reply(nodes.getLast(), 200, "{\"whole\": %b, \"replayable\": %b}".formatted(whole, replayable));
+  }
+
   private void answer(Endpoint node, String detail) {
+    reply(node, 503, "{\"detail\": \"" + detail + "\"}");
+  }
+
+  private void reply(Endpoint node, int status, String body) {
     loop.vertx()
         .createHttpServer()
-        .requestHandler(
-            request ->
-                request.response().setStatusCode(503).end("{\"detail\": \"" + detail + "\"}"))
+        .requestHandler(request -> request.response().setStatusCode(status).end(body))
         .listen(node.httpPort(), HOST)
         .await();
   }
