@@ -12,7 +12,7 @@
 
 **Fix.** The search is now a durable job of any node (`StrandedSearch`). A member that finds a hole which nobody can fill tells every node where it is, and ends the log only once each has recorded that. A spare passes its consent to the member that asks it for entries.
 A node with consent and nothing to mend, because it has caught up or its site is written off, searches by itself. That also uses the consent up, so it cannot apply to a later loss.
-The schema is stored with the facts that are found, since the log may end before the news of their columns.
+The schema is stored with the facts that are found, since the log may end before the news of their columns. And a node that cannot serve, as after most such restores, now says in its 503 that it is still searching.
 
 We did not send the facts to the member. That would save the operator two backups, but needs a transfer that survives restarts and changes of the pair.
 

@@ -24,3 +24,5 @@ None of them gives a wrong answer or loses a fact. We read the code, and built n
 | Each twin has suspended another program, so nothing expires | It takes programs whose look-back is gone, and disks too short to keep a checkpoint. Each state is then on one node, so I8 forbids the expiry. A copy of either twin over the other would end a program for good | A copy of one program's state into the other twin, with its share of the arrangements and outboxes | `NeedlessSuspensionTest.andAlsoIfTheyReadAllHistoryAndNoCheckpointCouldBeKept` |
 | Both twins have a damaged file, and the lane waits 3 minutes | A shorter wait gives up state that a passing fault would have returned. Two tests demand that it does not | A second twin for the other programs, beside the kept checkpoint, and then the same copy | `TwinFilesTest.andNeedNotWaitForTheDamagedFiles` |
 | A depot that alone had a lost addition to the schema does not serve the one that took its number | Open depots are asked first, so it takes one that has left and is off. To wait for it would bar additions for good. To read its rows by the new addition would pass stored values off as another column's | A schema for each stretch of the log, in every reader of facts | `LostAdditionTest.aDepotWithTheLostAdditionServesTheLaterOne` |
+
+Seed 900000253 is the second row, and still fails. It wants every tally node to be a copy again about a minute after the damage. `TwinFilesTest.theLastCopiesAreKeptWhileTheyAreDamagedAndServeAgainIfThatPasses` wants such a node to be no copy after two. A node cannot know whether its file will come back, so no build can pass both. We changed neither.

@@ -304,6 +304,7 @@ class MendingTest {
     fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
     consentAt(holder);
     fleet.member(holder).start();
+    assertThat(fleet.member(holder).node().health().toString()).contains("still searching");
     fleet.world.run(30_000);
 
     assertThat(salvaged()).hasSize(intact);

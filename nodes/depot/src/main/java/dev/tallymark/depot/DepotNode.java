@@ -229,8 +229,13 @@ public final class DepotNode implements Depot {
     return trouble()
         .or(() -> owner == null ? Optional.empty() : owner.trouble())
         .or(() -> site == null ? Optional.empty() : site.member.overdue())
+        .map(reason -> reason + unfinishedSearch().map(search -> "; " + search).orElse(""))
         .<Health>map(Health.NotServing::new)
         .orElseGet(Health.Serving::new);
+  }
+
+  private Optional<String> unfinishedSearch() {
+    return site == null ? Optional.empty() : site.member.unfinishedSearch();
   }
 
   @Override
@@ -248,8 +253,8 @@ public final class DepotNode implements Depot {
           "its log has another revision %d of the schema than the catalog, so it sends nothing that was added from there on"
               .formatted(genesis.schemas().disputed().getAsInt()));
     }
-    if (site != null && site.member.unfinishedSearch().isPresent()) {
-      return site.member.unfinishedSearch();
+    if (unfinishedSearch().isPresent()) {
+      return unfinishedSearch();
     }
     return log.setAside()
         .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
