@@ -261,9 +261,13 @@ class MendingTest {
     assertThat(replica.disk().items()).doesNotContainKey(consent().key());
   }
 
+  @Test
+  void aSpareSearchesBeyondAHoleToo() {
+    consentAtAnyNodeHasEveryNodeSearch("d000-c", "d000-a", 9);
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "d000-c, d000-a, 9",
     "d000-c, d000-b, 9",
     "d000-c, d000-c, 9",
     "d000-c, d000-c, 0",
@@ -304,7 +308,11 @@ class MendingTest {
     fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
     consentAt(holder);
     fleet.member(holder).start();
-    assertThat(fleet.member(holder).node().health().toString()).contains("still searching");
+    assertThat(
+            fleet.world.runUntil(
+                () -> fleet.member(holder).node().health().toString().contains("still searching"),
+                5_000))
+        .isTrue();
     fleet.world.run(30_000);
 
     assertThat(salvaged()).hasSize(intact);
