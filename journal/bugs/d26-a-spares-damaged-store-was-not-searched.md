@@ -19,3 +19,11 @@ We did not send the facts to the member. That would save the operator two backup
 **Cost.** Three messages within a site, and one key in a store. Not measured.
 
 **Tests.** `MendingTest`: `consentAtAnyNodeHasEveryNodeSearch` and the three after it. All 12 cases failed first.
+
+## A wide hole ended the search
+
+An independent, model-written test of the operator's tools gave the lead. Where the log's head was unreadable too, 512 missing entries in a row passed for its end. So did an expired start, if the base was lost. The search now asks the files for their next key (`DamagedStore.nextKey`).
+
+It also took only entries with a checksum, and a table file without its footer has none. Such an entry now counts if its digest follows from that of the one before. So only the first after a hole is still lost.
+
+**Tests.** `MendingTest.aWideHoleThatHidesTheLogsEndDoesNotEndTheSearch`, and `DamagedDirectoryTest.theNextKeyIsFoundBeyondBadBlocksAndInTheLog`.

@@ -145,6 +145,11 @@ public final class FakeDisk {
           }
 
           @Override
+          public Optional<byte[]> nextKey(byte[] from) {
+            return Optional.ofNullable(kept.ceilingKey(from));
+          }
+
+          @Override
           public List<byte[]> latest(byte[] key) {
             return number < supersededStores ? List.of() : readable(key);
           }

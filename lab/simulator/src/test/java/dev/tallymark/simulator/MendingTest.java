@@ -318,6 +318,33 @@ class MendingTest {
     assertThat(salvaged()).hasSize(intact);
   }
 
+  /** Without a table file's footer, its entries have no checksums. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWideHoleThatHidesTheLogsEndDoesNotEndTheSearch(boolean hasChecksums) {
+    for (int parcel = 0; parcel < 1_100; parcel++) {
+      fleet.scan("q" + parcel, "d000", HOUR, "arrive");
+    }
+    long end = fleet.member("d000-a").node().log().length();
+    addSpareAndScan();
+    byte[] beyond = Space.LOG.key().octet(2).fixed(end).toBytes();
+    var items = new TreeMap<>(fleet.member("d000-a").disk().items());
+    items.subMap(Space.LOG.key().toBytes(), beyond).clear();
+    fleet.member("d000-a").restore(new FakeDisk.Copy(items));
+    fleet
+        .member("d000-a")
+        .disk()
+        .keepAsDamaged(_ -> !hasChecksums, whole -> List.of(flipped(whole), new byte[3], whole));
+    WITH_SPARE.forEach(node -> fleet.member(node).wipe());
+    consentAt("d000-a");
+    fleet.member("d000-c").start();
+    expectStopped();
+
+    assertThat(salvaged())
+        .as("all that a checksum or a digest vouches for")
+        .hasSize(hasChecksums ? SCANS : SCANS - 1);
+  }
+
   @Test
   void aSpareThatHasCaughtUpKeepsNoConsent() {
     addSpareAndScan();

@@ -1,6 +1,7 @@
 package dev.tallymark.node;
 
 import java.util.List;
+import java.util.Optional;
 
 /** What can still be read of a store that its node has set aside. No call throws. */
 public interface DamagedStore {
@@ -9,6 +10,9 @@ public interface DamagedStore {
 
   /** What looks like values of the key in damaged files. Any bit of them may be wrong. */
   List<byte[]> unchecked(byte[] key);
+
+  /** The least key from this one on of which anything may be left, checked or not. */
+  Optional<byte[]> nextKey(byte[] from);
 
   /**
    * Values among which the last one that was synced is sure to be. There are none if the damage may

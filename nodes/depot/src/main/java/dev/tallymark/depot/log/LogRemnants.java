@@ -5,12 +5,16 @@ import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The entries of a log that damaged stores still have. Their digests say how they fit together. */
 public final class LogRemnants {
@@ -75,7 +79,7 @@ public final class LogRemnants {
     long at = from;
     for (long weight = 0; weight < CHUNK_WEIGHT && at < from + STRANDED_ENTRIES; at++) {
       for (DamagedStore store : stores) {
-        for (byte[] bytes : store.readable(Log.key(at))) {
+        for (byte[] bytes : intactAt(at, store)) {
           Stored stored = Stored.decode(at, bytes);
           if (!log.passesThrough(new Point(at + 1, stored.digest()))) {
             found.add(stored);
@@ -88,7 +92,45 @@ public final class LogRemnants {
     if (!found.isEmpty()) {
       log.strand(found, schemas());
     }
-    return !foundAny && at >= greatestLength() ? OptionalLong.empty() : OptionalLong.of(at);
+    return foundAny ? OptionalLong.of(at) : nextEntryFrom(at);
+  }
+
+  /** An entry that has no checksum counts if its digest follows from that of the one before. */
+  private List<byte[]> intactAt(long position, DamagedStore store) {
+    List<byte[]> checked = store.readable(Log.key(position));
+    return checked.isEmpty()
+        ? store.unchecked(Log.key(position)).stream()
+            .filter(
+                bytes ->
+                    digestsBefore(position, store)
+                        .anyMatch(earlier -> Stored.follows(earlier, bytes, hasher)))
+            .toList()
+        : checked;
+  }
+
+  private static LongStream digestsBefore(long position, DamagedStore store) {
+    byte[] key = Log.key(position - 1);
+    return Stream.concat(store.readable(key).stream(), store.unchecked(key).stream())
+        .flatMapToLong(bytes -> Stored.digestIn(bytes).stream());
+  }
+
+  private OptionalLong nextEntryFrom(long position) {
+    byte[] end = Log.key(Long.MAX_VALUE / 2);
+    for (byte[] from = Log.key(position);
+        nextKey(from).orElse(null) instanceof byte[] key
+            && Arrays.compareUnsigned(key, end) < 0; ) {
+      if (key.length == end.length) {
+        return OptionalLong.of(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+      }
+      from = Arrays.copyOf(key, key.length + 1); // that key is damaged itself
+    }
+    return OptionalLong.empty();
+  }
+
+  private Optional<byte[]> nextKey(byte[] from) {
+    return stores.stream()
+        .flatMap(store -> store.nextKey(from).stream())
+        .min(Arrays::compareUnsigned);
   }
 
   private List<SchemaChanges> schemas() {
@@ -96,17 +138,6 @@ public final class LogRemnants {
         .flatMap(store -> store.readable(SchemaRecord.KEY).stream())
         .map(bytes -> SchemaChanges.read(new In(bytes)))
         .toList();
-  }
-
-  /** The log was at least so long. */
-  private long greatestLength() {
-    return stores.stream()
-        .flatMap(store -> store.readable(Log.HEAD).stream())
-        .map(In::new)
-        .filter(head -> head.fixed() == name)
-        .mapToLong(In::natural)
-        .max()
-        .orElse(0);
   }
 
   private List<Stored> following(Point point) {

@@ -3,6 +3,7 @@ package dev.tallymark.depot.log;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.OptionalLong;
 
 /**
  * An entry, with enough about the log up to it that no question needs a replay.
@@ -38,6 +39,13 @@ record Stored(long digest, long closed, long horizon, long newest, Entry entry) 
     } catch (In.Malformed _) {
       return false;
     }
+  }
+
+  /** These bytes may be anything too. */
+  static OptionalLong digestIn(byte[] bytes) {
+    return bytes.length < Long.BYTES
+        ? OptionalLong.empty()
+        : OptionalLong.of(new In(bytes).fixed());
   }
 
   static Stored decode(long position, byte[] bytes) {

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -71,6 +73,24 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
 
   @Override
   public List<byte[]> unchecked(byte[] key) {
+    return damagedTables().stream().flatMap(table -> table.valuesOf(key).stream()).toList();
+  }
+
+  @Override
+  public Optional<byte[]> nextKey(byte[] from) {
+    var keys = new ArrayList<byte[]>();
+    damagedTables().forEach(table -> table.nextKey(from).ifPresent(keys::add));
+    logged.nextKey(from).ifPresent(keys::add);
+    try {
+      filesEndingIn(directory, ".sst", RocksPlace.namesIn(directory))
+          .forEach(file -> TableFiles.nextKeyIn(file, from).ifPresent(keys::add));
+    } catch (IOException _) {
+      // It then has nothing to give.
+    }
+    return keys.stream().min(Arrays::compareUnsigned);
+  }
+
+  private List<TableBlocks> damagedTables() {
     open();
     try {
       if (damagedTables == null) {
@@ -80,7 +100,7 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
                 .map(TableBlocks::new)
                 .toList();
       }
-      return damagedTables.stream().flatMap(table -> table.valuesOf(key).stream()).toList();
+      return damagedTables;
     } catch (IOException _) {
       return List.of();
     }

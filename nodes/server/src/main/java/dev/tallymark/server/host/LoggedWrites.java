@@ -114,6 +114,13 @@ final class LoggedWrites {
     return lastPuts.getOrDefault(ByteBuffer.wrap(key), 0L);
   }
 
+  Optional<byte[]> nextKey(byte[] from) {
+    return lastPuts.keySet().stream()
+        .map(ByteBuffer::array)
+        .filter(key -> Arrays.compareUnsigned(key, from) >= 0)
+        .min(Arrays::compareUnsigned);
+  }
+
   Optional<byte[]> lastValueOf(byte[] key) {
     return Optional.ofNullable(writes.get(lastPutOf(key)))
         .map(write -> putsOf(write).get(ByteBuffer.wrap(key)));

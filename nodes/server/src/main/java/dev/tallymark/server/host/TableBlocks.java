@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the blocks of a depot's table file by their shape, for when RocksDB cannot: without the
@@ -64,22 +65,28 @@ final class TableBlocks {
   }
 
   List<byte[]> valuesOf(byte[] key) {
-    var values = new ArrayList<byte[]>();
-    for (Block block : blocks) {
-      if (block.mayHold(key)) {
-        try (var channel = FileChannel.open(file)) {
-          ByteBuffer content = read(channel, block.offset, ByteBuffer.allocate(block.bytes));
-          for (Item item : itemsAt(content)) {
-            if (item.isPut && Arrays.equals(item.key, key)) {
-              values.add(take(item.value, item.value.remaining()));
-            }
-          }
-        } catch (IOException _) {
-          // The next question tries again.
-        }
-      }
+    return blocks.stream()
+        .filter(block -> block.mayHold(key))
+        .flatMap(this::itemsOf)
+        .filter(item -> item.isPut && Arrays.equals(item.key, key))
+        .map(item -> take(item.value, item.value.remaining()))
+        .toList();
+  }
+
+  Optional<byte[]> nextKey(byte[] from) {
+    return blocks.stream()
+        .flatMap(
+            block -> block.mayHold(from) ? itemsOf(block).map(Item::key) : Stream.of(block.first))
+        .filter(key -> Arrays.compareUnsigned(key, from) >= 0)
+        .min(Arrays::compareUnsigned);
+  }
+
+  private Stream<Item> itemsOf(Block block) {
+    try (var channel = FileChannel.open(file)) {
+      return itemsAt(read(channel, block.offset, ByteBuffer.allocate(block.bytes))).stream();
+    } catch (IOException _) {
+      return Stream.empty(); // The next question tries again.
     }
-    return values;
   }
 
   private void survey(ByteBuffer content) {

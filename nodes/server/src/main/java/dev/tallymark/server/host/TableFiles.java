@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -86,6 +87,22 @@ final class TableFiles {
           });
     } catch (RocksDBException _) {
       return List.of();
+    }
+  }
+
+  /** Empty too if its block is bad. */
+  static Optional<byte[]> nextKeyIn(Path file, byte[] from) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      return look(
+          reader,
+          cursor -> {
+            cursor.seek(from);
+            return cursor.isValid() ? Optional.of(cursor.key()) : Optional.empty();
+          });
+    } catch (RocksDBException _) {
+      return Optional.empty();
     }
   }
 

@@ -68,6 +68,26 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void theNextKeyIsFoundBeyondBadBlocksAndInTheLog() throws IOException {
+    harm(
+        ".sst",
+        content -> {
+          Arrays.fill(content, 0, content.length / 2, (byte) 0);
+          return content;
+        });
+    read(
+        store -> {
+          List<Integer> lost = notMadeOut(store);
+          assertThat(lost).contains(0, WRITES_PER_LIFE).doesNotContain(WRITES_PER_LIFE - 1);
+          for (int number = 0; number < WRITES; number++) {
+            int next =
+                IntStream.range(number, WRITES).dropWhile(lost::contains).findFirst().orElseThrow();
+            assertThat(store.nextKey(key(number))).get().isEqualTo(key(next));
+          }
+        });
+  }
+
+  @Test
   void aLostWriteMayHideTheLatestValue() throws IOException {
     harm(".log", flipIn(WRITES - 1));
     read(store -> assertThat(store.latest(HEAD)).isEmpty());
