@@ -17,3 +17,16 @@ A checkpoint streams them in a last section. If there is no room anywhere the pr
 
 `PackedTokensTest` has 12,000 held answers with tokens. It restarts one twin while the other loses its disk, crashes both again and again during disclosure, and suspends the program by a cap and resumes it.
 Forty blinded seeds ran once with every held answer packed, pages moving to the disk, seals lost, and a checkpoint every 100 ms. No answer was lost.
+
+## It came back on busy cores
+
+At a load of 70 on 32 cores, the first reproduction ended a twin again in two of three runs. It held once at ef2f88da, whose code for this was the same.
+
+**Cause.** The answers piled up one step earlier, in the engine's inbox: 1.6 million of them. A program that is slow to rest is held, and no longer counted against the depots' credit. But holding only stops a depot from reading its log, and it goes on sending what it has derived. Tuples that came during a checkpoint's pause were not counted either. Only the quota was left, and that takes such a tuple for a third of its size.
+We first suspected the pause alone. A trace of the queue showed both.
+
+**Fix.** `DepotIntake` also counts what waits on the heap for any program, held or paused, and gives no credit while that fills the room for waiting input.
+
+**Test.** `OverloadTest.whatADepotHasDerivedForAHeldProgramWaitsAtTheDepot`, which also runs without the limit and must then fail. Two earlier drafts looked for a suspension, and passed without the fix.
+
+**Cost.** While a held program has that much waiting, the others of its lane wait with it.

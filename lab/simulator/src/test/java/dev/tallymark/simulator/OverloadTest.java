@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -59,6 +60,26 @@ class OverloadTest {
     var edits = new ArrayList<>(SLOW);
     edits.add(NO_OBSTRUCTORS);
     assertThat(new MutatedSystem(edits, List.of(HEAVY)).test(HEAVY)).isEmpty();
+  }
+
+  @Test
+  void whatADepotHasDerivedForAHeldProgramWaitsAtTheDepot() throws Exception {
+    String scene = "simulator/OverloadTest$Burst#oneLargeClose";
+    var edits = new ArrayList<>(SLOW);
+    edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "> 0"));
+    // The node keeps 3 MiB for input that waits, and a tuple has 1 KB.
+    edits.add(
+        new Edit(
+            "engine/run/StageEngine",
+            "inboxBytes += tuple.values().length;",
+            """
+            inboxBytes += tuple.values().length;
+            if (inbox.size() > 3_000) throw new AssertionError("tuples pile up");
+            """));
+    assertThat(new MutatedSystem(edits, List.of(scene)).test(scene)).isEmpty();
+
+    edits.add(new Edit("tally/twin/DepotIntake", "queued <= maxQueued", "true"));
+    assertThat(new MutatedSystem(edits, List.of(scene)).test(scene)).contains("tuples pile up");
   }
 
   @Test
@@ -298,6 +319,31 @@ class OverloadTest {
           && Reply.read(in) instanceof Reply.Ack ack) {
         acks.add(ack);
       }
+    }
+  }
+
+  /** The depot decides all its candidates at one close, and they would not fit the twin's heap. */
+  static final class Burst {
+    void oneLargeClose() {
+      var fleet = new ScriptedFleet(1, 1, 1, Quotas.DEFAULT, _ -> 15L << 20);
+      Deployment stuck =
+          fleet.deploy(
+              "stuck",
+              """
+              .decl stuck(parcel: symbol, status: symbol) .output stuck
+              stuck(p, s) :- scan{parcel: p, depot: d, at: t, status: s},
+                !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 1h }.
+              """);
+      for (int first = 0; first < 15_000; first += 500) {
+        var parcels = IntStream.range(first, first + 500).mapToObj(i -> "P" + i).toList();
+        fleet.scans(parcels, "d000", HOUR, "a long status ".repeat(70));
+      }
+      fleet.settle();
+      fleet.close(5 * HOUR, "d000");
+      fleet.world.run(120_000);
+
+      assertThat(fleet.tally("t0").node().suspended(stuck)).isEmpty();
+      assertThat(fleet.answers("t0", stuck).size()).isEqualTo(15_000);
     }
   }
 }

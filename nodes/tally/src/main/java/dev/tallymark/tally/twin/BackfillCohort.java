@@ -372,7 +372,10 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private long backlog() {
     long backlog = 0;
     for (Evaluation evaluation : context.evaluations.backlogged()) {
-      backlog += has(evaluation.program().id()) ? evaluation.queuedTuples() : 0;
+      backlog +=
+          has(evaluation.program().id())
+              ? Math.max(evaluation.queuedTuples(), evaluation.queuedFromDepots())
+              : 0;
     }
     return backlog;
   }

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Lets the depots' messages into a twin no faster than its programs can work through them. While
  * they have too much, the depots get no credit and stop reading their logs. That slows all programs
  * together, and they stay at one place in each log. Only what the depots have sent counts, and a
- * few programs cannot keep the others waiting: see {@link ProgramBudgets}.
+ * few programs cannot keep the others waiting: see {@link ProgramBudgets}. But a depot still sends
+ * what it has derived for a program that is held, so all wait if that fills the memory.
  *
  * <p>Depots that are live go first. Those that are far behind, and backfills, get the time that is
  * left, and about a fifth of it however busy the twin is.
@@ -27,7 +28,7 @@ final class DepotIntake {
   /** Tuples that the programs have taken since they last rested, beyond which messages wait. */
   private static final long MAX_BACKLOG = 100_000;
 
-  /** What a waiting tuple takes, with as much again to spare. */
+  /** What a waiting tuple takes, with its need. */
   private static final int BYTES_A_TUPLE = 256;
 
   /** Adding the backlogs up visits every busy program, so it is done only after so many bytes. */
@@ -89,6 +90,7 @@ final class DepotIntake {
   private final Alarm review;
   private final EqualTime history;
   private final long maxBacklog;
+  private final long maxQueued;
   private final Map<String, Depot> depots = new HashMap<>();
 
   /** The live depots that have messages waiting, the longest wait first. */
@@ -101,6 +103,7 @@ final class DepotIntake {
   private final Set<String> withoutCredit = new LinkedHashSet<>();
 
   private long backlog;
+  private long queued;
   private long uncountedBytes;
   private long stateBytes;
   private long weighedAt;
@@ -130,6 +133,7 @@ final class DepotIntake {
             List.of(this::catchUp, backfills::workOnRows, backfills::workOnCohorts));
     review = new Alarm(clock, this::review);
     maxBacklog = Math.min(MAX_BACKLOG, roomBytes / BYTES_A_TUPLE);
+    maxQueued = maxBacklog + roomBytes / BYTES_A_TUPLE;
   }
 
   /** Passes a message of a depot's live flow on, now or when there is room. */
@@ -276,19 +280,21 @@ final class DepotIntake {
     if (uncountedBytes > BYTES_A_COUNT + (long) BYTES_A_PROGRAM * evaluations.awakeCount()) {
       count();
     }
-    return backlog <= limit;
+    return backlog <= limit && queued <= maxQueued;
   }
 
   private void count() {
     uncountedBytes = 0;
     backlog = 0;
+    queued = 0;
     for (Evaluation evaluation : evaluations.backlogged()) {
       long program = evaluation.program().id();
+      queued += evaluation.queuedFromDepots();
       if (isLive(program)) {
         // The live depots must not wait until a program has rested from its history.
         backlog +=
             evaluations.isCatchingUp(program)
-                ? Math.min(evaluation.queuedTuples(), evaluation.depotBacklog())
+                ? evaluation.queuedFromDepots()
                 : evaluation.depotBacklog();
       }
     }

@@ -98,6 +98,7 @@ final class Evaluation implements InputOwner {
   private @Nullable List<Item.Derived> takenInPause;
 
   private long bytesTakenInPause;
+  private long fromDepotsInPause;
   private boolean isPaused;
 
   private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
@@ -211,6 +212,7 @@ final class Evaluation implements InputOwner {
     if (takenInPause != null) {
       takenInPause.add(item);
       bytesTakenInPause += bytes;
+      fromDepotsInPause += item.stage() == 0 ? bytes / BYTES_A_TUPLE : 0;
     } else {
       handToEngine(item);
     }
@@ -436,6 +438,7 @@ final class Evaluation implements InputOwner {
     if (takenInPause instanceof List<Item.Derived> taken) {
       takenInPause = null;
       bytesTakenInPause = 0;
+      fromDepotsInPause = 0;
       isPaused = false;
       var _ = applyCeiling();
       taken.forEach(this::take);
@@ -522,6 +525,11 @@ final class Evaluation implements InputOwner {
   /** The part of its {@link #backlog} that depots have sent, and so can hold back. */
   long depotBacklog() {
     return depotBacklog;
+  }
+
+  /** About how many of the depots' tuples wait on the heap, also for the end of a pause. */
+  long queuedFromDepots() {
+    return Math.min(queuedTuples(), depotBacklog) + fromDepotsInPause;
   }
 
   Leash leash() {
