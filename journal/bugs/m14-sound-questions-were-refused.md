@@ -11,5 +11,9 @@
 
 **Tried first.** Judging the relations from the bottom up would have changed which member of a recursion is met first, and so some plans. And the prover bounds `a - b` only by constants on each: it must be asked for `a` with `b` known.
 
-**Left.** Such a state is still refused as `blinded-mixed` if it is read under a negation, as in `!held(p) @ t`, since a token then meets the list inside braces. `SeededStateTest` has that as a known bug.
+**Under a negation**, as in `!held(p) @ t`, such a state was still refused, since a token then meets the list inside braces. So was one that only constants insert into.
+A program with such a state now gets the further rewrites that were kept for guarded runs (`SeededStates`). They had to move lookups out of braces after the split as well as before it, which also mended a replacement whose count looks up a relation with a listed value.
+The lookup is joined to the reading fact, so the read also waits for that fact's own depot to close its time. The row's stamp is the same. Four programs in `blinded.dl` hold that against the oracle.
+
+**Left.** A state of blinded values that constants delete from is refused: that test needs the times of two facts, which meet only on a shard.
 After an expiry, `why` of `lost.dl` with the parcel alone gets `too-large`: the probe with a start passes the compiler's budget. The whole row works. `WhyAfterExpiryTest` has that as a known bug.

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.blind.Blinding;
+import dev.tallymark.analyzer.blind.SeededStates;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.offsite.OffsiteStay;
@@ -52,7 +53,7 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
-    return plan(analysis, layout, () -> false);
+    return plan(analysis, layout, () -> SeededStates.areIn(analysis));
   }
 
   /**

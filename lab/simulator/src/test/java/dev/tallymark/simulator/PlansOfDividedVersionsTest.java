@@ -85,7 +85,6 @@ class PlansOfDividedVersionsTest {
 
   /** The value cannot be followed back to a fact, since one rule has it from none. */
   @Test
-  @KnownBug("blinded")
   void alsoIfAnotherRuleOfThatRelationListsAValue() {
     String rules =
         """
@@ -94,6 +93,21 @@ class PlansOfDividedVersionsTest {
         bag("a", p, t) :- pack{at: t, container: p, depot: "d001"}.
         .decl o(p: symbol) .output o
         o(p) :- bag(i, p, t), n = count : { quota(i, k), scan{parcel: p, at: u, weight: k}, u = t + %d }.
+        """;
+
+    assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
+  }
+
+  @Test
+  void aSeededStateMayBeReadUnderANegation() {
+    String rules =
+        """
+        .state held(p: symbol)
+        +held(p) @ 0 :- quota(p, _).
+        +held(p) @ t :- move{parcel: p, at: t}.
+        -held(p) @ t :- pack{item: p, at: t}.
+        .decl o(p: symbol) .output o
+        o(p) :- scan{parcel: p, at: t}, !held(p) @ t + %d.
         """;
 
     assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();

@@ -28,7 +28,6 @@ class SeededStateTest {
   }
 
   @Test
-  @KnownBug("the plan of a negated read")
   void itCanBeReadUnderANegation() {
     assertThat(fleet.compile(RULES.formatted("!held(p) @ t"), StartPoint.BEGINNING))
         .as("the plan of a negated read")

@@ -54,6 +54,7 @@ final class Plans {
 
   // Touched on the compiler's thread only.
   private @Nullable Fleet loaded;
+  private final RestartPlans restarts;
 
   /** The names of the programs whose plans are still to be loaded, or cannot all run. */
   private final Set<String> unsettled = new TreeSet<>();
@@ -72,6 +73,7 @@ final class Plans {
     this.replacing = replacing;
     this.host = host;
     this.genesis = genesis;
+    restarts = new RestartPlans(genesis);
     tableBounds = new TableBounds(genesis);
     borrowed = new BorrowedOutputs(host, plans);
     node = host.clock();
@@ -130,8 +132,7 @@ final class Plans {
         0,
         () -> {
           Optional<CompiledProgram> compiled =
-              CompiledProgram.compile(
-                  program, genesis, tableBounds.startAfter(program, progress, fleet));
+              restarts.of(program, tableBounds.startAfter(program, progress, fleet));
           node.after(0, () -> done.accept(compiled));
         });
   }

@@ -103,7 +103,7 @@ final class ProgramRestarts {
               && MissingFacts.ofRun(catalog.current(), program).orElse(null)
                   instanceof MissingFacts missing
               && missing.areWrittenOff()) {
-            findStartBeyond(program, missing.through(), 0, start -> restart.from(start, done));
+            findStartBeyond(program, missing.through(), start -> restart.from(start, done));
           } else {
             restart.from(progress, done);
           }
@@ -111,25 +111,16 @@ final class ProgramRestarts {
         () -> {});
   }
 
-  /**
-   * Finds a start that reads no fact up to {@code lost}, or any if the look-back has no bound. The
-   * step doubles, since the look-back of a fixed window moves only at that window's end.
-   */
-  private void findStartBeyond(Deployment program, long lost, long step, LongConsumer then) {
-    StartPoint start = program.startAfter(lost + step);
-    plans.compile(
-        program,
-        lost + step,
-        catalog.current(),
-        compiled -> {
-          long earliest = compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER);
-          boolean canMove = earliest >= -LookBack.LAST_CLOCK && start.start() >= lost + step;
-          if (canMove && earliest <= lost) {
-            findStartBeyond(program, lost, step + Math.max(step, lost + 1 - earliest), then);
-          } else {
-            then.accept(start.start());
-          }
-        });
+  private void findStartBeyond(Deployment program, long lost, LongConsumer then) {
+    StartSearch.Trial trial =
+        (start, firstRead) ->
+            plans.compile(
+                program,
+                start,
+                catalog.current(),
+                compiled ->
+                    firstRead.accept(compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER)));
+    new StartSearch(lost, trial, start -> then.accept(program.startAfter(start).start())).run();
   }
 
   private Optional<MissingFacts> missingFacts(Deployment program, CompiledProgram plan) {

@@ -196,21 +196,22 @@ public final class Blinding {
   /** The limits grow with the rules here, since the guards of a run copy them. */
   private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
-    List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
+    List<Rule> rules = SeededStates.withAnyInsert(program).stream().map(Blinding::unified).toList();
     rules = HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names);
-    rules = split(rules, names, MOST_ROUNDS + program.relations().size());
-    List<Rule> paired = MatchListedValues.whereANegationLooksThemUp(rules, names);
+    List<Rule> parts = split(rules, names, MOST_ROUNDS + program.relations().size());
+    List<Rule> paired = MatchListedValues.whereANegationLooksThemUp(parts, names);
     rules = paired.equals(rules) ? rules : HoistValueTests.apply(paired, names);
     return with(program, names, PushValueTests.applyToRun(rules, names));
   }
 
   private static List<Rule> split(List<Rule> first, Namespace names, int mostRounds) {
     List<Rule> rules = first;
+    var splits = new ArrayList<SplitMixedRelation>();
     long mostAtoms = MOST_GROWTH * atomsIn(rules);
     for (int round = 0;
         round < mostRounds && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
         round++) {
-      List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
+      List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names, splits), names);
       if (next.equals(rules)) {
         break;
       }

@@ -56,11 +56,16 @@ final class SplitMixedRelation {
     blinded.declare(blindedPart, blinded.in(relation));
   }
 
-  /** Splits the first such relation, if there is one. */
-  static List<Rule> apply(List<Rule> rules, Namespace names) {
+  /** Splits the first such relation, if there is one, and adds that split to the earlier ones. */
+  static List<Rule> apply(List<Rule> rules, Namespace names, List<SplitMixedRelation> earlier) {
     Program program = names.program(rules);
     BlindedColumns blinded = BlindedColumns.of(program);
     Feeds feeds = Feeds.of(program);
+    var sorted = new ArrayList<>(rules);
+    earlier.forEach(split -> sorted.replaceAll(rule -> split.sortedAgain(rule, feeds, blinded)));
+    if (!sorted.equals(rules)) {
+      return sorted;
+    }
     for (Rule rule : rules) {
       String relation = rule.head().relation();
       for (int column : blinded.in(relation).stream().toArray()) {
@@ -80,12 +85,37 @@ final class SplitMixedRelation {
                       it ->
                           it.head().relation().equals(relation)
                               && atomsOf(relation, it.body()) > 0);
-          return new SplitMixedRelation(relation, column, isFixed && !isRecursive, blinded, names)
-              .split(program);
+          earlier.add(new SplitMixedRelation(relation, column, isFixed && !isRecursive, blinded, names));
+          return earlier.getLast().split(program);
         }
       }
     }
     return rules;
+  }
+
+  /**
+   * A recursion can bring listed values round to the blinded part, which would be split without
+   * end. Such a rule goes to the open part, if it adds nothing to the lists that were made of that.
+   */
+  private Rule sortedAgain(Rule rule, Feeds feeds, BlindedColumns now) {
+    if (isFixed
+        || !rule.head().relation().equals(blindedPart)
+        || feeds.dependencies().rules(openPart).isEmpty()
+        || feeds.dependencies().timeless(openPart)
+        || !isOpen(rule, column, now)) {
+      return rule;
+    }
+    List<Literal> changing = rule.body().stream().filter(one -> !feeds.fixed(one)).toList();
+    Atom open = names.whole(openPart);
+    for (int i = 0; i < open.arguments().size(); i++) {
+      var lists = ListedValues.of(open.arguments().get(i), List.of(open), feeds, now, names);
+      var own = ListedValues.of(rule.head().arguments().get(i), changing, feeds, now, names);
+      if (isOpen(rule, i, now) == now.has(openPart, i)
+          || (lists.isPresent() && own.filter(lists.get()::containsAll).isEmpty())) {
+        return rule;
+      }
+    }
+    return new Rule(Steps.renamed(rule.head(), openPart), rule.body(), rule.span());
   }
 
   private static boolean isOpen(Rule rule, int column, BlindedColumns blinded) {
