@@ -1,8 +1,6 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.SeededStates;
-
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -84,7 +82,9 @@ public final class Compiler {
       BooleanSupplier mayRewriteFurther =
           () -> {
             isRewrittenFurther.set(
-                isProbe || SeededStates.areIn(written) || (!made.program().equals(written.program()) && isAccepted()));
+                isProbe
+                    || SeededStates.areIn(written)
+                    || (!made.program().equals(written.program()) && isAccepted()));
             return isRewrittenFurther.get();
           };
       return Planner.plan(made, layout, mayRewriteFurther)

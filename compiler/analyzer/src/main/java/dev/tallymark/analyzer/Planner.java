@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.blind.Blinding;
-import dev.tallymark.analyzer.blind.SeededStates;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
+import dev.tallymark.analyzer.blind.SeededStates;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Placement;

@@ -1,7 +1,5 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -119,7 +117,8 @@ final class ProgramRestarts {
                 start,
                 catalog.current(),
                 compiled ->
-                    firstRead.accept(compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER)));
+                    firstRead.accept(
+                        compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER)));
     new StartSearch(lost, trial, start -> then.accept(program.startAfter(start).start())).run();
   }
 

@@ -1,11 +1,11 @@
 package dev.tallymark.tally;
 
-import java.util.LinkedHashMap;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.CompiledProgram;
-import java.util.Optional;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import java.util.LinkedHashMap;
+import java.util.Optional;
 
 /**
  * Plans runs that go on from a progress. One that cannot go on asks again and again, so the last
@@ -25,7 +25,8 @@ final class RestartPlans {
 
   Optional<CompiledProgram> of(Deployment run, StartPoint start) {
     Optional<CompiledProgram> plan =
-        made.computeIfAbsent(new Request(run, start), _ -> CompiledProgram.compile(run, genesis, start));
+        made.computeIfAbsent(
+            new Request(run, start), _ -> CompiledProgram.compile(run, genesis, start));
     if (made.size() > KEPT) {
       made.pollFirstEntry();
     }

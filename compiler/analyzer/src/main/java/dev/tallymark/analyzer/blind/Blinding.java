@@ -211,7 +211,8 @@ public final class Blinding {
     for (int round = 0;
         round < mostRounds && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
         round++) {
-      List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names, splits), names);
+      List<Rule> next =
+          MatchListedValues.apply(SplitMixedRelation.apply(rules, names, splits), names);
       if (next.equals(rules)) {
         break;
       }

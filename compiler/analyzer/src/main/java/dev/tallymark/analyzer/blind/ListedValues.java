@@ -29,11 +29,13 @@ final class ListedValues {
   private final Feeds feeds;
   private final BlindedColumns blinded;
   private final Namespace names;
+  private final boolean skipsPairs;
   private final List<Listing> listings = new ArrayList<>();
   private final Set<Position> seen = new HashSet<>();
   private final Deque<Position> unvisited = new ArrayDeque<>();
 
-  private ListedValues(Feeds feeds, BlindedColumns blinded, Namespace names) {
+  private ListedValues(Feeds feeds, BlindedColumns blinded, Namespace names, boolean skipsPairs) {
+    this.skipsPairs = skipsPairs;
     this.feeds = feeds;
     this.blinded = blinded;
     this.names = names;
@@ -42,15 +44,24 @@ final class ListedValues {
   /** Empty if a fact could give the term a value that nothing lists. */
   static Optional<List<Listing>> of(
       Term term, List<Literal> body, Feeds feeds, BlindedColumns blinded, Namespace names) {
-    var search = new ListedValues(feeds, blinded, names);
-    boolean listed = search.follow(term, body);
-    while (listed && !search.unvisited.isEmpty()) {
-      Position next = search.unvisited.remove();
+    return new ListedValues(feeds, blinded, names, false).search(term, body);
+  }
+
+  /** The same, but never by the pairs of {@link MatchListedValues}, so equal lists are equal. */
+  static Optional<List<Listing>> asWritten(
+      Term term, List<Literal> body, Feeds feeds, BlindedColumns blinded, Namespace names) {
+    return new ListedValues(feeds, blinded, names, true).search(term, body);
+  }
+
+  private Optional<List<Listing>> search(Term term, List<Literal> body) {
+    boolean listed = follow(term, body);
+    while (listed && !unvisited.isEmpty()) {
+      Position next = unvisited.remove();
       for (Rule rule : feeds.dependencies().rules(next.relation)) {
-        listed &= search.follow(rule.head().arguments().get(next.column), rule.body());
+        listed &= follow(rule.head().arguments().get(next.column), rule.body());
       }
     }
-    return listed ? Optional.of(search.listings) : Optional.empty();
+    return listed ? Optional.of(listings) : Optional.empty();
   }
 
   private boolean follow(Term term, List<Literal> body) {
@@ -60,6 +71,7 @@ final class ListedValues {
     for (Literal literal : body) {
       if (feeds.fixed(literal)
           && !(literal instanceof Literal.Point)
+          && !(skipsPairs && MatchListedValues.isPair(literal))
           && Variables.bound(List.of(literal), Set.of()).containsAll(Variables.of(term))) {
         return listings.add(new Listing(term, List.of(literal)));
       }

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  * PushValueTests} then has the depots look their values up in that, and say which entry they found.
  */
 final class MatchListedValues {
+  private static final String PAIRS = "/listed";
+
   private final Namespace names;
   private final Feeds feeds;
   private final BlindedColumns blinded;
@@ -179,8 +181,12 @@ final class MatchListedValues {
     return new Atom(atom.relation(), List.copyOf(arguments), atom.span());
   }
 
+  static boolean isPair(Literal literal) {
+    return literal instanceof Atom atom && atom.relation().startsWith(PAIRS);
+  }
+
   private Atom pair(Variable token, Variable entry, List<Listing> listings, Span span) {
-    Atom pair = names.declare("/listed", List.of(token, entry), List.of(), span);
+    Atom pair = names.declare(PAIRS, List.of(token, entry), List.of(), span);
     for (Listing listing : listings) {
       var head = new Atom(pair.relation(), List.of(listing.value(), listing.value()), span);
       rewritten.add(new Rule(head, listing.body(), span));

@@ -1,17 +1,17 @@
 package dev.tallymark.analyzer.blind;
 
-import dev.tallymark.analyzer.rewrite.Feeds;
-import java.util.Set;
-import dev.tallymark.analyzer.rewrite.AnyInsertBefore;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Literal;
-import java.util.List;
-import java.util.ArrayList;
-import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Program;
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.rewrite.AnyInsertBefore;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /**
  * States that constants or tables insert into or delete from. Their reads have braces that nobody
@@ -22,7 +22,9 @@ public final class SeededStates {
 
   public static boolean areIn(Analysis analysis) {
     return analysis.program().rules().stream()
-        .filter(rule -> rule.head().relation().startsWith("+") || rule.head().relation().startsWith("-"))
+        .filter(
+            rule ->
+                rule.head().relation().startsWith("+") || rule.head().relation().startsWith("-"))
         .anyMatch(rule -> rule.body().stream().allMatch(analysis.needs()::timeless));
   }
 
@@ -33,7 +35,12 @@ public final class SeededStates {
   static List<Rule> withAnyInsert(Program program) {
     Feeds feeds = Feeds.of(program);
     return program.rules().stream()
-        .map(rule -> new Rule(rule.head(), withAnyInsert(rule.body(), Variables.of(rule.head()), feeds), rule.span()))
+        .map(
+            rule ->
+                new Rule(
+                    rule.head(),
+                    withAnyInsert(rule.body(), Variables.of(rule.head()), feeds),
+                    rule.span()))
         .toList();
   }
 

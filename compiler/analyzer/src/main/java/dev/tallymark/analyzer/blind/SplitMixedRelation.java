@@ -85,7 +85,8 @@ final class SplitMixedRelation {
                       it ->
                           it.head().relation().equals(relation)
                               && atomsOf(relation, it.body()) > 0);
-          earlier.add(new SplitMixedRelation(relation, column, isFixed && !isRecursive, blinded, names));
+          earlier.add(
+              new SplitMixedRelation(relation, column, isFixed && !isRecursive, blinded, names));
           return earlier.getLast().split(program);
         }
       }
@@ -105,11 +106,11 @@ final class SplitMixedRelation {
         || !isOpen(rule, column, now)) {
       return rule;
     }
-    List<Literal> changing = rule.body().stream().filter(one -> !feeds.fixed(one)).toList();
     Atom open = names.whole(openPart);
     for (int i = 0; i < open.arguments().size(); i++) {
-      var lists = ListedValues.of(open.arguments().get(i), List.of(open), feeds, now, names);
-      var own = ListedValues.of(rule.head().arguments().get(i), changing, feeds, now, names);
+      var lists = ListedValues.asWritten(open.arguments().get(i), List.of(open), feeds, now, names);
+      var own =
+          ListedValues.asWritten(rule.head().arguments().get(i), rule.body(), feeds, now, names);
       if (isOpen(rule, i, now) == now.has(openPart, i)
           || (lists.isPresent() && own.filter(lists.get()::containsAll).isEmpty())) {
         return rule;
