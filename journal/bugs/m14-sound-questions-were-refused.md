@@ -16,4 +16,6 @@ A program with such a state now gets the further rewrites that were kept for gua
 The lookup is joined to the reading fact, so the read also waits for that fact's own depot to close its time. The row's stamp is the same. Four programs in `blinded.dl` hold that against the oracle.
 
 **Left.** A state of blinded values that constants delete from is refused: that test needs the times of two facts, which meet only on a shard.
-After an expiry, `why` of `lost.dl` with the parcel alone gets `too-large`: the probe with a start passes the compiler's budget. The whole row works. `WhyAfterExpiryTest` has that as a known bug.
+
+**After an expiry, `why` of `lost.dl` with the parcel alone got `too-large`.** The probe gets a start, whose guards made 871 rules of it, and it had only a question's budget. It now has a version's, which allows for such guards. `WhyAfterExpiryTest` runs it under the budget.
+We rejected leaving the guards out: a candidate with an early and a late derivation could then be dropped, and be reported as none. Such a `why` takes some tens of seconds to plan.

@@ -15,10 +15,13 @@ A suspended reader that cannot take a table has all its runs stranded, and later
 
 **Tests.** `TablesAfterExpiryTest`.
 
-**Left**, each with a case that is expected to fail:
+**Sums and counts.** A window that was a `sum` or a `count` of a table had no range. `FoldRanges` evaluates each such aggregate over the run's tables, without the tests that need a fact, for its positive and its negative values apart. To multiply the rows by the greatest value would have given years, and so a 422 in place of a suspension.
 
-- A wait until each fact's own deadline gets a table 422 once facts have expired. The old version must be planned again with guards, and an expired fact may still be open. To go on from the facts that are kept would lose that alert in silence. Depots would have to record the greatest deadline that they have dropped.
-- A window that is a `sum` or a `count` of a table has no range. A bound in the rule, such as `h <= 48`, gives it one.
+**The 64th table.** A reader with an open row under each table reached the limit on versions, and got the next table a 422. Running versions that a table has ended no longer count. To suspend the reader would have lost all its open alerts.
+
+**Left**, with a case that is expected to fail. A wait until each fact's own deadline gets a table 422 once facts have expired. The old version must be planned again with guards, and an expired fact may still be open. To go on from the facts that are kept would lose that alert in silence. Depots would have to record the greatest deadline that they have dropped.
+The running version still has those candidates, but no run can take over another's state, and its row need not show which fact it came from. To suspend it unasked would lose every open alert, which the 422 protects.
+So `handover=false` now costs only what is in doubt: the old version goes on from the first kept fact (`Stretch.givingUpBefore`), and bars no later table. Before, it gave up all open rows.
 
 **Checks that were made stricter.** `Judge` excused a stranded reader by its stored look-back. Now its plain text, with the table's rows written in as facts, must need the missing facts too. That still uses the analyzer, but neither the ranges nor the division.
 `NewVersions` allows its two refusals only to a program whose form lets it answer with no fact. `RandomQuestionsTest` checks the answers of a short sum as well as its refusal.

@@ -25,10 +25,13 @@ class TablesAfterExpiryTest {
       """
       .decl lim(r: symbol, h: number) lim(r, h) :- sla(r, h), h > 0.
       .decl span(r: symbol, n: number) span(r, h * 1h) :- lim(r, h). span("other", 2h).
+      .decl total(h: number) total(h) :- h = sum x : { sla(k, x) }.
       .decl o(parcel: symbol, at: time) .output o
       o(p, t) :- scan{parcel: p, route: r, at: t, status: "arrive"}, %s.
       """;
   private static final String NO_OTHER = "!{ scan{parcel: p, at: u, status: \"out\"}, ";
+  private static final String UNTIL_ITS_OWN =
+      "sla(r, _), " + NO_OTHER + "t < u, u <= t + strlen(p) * %s }";
 
   private final ScriptedFleet fleet =
       ScriptedFleet.withSchema(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2);
@@ -46,6 +49,12 @@ class TablesAfterExpiryTest {
         "sla(r, h), lim(r, m), " + NO_OTHER + "t - h * m * 5m <= u, u < t }",
         "sla(r, h), " + NO_OTHER + "t - 64h / h <= u, u < t }",
         "sla(r, h), " + NO_OTHER + "bucket(t, h * 2h) <= u, u < t }",
+        "h = sum x : { sla(k, x) }, " + NO_OTHER + "t - h * 1h <= u, u < t }",
+        "h = sum -x : { lim(r, x) }, " + NO_OTHER + "t + h * 1h <= u, u < t }",
+        "n = count : { span(k, x) }, " + NO_OTHER + "t < u, u <= t + n * 2h }",
+        "n = count : { sla(r, x), x * 1h < t }, " + NO_OTHER + "t - n * 3h <= u, u < t }",
+        "total(h), " + NO_OTHER + "t - h * 1h <= u, u <= t + h * 1h }",
+        NO_OTHER + "h = sum x : { sla(r, x) }, t - h * 1h <= u, u < t }",
       })
   void aReaderWhoseWindowComesFromTheTableGoesOn(String window) {
     Deployment reader = deployAndExpire(window);
@@ -61,18 +70,45 @@ class TablesAfterExpiryTest {
   }
 
   @Test
-  @KnownBug("the reader's progress")
-  void soDoesOneWhoseWindowIsASumOfTheTable() {
-    aReaderWhoseWindowComesFromTheTableGoesOn(
-        "h = sum x : { sla(k, x) }, " + NO_OTHER + "t - h * 1h <= u, u < t }");
-  }
-
-  @Test
   @KnownBug("have expired")
   void andOneThatWaitsForEachFactsOwnDeadline() {
     deployAndExpire("sla(r, _), scan{parcel: p, at: t, due: e}, " + NO_OTHER + "t < u, u <= e }");
 
     assertThat(putHours(9, true)).isEqualTo(Reviser.done(100 * HOUR, "o"));
+  }
+
+  @Test
+  void withoutHandoverItGivesUpOnlyTheRowsOfExpiredFacts() {
+    Deployment reader = deployAndExpire(UNTIL_ITS_OWN.formatted("2h"));
+
+    assertThat(putHours(9, false)).isInstanceOf(ReplaceOutcome.Done.class);
+    scans("late", 106);
+    fleet.closeOneStream("scan", 106 * HOUR, "d000");
+    assertThat(putHours(10, true)).isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.closeOneStream("scan", 130 * HOUR, "d000");
+    fleet.world.run(20_000);
+
+    assertThat(admin.progressAt("t0", reader)).isEqualTo(130 * HOUR);
+    assertThat(fleet.answers("t0", reader))
+        .containsExactlyInAnyOrder(List.of("open", 99 * HOUR), List.of("late", 106 * HOUR));
+  }
+
+  @Test
+  void aReaderThatWaitsUnderEachTableBarsNoNumberOfThem() {
+    putHours(0, true);
+    Deployment reader = admin.deploy("o", READER.formatted(UNTIL_ITS_OWN.formatted("100h")));
+    fleet.scan("P", "d000", HOUR, "arrive");
+
+    for (int hour = 1; hour <= 66; hour++) {
+      assertThat(admin.putRow("sla", List.of("r", (long) hour), OptionalLong.of(hour * HOUR), true))
+          .isEqualTo(Reviser.done(hour * HOUR, "o"));
+    }
+    assertThat(admin.now("o").versionRuns()).hasSize(67);
+    fleet.closeOneStream("scan", 400 * HOUR, "d000");
+    fleet.world.run(5_000);
+
+    assertThat(admin.progressAt("t0", reader)).isEqualTo(400 * HOUR);
+    assertThat(fleet.answers("t0", reader)).containsExactly(List.of("P", HOUR));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -51,14 +50,8 @@ class WhyAfterExpiryTest {
 
   @Test
   void soIsARecentParcel() {
-    assertThat(fleet.why(lost, "lost", Map.of("parcel", "P")).verdict()).isEqualTo(Verdict.REFUTED);
-  }
-
-  @Test
-  @KnownBug("too complex to plan")
-  void thatFitsTheCompilersBudget() {
     fleet.hasBudget = true;
-    assertThatCode(this::soIsARecentParcel).doesNotThrowAnyException();
+    assertThat(fleet.why(lost, "lost", Map.of("parcel", "P")).verdict()).isEqualTo(Verdict.REFUTED);
   }
 
   @Test

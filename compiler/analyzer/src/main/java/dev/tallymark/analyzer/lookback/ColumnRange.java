@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * The least and the greatest number in a column of one table, which goes by the name that a run has
- * for it.
+ * for it. {@link FoldRanges} have names of their own.
  */
 public record ColumnRange(String table, int column, long least, long greatest) {
   /**
@@ -22,6 +22,8 @@ public record ColumnRange(String table, int column, long least, long greatest) {
   static Program statedIn(Program program, List<ColumnRange> ranges) {
     var relations = new LinkedHashMap<>(program.relations());
     var rules = new ArrayList<>(program.rules());
+    rules.replaceAll(
+        one -> new Rule(one.head(), FoldRanges.statedIn(one.body(), ranges), one.span()));
     for (Relation table : program.relations().values()) {
       String name = table.name();
       List<ColumnRange> own = ranges.stream().filter(one -> one.table.equals(name)).toList();

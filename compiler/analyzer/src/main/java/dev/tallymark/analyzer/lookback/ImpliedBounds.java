@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
@@ -21,27 +22,30 @@ final class ImpliedBounds {
 
   private final Needs needs;
   private final List<Literal> literals;
-  private final boolean isThorough;
+  private final List<ColumnRange> ranges;
   private @Nullable Function<Linear, List<Linear>> above;
 
   ImpliedBounds(Needs needs, List<Literal> literals) {
-    this(needs, literals, false);
+    this(needs, literals, List.of());
   }
 
-  /** No literals yet. It also bounds {@link NonlinearTerms}, which takes more work. */
-  static ImpliedBounds thorough(Needs needs) {
-    return new ImpliedBounds(needs, List.of(), true);
+  /**
+   * No literals yet. It also bounds {@link FoldRanges} and {@link NonlinearTerms}, which takes more
+   * work.
+   */
+  static ImpliedBounds given(List<ColumnRange> ranges, Program program) {
+    return new ImpliedBounds(Needs.of(ColumnRange.statedIn(program, ranges)), List.of(), ranges);
   }
 
-  private ImpliedBounds(Needs needs, List<Literal> literals, boolean isThorough) {
-    this.isThorough = isThorough;
+  private ImpliedBounds(Needs needs, List<Literal> literals, List<ColumnRange> ranges) {
+    this.ranges = ranges;
     this.needs = needs;
     this.literals = literals;
   }
 
   ImpliedBounds and(List<? extends Literal> more) {
     return new ImpliedBounds(
-        needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList(), isThorough);
+        needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList(), ranges);
   }
 
   /** With each term at or above its bound as well. */
@@ -104,7 +108,7 @@ final class ImpliedBounds {
 
   private LongStream constantsAbove(Linear term) {
     if (above == null) {
-      ImpliedBounds all = isThorough ? and(NonlinearTerms.boundsIn(literals, needs)) : this;
+      ImpliedBounds all = ranges.isEmpty() ? this : withRanges();
       above = needs.upperBounds(all.literals);
       List<Literal> dividends = boundsOfDividends();
       if (!dividends.isEmpty()) {
@@ -112,6 +116,11 @@ final class ImpliedBounds {
       }
     }
     return above.apply(term).stream().filter(Linear::isConstant).mapToLong(Linear::constant);
+  }
+
+  private ImpliedBounds withRanges() {
+    List<Literal> stated = FoldRanges.statedIn(literals, ranges);
+    return new ImpliedBounds(needs, stated).and(NonlinearTerms.boundsIn(stated, needs));
   }
 
   /** Needs are upper bounds, so their analysis has no rule to bound a dividend from below. */

@@ -59,7 +59,7 @@ final class LookBackAnalysis {
     ofTables =
         ranges.isEmpty()
             ? new ImpliedBounds(needs, List.of())
-            : ImpliedBounds.thorough(Needs.of(ColumnRange.statedIn(program, ranges)));
+            : ImpliedBounds.given(ranges, program);
     this.program = program;
     this.needs = needs;
     this.start = start;

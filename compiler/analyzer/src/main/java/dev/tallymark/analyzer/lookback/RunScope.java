@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -90,8 +91,28 @@ public record RunScope(
 
   /** As {@link Stretch#withFactsFrom}. With {@link Time#NEVER} it is as its divisions made it. */
   public RunScope withFactsFrom(long first) {
+    return withEach(stretch -> stretch.withFactsFrom(first));
+  }
+
+  /** The same, and an old version gives up the rows of earlier facts. */
+  public RunScope givingUpBefore(long first) {
+    return withEach(stretch -> stretch.withFactsFrom(first).givingUpBefore(first));
+  }
+
+  /** Whether it has the other's stretches, but for the facts that it has done without. */
+  public boolean isDividedAs(RunScope whole) {
+    var expected = new TreeMap<>(whole.stretches);
+    expected.replaceAll(
+        (output, stretch) ->
+            stretches.get(output) instanceof Stretch own && own.after() > stretch.after()
+                ? stretch.givingUpBefore(own.after() + 1)
+                : stretch);
+    return withFactsFrom(Time.NEVER).stretches.equals(expected);
+  }
+
+  private RunScope withEach(UnaryOperator<Stretch> change) {
     var narrowed = new TreeMap<>(stretches);
-    narrowed.replaceAll((_, stretch) -> stretch.withFactsFrom(first));
+    narrowed.replaceAll((_, stretch) -> change.apply(stretch));
     return new RunScope(
         until, tables, outputs, Collections.unmodifiableSortedMap(narrowed), embedded, ranges);
   }

@@ -69,6 +69,20 @@ public record Stretch(
         : bridged.readingBackAfter(first == Time.NEVER ? first : first - 1);
   }
 
+  /** If it ends, it gives up the derivations with no positive fact from this clock on. */
+  Stretch givingUpBefore(long first) {
+    return ends()
+        ? new Stretch(
+            Math.max(after, first - 1),
+            through,
+            usesLaterFacts,
+            factlessUntil,
+            passedOver,
+            afterWindow,
+            readsBackAfter)
+        : this;
+  }
+
   /** Whether a later version takes over from it. */
   public boolean ends() {
     return through != Time.FOR_EVER || passedOver.lastWindow().isPresent();

@@ -41,8 +41,8 @@ public final class CompileBudget {
     }
   }
 
-  private final long steps;
   private final Runnable poll;
+  private long steps;
   private long spent;
   private long nextPoll = STEPS_PER_POLL;
 
@@ -100,6 +100,13 @@ public final class CompileBudget {
   public static void spend(long amount) {
     if (CURRENT.isBound()) {
       CURRENT.get().charge(amount);
+    }
+  }
+
+  /** Raises the budget of this thread, if it has a smaller one. */
+  public static void allow(long steps) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().steps = Math.max(CURRENT.get().steps, steps);
     }
   }
 

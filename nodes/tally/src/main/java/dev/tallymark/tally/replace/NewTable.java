@@ -107,6 +107,17 @@ public record NewTable(
     if (whole instanceof RunPlanner.Draft) {
       return whole;
     }
+    if (!handover
+        && plan(
+                subject,
+                time,
+                fleet,
+                planner.with(RunPlanner.Stranding.ROWS_OF_MISSING_FACTS),
+                Division.NONE)
+            instanceof RunPlanner.Draft draft
+        && draft.doubts().isEmpty()) {
+      return warned(draft, "has given up the open rows of facts that are gone", whole);
+    }
     Division givingUp = Division.givingUp(Math.min(subject.covered(), time));
     if (!handover
         && plan(subject, time, fleet, planner, givingUp) instanceof RunPlanner.Draft draft) {

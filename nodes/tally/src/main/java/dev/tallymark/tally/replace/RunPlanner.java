@@ -49,6 +49,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -77,6 +78,8 @@ final class RunPlanner {
   /** Which new runs are {@linkplain Deployment#isStranded stranded}. */
   enum Stranding {
     NEVER,
+    /** None either, but an old version gives up the rows of the facts that are gone. */
+    ROWS_OF_MISSING_FACTS,
     WHERE_FACTS_ARE_GONE,
     ALL
   }
@@ -205,7 +208,7 @@ final class RunPlanner {
     Timeline timeline =
         divider.divided(undivided, isNew.or(version -> version.from() >= firstEmbedded));
     List<Timeline.Period> owing = owing(timeline, start);
-    if (owing.size() > MAX_RUNS && stranding != Stranding.ALL) {
+    if (owing.size() - leftByTables(running, owing) > MAX_RUNS && stranding != Stranding.ALL) {
       long inForce = owing.stream().filter(period -> start < period.replacedAt()).count();
       return new Failure(
           "%d versions of it would run at once, and %d may".formatted(owing.size(), MAX_RUNS)
@@ -224,6 +227,19 @@ final class RunPlanner {
                 .flatMap(version -> divider.doubtsAbout(version).stream())
                 .toList())
         : verdict;
+  }
+
+  /**
+   * How many of these versions run already, and were ended by a table. Their number is not their
+   * author's doing, and must not bar the next table. Like any run, they are held to the budgets.
+   */
+  private static long leftByTables(List<Deployment> healthy, List<Timeline.Period> owing) {
+    Set<Integer> running =
+        healthy.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
+    return IntStream.range(1, owing.size())
+        .filter(i -> owing.get(i).version().cause() == ProgramVersion.Cause.NEW_TABLE)
+        .filter(i -> running.contains(owing.get(i - 1).version().number()))
+        .count();
   }
 
   /** The versions that a stored plan evaluates beside its own get runs when that plan goes. */
@@ -501,8 +517,8 @@ final class RunPlanner {
                 && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()))
         // A run that was resumed has kept the guards of its version's beginning.
         && LongStream.of(planned.start(), period.tenure().from())
-            .mapToObj(start -> divider.scopeOf(period, start, List.of()).stretches())
-            .anyMatch(planned.scope().withFactsFrom(Time.NEVER).stretches()::equals);
+            .mapToObj(start -> divider.scopeOf(period, start, List.of()))
+            .anyMatch(planned.scope()::isDividedAs);
   }
 
   private Verdict newRun(
@@ -555,7 +571,7 @@ final class RunPlanner {
     long since = stranding == Stranding.ALL ? Deployment.STRANDED : compiled.lookBack().earliest();
     if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
         instanceof MissingFacts missing) {
-      if (stranding == Stranding.NEVER) {
+      if (stranding == Stranding.NEVER || stranding == Stranding.ROWS_OF_MISSING_FACTS) {
         return new Failure(
             "%s, which reads the facts from %s on, but those %s%s"
                 .formatted(subject, timeText(since), missing.describe(), wayOut));
@@ -587,7 +603,7 @@ final class RunPlanner {
    * An overlap with another version looks only at the facts that are kept. A window may begin
    * before its fact, so that can take several tries.
    */
-  private static Result<CompiledProgram> withinKeptFacts(
+  private Result<CompiledProgram> withinKeptFacts(
       Result<CompiledProgram> whole,
       Function<StartPoint, Result<CompiledProgram>> compile,
       Deployment program,
@@ -603,7 +619,12 @@ final class RunPlanner {
       first += tries == 0 ? 0 : kept - reads.earliest();
       StartPoint asked = reads.startPoint();
       var narrower =
-          new StartPoint(asked.start(), asked.since(), asked.scope().withFactsFrom(first));
+          new StartPoint(
+              asked.start(),
+              asked.since(),
+              stranding == Stranding.ROWS_OF_MISSING_FACTS
+                  ? asked.scope().givingUpBefore(first)
+                  : asked.scope().withFactsFrom(first));
       result = narrower.equals(asked) ? result : compile.apply(narrower);
     }
     return result.value().filter(it -> it.lookBack().earliest() >= kept).isPresent()

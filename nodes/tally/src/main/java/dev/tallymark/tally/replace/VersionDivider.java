@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
+import dev.tallymark.node.fleet.TableProbe;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;

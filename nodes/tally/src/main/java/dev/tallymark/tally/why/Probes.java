@@ -11,10 +11,12 @@ import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanConventions;
@@ -92,6 +94,10 @@ record Probes(
     }
 
     Result<QuestionPlan> plan(Program probe, Layout layout) {
+      if (expiredThrough != Time.NEVER) {
+        // It gets a start, whose guards copy its rules as they do a version's.
+        CompileBudget.allow(CompiledProgram.STEPS_FOR_A_VERSION);
+      }
       return conventions
           .during(
               () ->

@@ -14,6 +14,7 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.TableProbe;
 import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.nio.file.Files;

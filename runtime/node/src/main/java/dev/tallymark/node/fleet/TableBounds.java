@@ -1,21 +1,32 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ColumnRange;
+import dev.tallymark.analyzer.lookback.FoldRanges;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The least and greatest numbers in the columns of tables. Any thread may use it. */
 public final class TableBounds {
+  private static final Logger LOG = LoggerFactory.getLogger(TableBounds.class);
+
   private record Place(String table, int column) {}
 
   private final Genesis genesis;
@@ -69,7 +80,27 @@ public final class TableBounds {
         }
       }
     }
+    var tables = new TableProbe(name -> rowsOf(scope.tables().getOrDefault(name, name), revisions));
+    ranges.addAll(foldsIn(source, schemaRevision, tables));
     return new StartPoint(start.start(), start.since(), scope.with(List.copyOf(ranges)));
+  }
+
+  private List<ColumnRange> foldsIn(String text, int schemaRevision, TableProbe tables) {
+    var source = new Source("program", text);
+    try {
+      return new CompileBudget()
+          .limit(
+              source,
+              () ->
+                  Language.check(genesis.atRevision(schemaRevision).schema(), source)
+                      .then(Analyzer::analyze)
+                      .then(rules -> Result.of(FoldRanges.of(rules, tables), List.of())))
+          .value()
+          .orElse(List.of());
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the compiler failed on the sums of a program's tables", bug);
+      return List.of();
+    }
   }
 
   /** Of a later table, or of the founding one by its relation. Empty if it has expired. */

@@ -1,4 +1,4 @@
-package dev.tallymark.tally.replace;
+package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -25,7 +25,8 @@ import java.util.function.Function;
  *
  * @param rows of a table, by the name that the program has for it. Empty if it has expired.
  */
-record TableProbe(Function<String, Optional<List<byte[]>>> rows) implements TableChange.Probe {
+public record TableProbe(Function<String, Optional<List<byte[]>>> rows)
+    implements TableChange.Probe {
   private static final int MAX_ROWS = 1 << 20;
   private static final long STEPS_PER_SLICE = 100_000;
   private static final long MAX_STEPS = 200_000_000;
