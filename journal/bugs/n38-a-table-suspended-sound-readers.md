@@ -26,3 +26,5 @@ So `handover=false` now costs only what is in doubt: the old version goes on fro
 **Checks that were made stricter.** `Judge` excused a stranded reader by its stored look-back. Now its plain text, with the table's rows written in as facts, must need the missing facts too. That still uses the analyzer, but neither the ranges nor the division.
 `NewVersions` allows its two refusals only to a program whose form lets it answer with no fact. `RandomQuestionsTest` checks the answers of a short sum as well as its refusal.
 Seed 950600203 was a false alarm: `NewVersions` now knows that a program which was rebuilt after a write-off has no earlier answers.
+
+**Also left.** Such a reader cannot be deployed with a start after more than 64 stored tables, since each may owe a row and needs a run. A `since` avoids that. A question of it after 130 tables is answered.

@@ -13,5 +13,7 @@ The divisions of formats 8 that give rows up keep their meaning, since their run
 
 **Tests.** `ReplacedRunawayTest`, `StalledProgramBoundTest` and `TablesAfterExpiryTest`. A case that expected a cure without `handover=false` now expects a warning, a progress that waits, and a cure with it. No cure without consent can keep V1.
 
-**Left.** Without `handover=false`, the third case still gets 503.
+**Left.** Without `handover=false`, the third case still gets 503. A second look found no safe cure.
+The change must begin after every answer that a subscriber has had. After a power cut, a disk cannot show that it is no old copy. The program cannot derive its answers again, since it is suspended. And the depots cannot bound them: a lost site's facts are unknown, and a close for ever meets a wait of any length.
+So the fleet looks the same whether or not a later answer was given. A bound stored at the suspension would not help where the power cuts are its cause. It would take a write to the catalog before each such answer.
 Twins that have each suspended a different program, and have both given up their kept checkpoints, still need an operator. We read that code and changed nothing.

@@ -17,7 +17,7 @@ A clock that is before 1973 keeps its ticks from 0, so questions about a simulat
 **The third looks at what the rules do.** `FactlessRun` runs the question over the first 400 days, with its tables and no facts, at the node that is asked.
 If no tick gives an answer, the question gets no start, so no date can be passed over. Otherwise it begins at the first fact, unless that could drop dated rows. Then it is refused, and the reply gives the first fact's time.
 Behind that, a twin stops any run with no start at its first answer from before 1973, if the fleet's closes are all after 1998 (`TicksFrom1970`). That covers deployed programs, which have no first fact to go by, and a fact with a broken clock.
-A deploy or a table with no time waits up to 7 s for a site's report of the time of day, and then gets 503.
+A deploy or a table with no time waits up to 7 s for a site's report of the time of day, and then gets 503. At first a fleet in which no site had served was exempt, and a fast clock still began its programs too late. `up` returns only once the sites serve, so that exemption went.
 
 **At first it took every rule that did not fire for one with a date.** An independent, model-written test of that fix got 422 for "idle or busy", and for a rule over an empty table. And a rule that fired for one row of a table passed for all.
 Now the rules run twice over empty streams (`WithoutFacts`): as they are, and without their tests of the date (`TickTests`, `UndatedRule`). A series of rows that only the second gives has a date. A plain bound is kept, and tested against the first fact, so a depot that opens later bars nothing.
@@ -25,9 +25,7 @@ To ignore the rules that do not fire would drop dated rows. A second run just be
 
 **Rejected.** To refuse every tick with no start would break each simulation. To drop early answers at the twins needs a first fact on which they agree. To begin the ticks later, and not the answers, loses sliding windows that open before the first fact.
 
-**Tests.** `WhereQuestionsBeginTest`, `TicksFrom1970Test` and `TableInForceTest.norBeforeItHasHeardASite`.
+**Tests.** `WhereQuestionsBeginTest`, `TicksFrom1970Test` and two cases of `TableInForceTest`.
 
 **Cost.** One more round trip to the depots, and up to 20 million steps of the engine. With a silent depot, `through` no longer lets such a question wait unless it has a `start` too.
 A simulation of 1970 whose depots all leap to a real date needs `since=0`.
-
-**Left.** Until some site has served, a tally node goes by its own clock.

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.tally.view.SiteReports;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,16 @@ class TableInForceTest {
     mend.run();
     fleet.world.run(6_000);
     assertThat(fleet.tally("t2").node().timeOfDay(fleet.world.wallMillis())).isPresent();
+  }
+
+  @Test
+  void norBeforeAnySiteHasServed() {
+    var world = new World(1);
+    var catalog = new FakeCatalog(world, fleet.genesis());
+    var reports = world.start("t0", host -> new SiteReports(host, catalog.at(host)));
+    world.run(15_000);
+
+    assertThat(reports.node().mayYetTellTime()).isTrue();
   }
 
   /** Seeds 70160, 303758, 1300958 and 1307472. */

@@ -2,7 +2,9 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
@@ -109,6 +111,21 @@ class TablesAfterExpiryTest {
 
     assertThat(admin.progressAt("t0", reader)).isEqualTo(400 * HOUR);
     assertThat(fleet.answers("t0", reader)).containsExactly(List.of("P", HOUR));
+  }
+
+  @Test
+  @KnownBug("the programs after 65 tables")
+  void suchAReaderCanBeDeployedAfterAnyNumberOfThem() {
+    for (long hour = 1; hour <= 65; hour++) {
+      admin.putRow("sla", List.of("r", hour), OptionalLong.of(hour * HOUR), true);
+    }
+    String source = READER.formatted(UNTIL_ITS_OWN.formatted("100h"));
+
+    var _ = catchThrowable(() -> admin.deploy("o", source, StartPoint.at(70 * HOUR)));
+
+    assertThat(fleet.catalog.fleet().programs().keySet())
+        .as("the programs after 65 tables")
+        .contains("o");
   }
 
   @Test

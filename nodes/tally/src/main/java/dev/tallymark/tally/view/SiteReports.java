@@ -67,11 +67,9 @@ public final class SiteReports {
     return sitesAheadOfSteady.stream().map(offset -> now + offset).findFirst();
   }
 
-  /** Whether no site has been heard, though some have served. */
+  /** Whether no site has been heard, though some are open. */
   public boolean mayYetTellTime() {
-    return heard.isEmpty()
-        && catalog.current().sites().values().stream()
-            .anyMatch(site -> site.isOpen() && site.log().isPresent());
+    return heard.isEmpty() && catalog.current().sites().values().stream().anyMatch(Site::isOpen);
   }
 
   /** The last report of each depot that this node has heard from since it started. */
