@@ -24,7 +24,7 @@ A moved node refused its site's last disk, with no way out. Nothing on that host
 **An upgraded store fitted any site,** as another independent, model-written test found: a new depot took a removed spare's disk, and waited for that site's owner. Such a store has only the fleet's stamp, but it names its pair, and that now tells its site.
 
 **One tally node took another's upgraded store,** since that names no pair. The fleet-wide stamp had been meant for swapped disks, which the host's records now refuse. So a node stamps every store that it accepts with its own name.
-A store that formats 8 left with the fleet's stamp alone passes the same check as one with none. `restore --adopt` adds it to the host's record, so a mistaken adoption brands nothing until the node has run on it.
+A store that formats 8 left with the fleet's stamp alone passes the same check as one with none. `restore --adopt` notes it on the host, so a mistaken adoption brands nothing until the node has run on it. We first put that note with the first store's, and the node would then have refused its own.
 
 **What cannot be fixed.** If `run/` is lost too, only the host's permit can tell, and `up` refuses if that names another fleet. With no such permit, a store from before formats 8 is adopted.
 Such a store has nothing that must differ between two fleets that were founded alike, and the host then has no record at all. So the node's own store and a stranger's give it the same input. To refuse both would refuse every upgrade from the builds that kept no record, and stored data must open.

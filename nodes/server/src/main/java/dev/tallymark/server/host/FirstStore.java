@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A file, apart from the data, that names the first store which a node has claimed on this host.
  * The node's upgrade is then over. A store that names no holder is its own only if it is a state of
- * that one, of one that the operator has added here, or of the one that it last ran on. Until then
- * it is its own unless the {@link StoreWitness} names another store.
+ * that one, of one that the operator has adopted, or of the one that it last ran on. Until then it
+ * is its own unless the {@link StoreWitness} names another store.
  */
 public record FirstStore(Path file, String fleet, StoreWitness witness) {
   void noteOnce(Path data) {
@@ -27,18 +27,24 @@ public record FirstStore(Path file, String fleet, StoreWitness witness) {
     }
   }
 
-  void noteToo(Path data) throws IOException {
-    String noted = textOf(file);
-    String earlier = noted.startsWith(fleet) ? noted + "\n" : "";
-    FleetDir.write(file, (earlier + nameOf(data)).getBytes(UTF_8));
+  /** It has a file of its own, so that a mistake does not make the node refuse its real store. */
+  void noteAdopted(Path data) throws IOException {
+    FleetDir.write(adoptedFile(), nameOf(data).getBytes(UTF_8));
+  }
+
+  private Path adoptedFile() {
+    return file.resolveSibling(file.getFileName() + "-adopted");
   }
 
   boolean couldBe(Path data, boolean mayHaveRunHere) {
     try {
       String noted = textOf(file);
       Path store = data.resolve("store");
+      if (textOf(adoptedFile()).equals(nameOf(data))) {
+        return true;
+      }
       return noted.startsWith(fleet)
-          ? noted.lines().anyMatch(nameOf(data)::equals) || witness.names(store)
+          ? noted.equals(nameOf(data)) || witness.names(store)
           : mayHaveRunHere && !witness.namesAnotherThan(store);
     } catch (IOException e) {
       throw RocksStore.failure(e);

@@ -81,7 +81,7 @@ public record StoreOwner(
 
   /** Lets this node claim the store at its next start. Until then it still fits its own node. */
   public void adopt(Path data) throws IOException {
-    first.orElseThrow().noteToo(data);
+    first.orElseThrow().noteAdopted(data);
   }
 
   /** Formats 8 gave an upgraded store only the fleet's stamp. A site's also names its pair. */

@@ -116,6 +116,19 @@ class StoreOwnerTest {
     assertThatThrownBy(() -> assertFilled(t1.adoptingAny())).hasMessageContaining("t0, not of t1");
   }
 
+  @Test
+  void aNodeTakesAnAdoptedStoreAndStillItsOwn(@TempDir Path host, @TempDir Path other)
+      throws IOException {
+    var t0 = upgradedOn(host, "t0");
+    var adopted = new RocksPlace(other, RocksSettings.DEPOT);
+    fill(adopted);
+    t0.adopt(other);
+    fill(place());
+
+    assertFilled(t0);
+    fill(adopted.ownedBy(t0));
+  }
+
   private static StoreOwner upgradedOn(Path host) {
     return upgradedOn(host, "d000");
   }
