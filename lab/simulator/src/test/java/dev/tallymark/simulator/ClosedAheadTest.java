@@ -5,12 +5,15 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A depot closes ahead to its reopening, and is switched off the moment that it says it may be. */
@@ -50,6 +53,24 @@ class ClosedAheadTest {
             List.of("lost", "d000", HOUR), List.of("found", "d001", 2 * HOUR));
     fleet.world.run(30_000);
     assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+  }
+
+  @Test
+  void onASlowLineARepeatedCallComesToSaySaved() {
+    var _ = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    fleet.settle();
+    new SlowLine(fleet, "d001").setDelay(700);
+    var saved = new Depot.ClosedAheadReply(new Depot.Closed(REOPENING), true, true);
+    var streams = IntStream.range(0, ScriptedFleet.SCHEMA.streams().size()).boxed().toList();
+    var replies = new ArrayList<Depot.Reply>();
+
+    for (int call = 0; call < 20 && !replies.contains(saved); call++) {
+      replies.clear();
+      fleet.member("d001-a").call(node -> node.closeAhead(REOPENING, streams, replies::add));
+      fleet.world.runUntil(() -> !replies.isEmpty(), 10_000);
+    }
+
+    assertThat(replies).containsExactly(saved);
   }
 
   @Test

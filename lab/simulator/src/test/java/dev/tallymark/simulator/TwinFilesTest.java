@@ -137,6 +137,11 @@ class TwinFilesTest {
   void twinsThatAreBothDamagedSayWhatToDo() {
     damageBothTwins();
     assertThat(fleet.tally("t0").node().warning()).get().asString().contains("resume or remove");
+
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).crash());
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).start());
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().health().toString()).contains("resume or remove");
   }
 
   @Test

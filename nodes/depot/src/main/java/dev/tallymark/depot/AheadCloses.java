@@ -135,7 +135,6 @@ final class AheadCloses {
       done.accept(saved);
       return;
     }
-    // An inquiry voids the answers to the last one, which a slow line may still be carrying.
     if (millisLeft % INQUIRY_MILLIS == 0) {
       newestPrograms(version).keySet().forEach(lane -> lanes.apply(lane).inquire());
     }

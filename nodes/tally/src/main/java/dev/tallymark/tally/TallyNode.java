@@ -397,22 +397,24 @@ public final class TallyNode implements Tally {
 
   @Override
   public Health health() {
-    Health readiness = readiness();
-    return readiness instanceof Health.Serving
-            && isolation.trouble(catalog.current()).orElse(null) instanceof String trouble
+    if (readiness() instanceof Health.NotServing(String reason)) {
+      return new Health.NotServing(reason + shardWarning().map(cause -> "; " + cause).orElse(""));
+    }
+    return isolation.trouble(catalog.current()).orElse(null) instanceof String trouble
         ? new Health.NotServing(trouble + ISOLATED)
-        : readiness;
+        : new Health.Serving();
   }
 
   @Override
   public Optional<String> warning() {
+    return shardWarning().or(isolation::warning);
+  }
+
+  private Optional<String> shardWarning() {
     return shards.values().stream().anyMatch(ShardThread::isOutOfRoom)
         ? Optional.of(
             "its disk has no room for more rows, so its programs wait; add room, or remove programs")
-        : shards.values().stream()
-            .flatMap(shard -> shard.awaitedCopy().stream())
-            .findFirst()
-            .or(isolation::warning);
+        : shards.values().stream().flatMap(shard -> shard.awaitedCopy().stream()).findFirst();
   }
 
   private void tellMissedShards() {

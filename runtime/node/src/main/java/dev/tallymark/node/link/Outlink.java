@@ -10,7 +10,9 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ public final class Outlink implements Link {
 
   private record Serving(Outflow flow, Cursor cursor) {}
 
+  private static final long ANSWER_MILLIS = 30_000;
   private static final long FIRST_HELLO_MILLIS = 100;
   private static final long LAST_HELLO_MILLIS = 2_000;
 
@@ -70,7 +73,10 @@ public final class Outlink implements Link {
   private long amendments;
   private long helloMillis = FIRST_HELLO_MILLIS;
   private long helloDue;
-  private long question;
+
+  /** When each recent inquiry was made. A slow line carries several at once. */
+  private final Map<Long, Long> askedAt = new HashMap<>();
+
   private byte[] saved = new byte[0];
 
   public Outlink(Host host, String receiver, Route route, Sender sender) {
@@ -92,8 +98,7 @@ public final class Outlink implements Link {
       case Reply.Busy(var flow) when serving != null && serving.flow.name().equals(flow) ->
           serving.flow.heardBusy(now());
       case Reply.Busy _ -> {}
-      case Reply.Durable durable ->
-          saved = durable.question() == question ? durable.saved() : saved;
+      case Reply.Durable durable -> saved = isRecent(durable.question()) ? durable.saved() : saved;
       case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->
           serving.flow.receive(ack, now());
       case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
@@ -121,11 +126,17 @@ public final class Outlink implements Link {
   /** Asks the receiver what it has saved, and forgets its last answer. */
   public void inquire() {
     saved = new byte[0];
-    question = host.random().nextLong();
+    askedAt.keySet().removeIf(earlier -> !isRecent(earlier));
+    long question = host.random().nextLong();
+    askedAt.put(question, now());
     say(new Forward.Inquiry(question));
   }
 
-  /** The answer to the last inquiry. Empty until it comes. */
+  private boolean isRecent(long question) {
+    return askedAt.get(question) instanceof Long asked && now() - asked <= ANSWER_MILLIS;
+  }
+
+  /** The last answer that has come since the last inquiry. Empty if none has. */
   public byte[] saved() {
     return saved;
   }
