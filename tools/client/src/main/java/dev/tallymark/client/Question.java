@@ -45,13 +45,31 @@ public record Question(
     /** Comes about once a second. */
     default void progress(JsonNode progress) {}
 
-    /** Comes last, if the answers are complete only without the facts of these lost depots. */
-    default void writtenOff(List<String> depots) {}
+    /**
+     * Comes after {@link #started}, if facts have expired, so that the {@code start} or {@code
+     * since} is later than was asked for. By default that is logged.
+     */
+    default void narrowed(JsonNode question) {
+      warn(
+          "facts have expired, so these are not all the answers: the question's `start` is %s, and its `since` is %s"
+              .formatted(question.get("start"), question.get("since")));
+    }
+
+    /**
+     * Comes last, if the answers are complete only without the facts of these lost depots. By
+     * default that is logged.
+     */
+    default void writtenOff(List<String> depots) {
+      warn("the answers leave out what was lost at " + String.join(", ", depots));
+    }
 
     /** Comes after the last answer, if there are any caveats. By default they are logged. */
     default void caveats(Caveats caveats) {
-      System.Logger log = System.getLogger(Question.class.getName());
-      caveats.sentences().forEach(text -> log.log(System.Logger.Level.WARNING, text));
+      caveats.sentences().forEach(Listener::warn);
+    }
+
+    private static void warn(String text) {
+      System.getLogger(Question.class.getName()).log(System.Logger.Level.WARNING, text);
     }
   }
 
@@ -158,6 +176,7 @@ public record Question(
     private void begin(JsonNode json) throws IOException {
       OptionalLong start = json.path("start").longValueOpt();
       OptionalLong since = json.path("since").longValueOpt();
+      boolean isNarrowed = isLater(start, question.start) || isLater(since, question.since);
       if (!started) {
         started = true;
         question =
@@ -169,7 +188,10 @@ public record Question(
                 question.schemaOf,
                 question.about);
         listener.started(json);
-      } else if (isLater(start, question.start) || isLater(since, question.since)) {
+        if (isNarrowed) {
+          listener.narrowed(json);
+        }
+      } else if (isNarrowed) {
         // A question with neither is narrowed to the facts that are left, and not refused.
         throw new IOException(
             "the question broke off, and facts that it covered have expired since");

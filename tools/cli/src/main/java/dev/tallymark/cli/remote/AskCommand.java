@@ -83,14 +83,6 @@ public final class AskCommand extends RemoteCommand {
     return listener.narrowed || listener.lacksSites ? Exit.IN_PART : Exit.DONE;
   }
 
-  /** Whether a question's first line covers less than was asked for, because facts have expired. */
-  static boolean isNarrowed(JsonNode question, OptionalLong start, OptionalLong since) {
-    return question.path("start").longValueOpt().orElse(Long.MIN_VALUE)
-            > start.orElse(Long.MIN_VALUE)
-        || question.path("since").longValueOpt().orElse(Long.MIN_VALUE)
-            > since.orElse(Long.MIN_VALUE);
-  }
-
   private static OptionalLong optional(@Nullable Long time) {
     return time == null ? OptionalLong.empty() : OptionalLong.of(time);
   }
@@ -111,7 +103,6 @@ public final class AskCommand extends RemoteCommand {
               out(),
               csv ? AnswerPrinter.Format.CSV : plain,
               AnswerPrinter.chosen(question.path("outputs"), relation));
-      narrowed = isNarrowed(question, optional(start), optional(since));
       covered =
           time(question, "start", " after ")
               + time(question, "since", " on the facts since ")
@@ -129,6 +120,11 @@ public final class AskCommand extends RemoteCommand {
     @Override
     public void caveats(Caveats caveats) {
       warnOf(caveats);
+    }
+
+    @Override
+    public void narrowed(JsonNode question) {
+      narrowed = true;
     }
 
     @Override

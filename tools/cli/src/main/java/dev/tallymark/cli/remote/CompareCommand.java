@@ -66,9 +66,7 @@ final class CompareCommand extends RemoteCommand {
     ObjectNode reply = Json.object().put("through", before.through.getAsLong()).put("same", same);
     removed.forEach(reply.putArray("removed")::add);
     added.forEach(reply.putArray("added")::add);
-    boolean narrowed =
-        AskCommand.isNarrowed(before.covered, after, since)
-            || AskCommand.isNarrowed(now.covered, after, since);
+    boolean narrowed = before.narrowed || now.narrowed;
     if (narrowed) {
       note(
           "Facts have expired, so not all was compared, and a difference may be due to that alone. Give a later --start.");
@@ -95,12 +93,17 @@ final class CompareCommand extends RemoteCommand {
   private final class Collected implements Question.Listener {
     final SortedSet<String> rows = new TreeSet<>();
     OptionalLong through = OptionalLong.empty();
-    JsonNode covered = Json.object();
+    boolean narrowed;
     List<String> lost = List.of();
 
     @Override
     public void caveats(Caveats caveats) {
       warnOf(caveats);
+    }
+
+    @Override
+    public void narrowed(JsonNode question) {
+      narrowed = true;
     }
 
     @Override
@@ -110,7 +113,6 @@ final class CompareCommand extends RemoteCommand {
 
     @Override
     public void started(JsonNode question) {
-      covered = question;
       through = question.path("through").longValueOpt();
     }
 
