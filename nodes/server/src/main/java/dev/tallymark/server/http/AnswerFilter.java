@@ -23,6 +23,9 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
   private static final int MAX_CONDITIONS = 32;
   private static final Pattern CONDITION = Pattern.compile("(?s)([^=!<>]+)(<=|>=|!=|=|<|>)(.*)");
 
+  /** The rest of an operator such as == or a space after it, or the quotes around a string. */
+  private static final Pattern NOT_ONLY_A_VALUE = Pattern.compile("(?s)[=<> ].*|[\"'“‘].*[\"'”’]");
+
   /** One column compared with a constant. */
   record Condition(int column, String operator, Term constant) {
     boolean holds(List<Object> row) {
@@ -114,6 +117,14 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
     }
     int position = RowValues.column(relation, parts.group(1));
     Column column = relation.columns().get(position);
+    // These two take any symbol, so that together they find one that does look like that.
+    if (column.type() == Type.SYMBOL
+        && !List.of("<=", ">=").contains(parts.group(2))
+        && NOT_ONLY_A_VALUE.matcher(parts.group(3)).matches()) {
+      throw new Problem(
+          400,
+          "`where` takes one of = != < <= > >=, and then the value with no quotes or space, as in `depot=d007`. To find a value that has them, or begins with one of those signs, give it once after >= and once after <=.");
+    }
     return new Condition(
         position, parts.group(2), RowValues.parse(column, json(column.type(), parts.group(3))));
   }

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
@@ -17,6 +18,44 @@ class AnswerFilterTest {
           List.of(new Column("grams", Type.FLOAT, Column.Role.PLAIN)),
           new Relation.Derived(),
           Span.NOWHERE);
+  private static final Relation ROUTES =
+      new Relation(
+          "routes",
+          List.of(new Column("route", Type.SYMBOL, Column.Role.PLAIN)),
+          new Relation.Derived(),
+          Span.NOWHERE);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "==Bern",
+        "!==Bern",
+        "<>Bern",
+        "=>Bern",
+        "=<Bern",
+        "=\"Bern\"",
+        "!='Bern'",
+        "=“Bern”",
+        "= Bern"
+      })
+  void anotherLanguagesOperatorOrQuotesAreNoPartOfASymbol(String rest) {
+    assertThatThrownBy(() -> AnswerFilter.condition(ROUTES, "route" + rest))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining("no quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Bad Ems", "'s-Hertogenbosch", "a=b", "QQ==", "A->B", "12\""})
+  void aSymbolMayHaveSuchSignsElsewhere(String route) {
+    assertThat(AnswerFilter.condition(ROUTES, "route=" + route).holds(List.of(route))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=Bern", "\"Bern\"", " Bern", "<none>"})
+  void twoBoundsFindAnySymbol(String route) {
+    assertThat(AnswerFilter.condition(ROUTES, "route>=" + route).holds(List.of(route))).isTrue();
+    assertThat(AnswerFilter.condition(ROUTES, "route<=" + route).holds(List.of(route))).isTrue();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"2.3e18", "2.3e+18", "2.3E 18"})
