@@ -14,9 +14,6 @@ final class Header {
   /** For each cell, a column's position, {@code IGNORED}, or {@code UNKNOWN} if it has no name. */
   private final int[] positions;
 
-  /** That of the first row, which may end in a delimiter that the header lacks, or the reverse. */
-  private int rowWidth;
-
   Header(String[] names, long line, Fields fields, ValueParser values) throws IOException {
     this.names = names;
     this.fields = fields;
@@ -60,7 +57,7 @@ final class Header {
     return fields.names(at -> !named.get(at) && !fields.get(at).hasDefault());
   }
 
-  /** The fewest cells that a row can have. */
+  /** The cells of a row, up to the last that has a name. */
   int width() {
     return positions.length;
   }
@@ -79,14 +76,18 @@ final class Header {
     if (Arrays.equals(cells, names)) {
       throw new BadInput(line, "repeats the header");
     }
-    rowWidth = rowWidth == 0 ? cells.length : rowWidth;
-    if (cells.length < positions.length
-        || (cells.length != names.length && cells.length != rowWidth)
-        || Cells.filledWidth(cells) > names.length) {
-      throw new BadInput(
-          line,
-          "has %d field%s, and the header has %d"
-              .formatted(cells.length, cells.length == 1 ? "" : "s", names.length));
+    // An empty cell too many may be the last column's, pushed on by a delimiter inside a value.
+    if (cells.length != names.length) {
+      var refusal =
+          new BadInput(
+              line,
+              "has %d field%s, and the header has %d"
+                  .formatted(cells.length, cells.length == 1 ? "" : "s", names.length));
+      String[] longer = cells.length > names.length ? cells : names;
+      throw longer[longer.length - 1].isEmpty()
+          ? refusal.withAdvice(
+              "Quote a value that holds the delimiter, and see that the header ends in a delimiter if, and only if, all rows do")
+          : refusal;
     }
     @Nullable Object[] row = new Object[fields.size()];
     for (int i = 0; i < cells.length; i++) {

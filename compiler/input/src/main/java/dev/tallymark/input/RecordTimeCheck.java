@@ -1,5 +1,7 @@
 package dev.tallymark.input;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -17,8 +19,8 @@ public final class RecordTimeCheck {
   }
 
   /** {@code clock} is the position of the stream's clock column. */
-  public void require(Row row, Fields fields, int clock) throws BadInput {
-    require(check -> check.see(row, fields, clock));
+  public void require(Row row, Fields fields, int clock, Optional<TimeUnit> unit) throws BadInput {
+    require(unit, check -> check.see(row, fields, clock));
     if (row.value(clock) instanceof Long time) {
       note(time);
     }
@@ -27,7 +29,9 @@ public final class RecordTimeCheck {
   /** The same for a time by itself. */
   public boolean passes(long time) {
     try {
-      require(check -> check.see(time, new Field("", Field.Type.TIME, false), 1, true));
+      require(
+          Optional.empty(),
+          check -> check.see(time, new Field("", Field.Type.TIME, false), 1, true));
     } catch (BadInput _) {
       return false;
     }
@@ -35,8 +39,8 @@ public final class RecordTimeCheck {
     return true;
   }
 
-  private void require(Consumer<TimeUnitCheck> show) throws BadInput {
-    var check = TimeUnitCheck.ofStream(wallClock);
+  private void require(Optional<TimeUnit> unit, Consumer<TimeUnitCheck> show) throws BadInput {
+    var check = TimeUnitCheck.ofStream(wallClock, unit);
     if (reached > 0) {
       check.vouchBy(reached);
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -13,8 +14,8 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Finds times that were read as milliseconds, but were probably written in another unit: as
- * milliseconds they are in 1970 or far ahead, and in that unit they are a date of our own time.
+ * Finds times that were read in one unit, but were probably written in another, or as dates: as
+ * they were read they are in 1970 or far ahead, and in that other way they are of our own time.
  *
  * <p>A manual clock may truly stand in 1970. So such a time passes if the other clocks of its file
  * lead up to it. See journal/a-time-in-another-unit-is-refused.md.
@@ -44,13 +45,18 @@ public final class TimeUnitCheck {
   private static final long LAST_DAY = LocalDate.of(2049, 12, 31).toEpochDay();
   private static final long SPREADSHEET_DAY_ZERO = LocalDate.of(1899, 12, 30).toEpochDay();
   private static final String SPELL_IT = "Write it as in 2027-01-04T09:30:00Z";
+  private static final Reading SPREADSHEET =
+      new Reading("a spreadsheet's date", SPELL_IT, n -> n + SPREADSHEET_DAY_ZERO);
+  private static final Reading DIGITS =
+      new Reading("a date without its hyphens", SPELL_IT, TimeUnitCheck::dayOfDigits);
+  private static final List<Reading> DATES = List.of(SPREADSHEET, DIGITS);
   private static final List<Reading> READINGS =
       List.of(
           new Reading("seconds", "Give --time-unit s", n -> n / DAY_SECONDS),
           new Reading("microseconds", "Give --time-unit us", n -> n / 1_000_000 / DAY_SECONDS),
           new Reading("nanoseconds", "Give --time-unit ns", n -> n / 1_000_000_000 / DAY_SECONDS),
-          new Reading("a spreadsheet's date", SPELL_IT, n -> n + SPREADSHEET_DAY_ZERO),
-          new Reading("a date without its hyphens", SPELL_IT, TimeUnitCheck::dayOfDigits));
+          SPREADSHEET,
+          DIGITS);
 
   private static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
@@ -79,13 +85,26 @@ public final class TimeUnitCheck {
   /** The units in which the round times are dates. Dates would all have the same one. */
   private final Set<Reading> readingsOfRound = new HashSet<>();
 
+  private final TimeUnit unit;
+  private final List<Reading> readings;
   private final Function<Reading, String> advice;
   private final LongPredicate vouches;
   private final boolean excusesSmall;
 
-  /** For the rows of streams. In real time, a clock in 1970 is broken and vouches for nothing. */
-  public static TimeUnitCheck ofStream(boolean realTime) {
+  /**
+   * For the rows of streams. In real time, a clock in 1970 is broken and vouches for nothing.
+   *
+   * @param given milliseconds are then taken as they are. For the other units, {@link
+   *     #requireNoOtherUnit} has refused all that needs no other row to judge it.
+   */
+  public static TimeUnitCheck ofStream(boolean realTime, Optional<TimeUnit> given) {
+    if (given.isPresent()) {
+      List<Reading> open = given.get() == TimeUnit.SECONDS ? DATES : List.of();
+      return new TimeUnitCheck(given.get(), open, Reading::advice, _ -> !realTime, true);
+    }
     return new TimeUnitCheck(
+        TimeUnit.MILLISECONDS,
+        READINGS,
         reading -> reading.advice + ", or give --time-unit ms if it is right",
         _ -> !realTime,
         true);
@@ -97,13 +116,21 @@ public final class TimeUnitCheck {
    */
   static TimeUnitCheck ofTableColumn() {
     return new TimeUnitCheck(
+        TimeUnit.MILLISECONDS,
+        READINGS,
         _ -> SPELL_IT + ", or put `ms` after it if it is right",
         time -> excuseFor(time) == Excuse.ROUND,
         false);
   }
 
   private TimeUnitCheck(
-      Function<Reading, String> advice, LongPredicate vouches, boolean excusesSmall) {
+      TimeUnit unit,
+      List<Reading> readings,
+      Function<Reading, String> advice,
+      LongPredicate vouches,
+      boolean excusesSmall) {
+    this.unit = unit;
+    this.readings = readings;
     this.advice = advice;
     this.vouches = vouches;
     this.excusesSmall = excusesSmall;
@@ -114,16 +141,29 @@ public final class TimeUnitCheck {
       throws BadInput {
     for (TimeUnit unit : UNITS) {
       if (unit != given && isOfOurTime(unit.toDays(count))) {
-        throw new BadInput(
-            line,
-            "has a time in `%s` that looks like %s, and not like %s. %s, or use one unit in all files and columns"
-                .formatted(
-                    field.name(),
-                    unit.name().toLowerCase(Locale.ROOT),
-                    given.name().toLowerCase(Locale.ROOT),
-                    SPELL_IT));
+        throw looksLike(nameOf(unit), given, field, line)
+            .withAdvice(SPELL_IT + ", or use one unit in all files and columns");
       }
     }
+    // A row keeps the digits of seconds, so those are judged later, with the other rows.
+    if (given != TimeUnit.SECONDS && !isOfOurTime(given.toDays(count))) {
+      for (Reading date : DATES) {
+        if (isOfOurTime(date.day.applyAsLong(count))) {
+          throw looksLike(date.name, given, field, line).withAdvice(date.advice);
+        }
+      }
+    }
+  }
+
+  private static BadInput looksLike(String other, TimeUnit read, Field field, long line) {
+    return new BadInput(
+        line,
+        "has a time in `%s` that looks like %s, and not like %s"
+            .formatted(field.name(), other, nameOf(read)));
+  }
+
+  private static String nameOf(TimeUnit unit) {
+    return unit.name().toLowerCase(Locale.ROOT);
   }
 
   /** {@code clock} is the position of the stream's clock column. */
@@ -183,17 +223,15 @@ public final class TimeUnitCheck {
   }
 
   private boolean noteDoubt(long time, Field field, long line) {
-    for (Reading reading : READINGS) {
-      long day = reading.day.applyAsLong(time);
+    for (Reading reading : readings) {
+      long day = reading.day.applyAsLong(unit.convert(time, TimeUnit.MILLISECONDS));
       if (!isOfOurTime(day)) {
         continue;
       }
       Excuse excuse = excuseFor(time);
       if (!firstDoubts.containsKey(excuse)) {
-        String reason =
-            "has a time in `%s` that looks like %s, and not like milliseconds. %s"
-                .formatted(field.name(), reading.name, advice.apply(reading));
-        firstDoubts.put(excuse, new BadInput(line, reason));
+        firstDoubts.put(
+            excuse, looksLike(reading.name, unit, field, line).withAdvice(advice.apply(reading)));
       }
       if (excuse == Excuse.ROUND) {
         readingsOfRound.add(reading);

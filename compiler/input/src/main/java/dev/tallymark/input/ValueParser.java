@@ -50,6 +50,10 @@ record ValueParser(
           """,
           Pattern.COMMENTS);
 
+  /** What a failed formula leaves, in a spreadsheet's own language, or too narrow a column. */
+  private static final Pattern SPREADSHEET_ERROR =
+      Pattern.compile("#(?:N/[ABD]|NV|[\\p{Lu}¡¿][\\p{Lu}/0]{2,20}[!?]|#{3,}+)");
+
   private static final Pattern IP_ADDRESS =
       Pattern.compile("(?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.|$)){4}");
 
@@ -80,6 +84,12 @@ record ValueParser(
       throw new BadInput(
           line,
           "has digits in `%s` that a spreadsheet seems to have rounded or respelled, as in 9.4E+21 or 94001100.0. Export that column as plain text. If the value is meant, give the file as JSON"
+              .formatted(field.name()));
+    }
+    if (cell.startsWith("#") && SPREADSHEET_ERROR.matcher(cell).matches()) {
+      throw new BadInput(
+          line,
+          "has a spreadsheet's error in `%s`, such as #N/A or ####. Mend the cell. If the value is meant, give the file as JSON"
               .formatted(field.name()));
     }
     return ofText(cell, field, line);

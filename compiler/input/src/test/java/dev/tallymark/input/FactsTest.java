@@ -38,13 +38,38 @@ class FactsTest {
         "depot\tat\twho\n\t\t\nd0\t1000.0\tKim Ö",
         "sep=|\n\"depot\"|\"at\"|\"who\"\n\"d0\"|\"1e3\"|\"Kim Ö\"\n",
         "depot,at,who,\nd0,1970-01-01 01:00:01+01,Kim Ö,\n",
-        "depot,at,who\nd0,1000,Kim Ö,\n",
         "depot,Remark,at,who\nd0,x,1000,Kim Ö\n",
         "\uFEFF{\"Depot\": \"d0\", \"at\": 1000, \"who\": \"Kim Ö\", \"remark\": [{}]}\r\n\n",
         "[\n {\"depot\": \"d0\",\n  \"at\": \"1970-01-01 00:00:01Z\", \"who\": \"Kim Ö\"}\n]"
       })
   void aFileAsPeopleSaveItGivesTheSameFact(String text) throws IOException {
     assertThat(read(text)).containsExactly(FACT);
+  }
+
+  @Test
+  void noRowIsShiftedByADelimiterTooManyOrTooFew() {
+    refuses("at,depot,who\n1,Leeds, secret,\n2,York,\n", 2, "has 4 fields");
+    refuses("at,depot,who\n1,Leeds, secret,\n", 2, "has 4 fields");
+    refuses("at,depot,who,\n1,York,\n2,Leeds, secret,\n", 2, "has 3 fields");
+    refuses("at,depot,who,\n1,York,Kim,\n2,secret,\n", 3, "has 3 fields");
+    refuses("at,depot,who\n1,York,Kim,\n2,secret,\n", 2, "ends in a delimiter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/A", "#NV", "#REF!", "#DIV/0!", "#NAME?", "#¡VALOR!", "#####"})
+  void aSpreadsheetsErrorIsRefusedUnlessItComesAsJson(String error) throws IOException {
+    refuses("depot,at,who\nd0,1," + error, 2, "a spreadsheet's error");
+    String json = "{\"depot\":\"d0\",\"at\":1,\"who\":\"" + error + "\"}";
+    assertThat(read(json)).containsExactly(json);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20270112", "20260104093000", "46399", "46023.39583"})
+  void aDateIsNoCountOfASmallUnit(String date) {
+    for (TimeUnit unit : List.of(TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS)) {
+      assertThatThrownBy(() -> read(("depot,at\nd0," + date).getBytes(UTF_8), unit))
+          .hasMessageContainingAll("line 2", "date");
+    }
   }
 
   @Test
@@ -122,6 +147,9 @@ class FactsTest {
         "192.168.100.200",
         "612 345 678",
         "8471.00",
+        "#1042",
+        "#NG7",
+        "#",
         ""
       })
   void aBarcodeKeepsEveryCharacter(String code) throws IOException {

@@ -3,6 +3,7 @@ package dev.tallymark.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +55,7 @@ class TimeUnitCheckTest {
 
   private static String verdict(long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
-    var check = TimeUnitCheck.ofStream(false);
+    var check = TimeUnitCheck.ofStream(false, Optional.empty());
     for (int i = 0; i < times.length; i++) {
       check.see(new Row(i + 1, new Object[] {times[i]}), fields, 0);
     }

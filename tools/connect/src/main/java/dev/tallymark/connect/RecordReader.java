@@ -102,9 +102,7 @@ final class RecordReader {
       if (row.value(owner) instanceof String name && !name.equals(depotName)) {
         return new Bad("It is another depot's fact, and this is " + depotName + ".");
       }
-      if (unit.isEmpty()) {
-        times.require(row, fields, clock);
-      }
+      times.require(row, fields, clock, unit);
       if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
         return new Bad("Its clock is more than 2^53 ms from 1970.");
       }

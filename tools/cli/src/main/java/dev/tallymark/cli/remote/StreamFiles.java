@@ -72,7 +72,7 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
-    units = TimeUnitCheck.ofStream(realTime);
+    units = TimeUnitCheck.ofStream(realTime, options.timeUnit);
   }
 
   /** Unlike a pipe. */
@@ -121,9 +121,7 @@ final class StreamFiles {
     if (!depots.contains(depotOf(row))) {
       throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
     }
-    if (options.timeUnit.isEmpty()) {
-      units.see(row, fields, clock);
-    }
+    units.see(row, fields, clock);
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
       units.require(); // nanoseconds are the likely cause
       throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");

@@ -228,6 +228,23 @@ class IngestTest {
   }
 
   @Test
+  void aDateIsNotTakenForSeconds() throws Exception {
+    for (String date : new String[] {"20270112", "20260104093000", "46399", "46023.39583"}) {
+      Path file = write("a.csv", "depot,at\nd0,1799055000\nd0," + date);
+      assertThat(ingest(this::depot, "scan", file, "--time-unit", "s").exits(1))
+          .contains("a.csv:3:", "date", "not like seconds");
+    }
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aManualClockInSecondsMayPassThroughSuchNumbers() throws Exception {
+    Path file = write("a.csv", "depot,at\nd0,10\nd0,30000\nd0,46399\n");
+    ingest(this::depot, "scan", file, "--time-unit", "s").exits(0);
+    assertThat(stored).hasSize(3);
+  }
+
+  @Test
   void noStrayClockVouchesForSecondsInRealTime() throws Exception {
     Path file = write("archive/scan/a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n");
     FakeNodes.Script wall =
