@@ -22,17 +22,16 @@ final class Outlet {
   }
 
   /**
-   * Sends a record with its own key, value, headers and timestamp. {@code more} are further
-   * headers, as names and values in turn. Kafka refuses a timestamp in the future.
+   * Sends a record with its own key, value and headers. {@code more} are further headers, as names
+   * and values in turn. Its timestamp becomes a header, since Kafka deletes records by their
+   * timestamps.
    */
   void sendCopy(ConsumerRecord<byte[], byte[]> original, String... more) {
-    long now = System.currentTimeMillis();
-    long timestamp = original.timestamp() < 0 ? now : Math.min(original.timestamp(), now);
-    send(
-        failed -> failure = failed,
+    var copy =
         new ProducerRecord<>(
-            topic, null, timestamp, original.key(), original.value(), original.headers()),
-        more);
+            topic, null, null, original.key(), original.value(), original.headers());
+    copy.headers().add("tallymark-timestamp", Long.toString(original.timestamp()).getBytes(UTF_8));
+    send(failed -> failure = failed, copy, more);
   }
 
   /** {@code tooLarge} runs on any thread, before the next {@link #flush} returns. */

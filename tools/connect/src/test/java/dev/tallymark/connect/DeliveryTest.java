@@ -93,16 +93,19 @@ class DeliveryTest {
   }
 
   @Test
-  void aRejectedRecordKeepsItsKeyValueHeadersAndTimestamp() throws Exception {
+  void aRejectedRecordIsWholeButAgesFromNow() throws Exception {
     add("bad").headers().add("trace-id", new byte[] {7});
     deliver(true, List.of());
     var copy = rejects.history().getFirst();
     assertThat(copy.key()).asString(UTF_8).isEqualTo("key");
     assertThat(copy.value()).asString(UTF_8).isEqualTo("bad");
-    assertThat(copy.timestamp()).isEqualTo(123);
+    assertThat(copy.timestamp()).as("left to the producer, which gives the time of day").isNull();
+    assertThat(copy.headers().lastHeader("tallymark-timestamp").value())
+        .asString(UTF_8)
+        .isEqualTo("123");
     assertThat(copy.headers())
         .map(Header::key)
-        .containsExactly("trace-id", "tallymark-origin", "tallymark-reason");
+        .containsExactly("trace-id", "tallymark-timestamp", "tallymark-origin", "tallymark-reason");
   }
 
   @Test
