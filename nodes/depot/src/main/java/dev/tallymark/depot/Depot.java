@@ -85,6 +85,10 @@ public interface Depot {
   /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
   void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
 
+  /** The same for a caller who may not read private values, and whose guesses are bounded. */
+  void appendFromScanner(
+      String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+
   /** An append whose body is being read. While it progresses, closes by the clock wait for it. */
   interface Upload {
     default void progressed() {}

@@ -99,6 +99,14 @@ public final class DepotNode implements Depot {
     submitAppend(new Request.Append(stream, batch, keepLate), stream, batch, done);
   }
 
+  @Override
+  public void appendFromScanner(
+      String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    FactBatch batch = FactBatch.of(rows);
+    submitAppend(
+        new Request.Append(stream, batch, keepLate, Optional.of(scanner)), stream, batch, done);
+  }
+
   private void submitAppend(Request request, int stream, FactBatch batch, Consumer<Reply> done) {
     if (!exists(stream)) {
       done.accept(new Refused("there is no stream number " + stream));

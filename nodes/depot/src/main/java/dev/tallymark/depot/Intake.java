@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -45,21 +46,33 @@ final class Intake {
     long forgotten = log.base().forgotten(stream);
     FactBatch rows = FactBatch.of(streams.stored(stream, call.rows()));
     FactKeys keys = log.index().keys(stream, rows);
+    BitSet held = log.index().held(keys);
+    BitSet unanswered =
+        unanswered(
+            call,
+            rows,
+            held,
+            () -> {
+              BitSet telling = keys.after(latest);
+              telling.or(keys.through(Math.max(closed, forgotten)));
+              return telling;
+            });
+    var admitted = (BitSet) held.clone();
+    admitted.andNot(unanswered);
     BitSet expired = forgotten == Time.NEVER ? new BitSet() : keys.through(forgotten);
     for (int line : call.keepLate() ? numbers(expired) : List.<Integer>of()) {
-      expired.set(line, !log.index().keptLate(stream, rows.get(line)));
+      expired.set(line, unanswered.get(line) || !log.index().keptLate(stream, rows.get(line)));
     }
     if (!expired.isEmpty()) {
       return new Decision(List.of(), new Depot.Expired(numbers(expired), forgotten));
     }
-    BitSet held = log.index().held(keys);
     BitSet farAhead = keys.after(latest);
-    farAhead.andNot(held);
+    farAhead.andNot(admitted);
     if (!farAhead.isEmpty()) {
       return new Decision(List.of(), new Depot.FarAhead(numbers(farAhead), latest));
     }
     BitSet late = keys.through(closed);
-    late.andNot(held);
+    late.andNot(admitted);
     var fresh = new BitSet();
     fresh.set(0, rows.size());
     fresh.andNot(held);
@@ -68,14 +81,18 @@ final class Intake {
     List<Integer> lateLines = numbers(late);
     var freshLate = new ArrayList<byte[]>();
     for (int line : call.keepLate() ? lateLines : List.<Integer>of()) {
-      if (!keys.repeats().get(line) && !log.index().keptLate(stream, rows.get(line))) {
+      if (!held.get(line)
+          && !keys.repeats().get(line)
+          && !log.index().keptLate(stream, rows.get(line))) {
         freshLate.add(rows.get(line));
       }
     }
 
     int companion = Streams.companionOf(stream);
     long floor = Math.max(closed, Mark.of(log.marks(), companion).through());
-    boolean canKeep = call.keepLate() && (freshLate.isEmpty() || floor != Time.FOR_EVER);
+    boolean canKeep =
+        call.keepLate()
+            && ((freshLate.isEmpty() && unanswered.isEmpty()) || floor != Time.FOR_EVER);
     if (!lateLines.isEmpty() && !canKeep) {
       return new Decision(List.of(), new Depot.Late(lateLines));
     }
@@ -89,15 +106,31 @@ final class Intake {
       add(companion, FactBatch.of(freshLate), entries);
     }
     List<Integer> tooLate =
-        lateLines.stream().filter(line -> isTooLate(stream, rows.get(line), recorded)).toList();
+        lateLines.stream()
+            .filter(line -> isTooLate(stream, rows.get(line), recorded, unanswered.get(line)))
+            .toList();
     return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines, tooLate));
   }
 
+  /**
+   * The lines that get the reply of a new fact, since their scanner has guessed too often.
+   *
+   * @param telling those whose reply would show whether the depot has them
+   */
+  private BitSet unanswered(
+      Request.Append call, FactBatch rows, BitSet held, Supplier<BitSet> telling) {
+    IntPredicate isKnown =
+        line -> held.get(line) || log.index().keptLate(call.stream(), rows.get(line));
+    return call.scanner()
+        .map(name -> log.index().guesses().make(name, call.stream(), rows, telling.get(), isKnown))
+        .orElseGet(BitSet::new);
+  }
+
   /** A retry is judged by the stamp that its fact got at first. */
-  private boolean isTooLate(int stream, byte[] row, long nextStamp) {
+  private boolean isTooLate(int stream, byte[] row, long nextStamp, boolean asIfNew) {
     OptionalLong lateness = streams.lateness(stream);
     return lateness.isPresent()
-        && log.index().recorded(stream, row).orElse(nextStamp)
+        && (asIfNew ? nextStamp : log.index().recorded(stream, row).orElse(nextStamp))
             > streams.clock(stream, row) + lateness.getAsLong();
   }
 

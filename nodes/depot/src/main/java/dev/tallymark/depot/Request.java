@@ -12,7 +12,13 @@ import java.util.Optional;
 sealed interface Request {
   sealed interface AppendOrClose extends Request {}
 
-  record Append(int stream, List<byte[]> rows, boolean keepLate) implements AppendOrClose {}
+  /** {@code scanner} names a caller who may not read the depot's private values. */
+  record Append(int stream, List<byte[]> rows, boolean keepLate, Optional<String> scanner)
+      implements AppendOrClose {
+    Append(int stream, List<byte[]> rows, boolean keepLate) {
+      this(stream, rows, keepLate, Optional.empty());
+    }
+  }
 
   record Close(long through, List<Integer> streams) implements AppendOrClose {}
 
@@ -57,9 +63,10 @@ sealed interface Request {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Append(int stream, List<byte[]> rows, boolean keepLate) -> {
+      case Append(int stream, List<byte[]> rows, boolean keepLate, Optional<String> scanner) -> {
         FactBatch.of(rows).write(out.octet(0).natural(stream));
-        out.flag(keepLate);
+        out.flag(keepLate).flag(scanner.isPresent());
+        scanner.ifPresent(out::text);
       }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
@@ -112,7 +119,12 @@ sealed interface Request {
 
   private static AppendOrClose appendOrClose(int kind, In in) {
     return switch (kind) {
-      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
+      case 0 ->
+          new Append(
+              in.index(),
+              FactBatch.read(in),
+              in.flag(),
+              in.flag() ? Optional.of(in.text()) : Optional.empty());
       case 1 -> new Close(in.signed(), in.list(In::index));
       default -> throw new In.Malformed("not a request");
     };

@@ -42,6 +42,7 @@ public final class FactIndex {
   private final Log log;
   private final IndexLimits limits;
   private final KeptLateFacts keptLate;
+  private final ScannerGuesses guesses;
   private PageTree[] trees = {};
 
   // For each stream, how many facts it has ever had, and a time that none of them is after. These
@@ -65,6 +66,7 @@ public final class FactIndex {
     this.log = log;
     this.limits = limits;
     keptLate = new KeptLateFacts(disk, streams, log::name);
+    guesses = new ScannerGuesses(disk, streams, log::name);
     makeRoomFor(streams.count());
   }
 
@@ -151,6 +153,10 @@ public final class FactIndex {
   public BitSet held(FactKeys keys) {
     catchUp();
     return find(keys, log.start());
+  }
+
+  public ScannerGuesses guesses() {
+    return guesses;
   }
 
   public boolean keptLate(int stream, byte[] row) {
@@ -256,6 +262,7 @@ public final class FactIndex {
       if (!Streams.isCompanion(stream) && totals[Streams.companionOf(stream)] > 0) {
         keptLate.dropThrough(stream, time, through.get(Streams.companionOf(stream)), batch);
       }
+      guesses.dropThrough(stream, time, batch);
     }
     checkpointInto(batch); // a restart cannot go on from an entry that has expired
   }

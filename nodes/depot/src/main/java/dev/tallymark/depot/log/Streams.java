@@ -98,6 +98,23 @@ public final class Streams {
     return stored.build();
   }
 
+  boolean hasPrivateColumn(int stream) {
+    return known.newest().streams().get(stream).indexOf(Column.Role.PRIVATE) >= 0;
+  }
+
+  byte[] withoutPrivate(int stream, byte[] row) {
+    List<Column> columns = known.newest().streams().get(stream).columns();
+    var out = new Out();
+    for (int column = 0, at = 0; at < row.length; column++) {
+      int next = Values.next(row, at);
+      if (columns.get(column).role() != Column.Role.PRIVATE) {
+        out.raw(row, at, next - at);
+      }
+      at = next;
+    }
+    return out.toBytes();
+  }
+
   /** The companion's row for a late fact. Added columns come after the time of recording. */
   public byte[] stamped(int companion, byte[] row, long recorded) {
     int at = Values.offset(row, clockColumn(companion));

@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
@@ -210,14 +211,20 @@ final class DepotCalls {
       List<byte[]> rows,
       Optional<Boolean> asksToKeepLate,
       Optional<SourceStep> step) {
+    Bearer caller = exchange.bearer();
     boolean keepLate = asksToKeepLate.orElse(isDeclaredLate(stream));
     long start = System.nanoTime();
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
-            (machines, done) ->
-                step.ifPresentOrElse(
-                    it -> machines.role().appendFromSource(it, stream, rows, keepLate, done),
-                    () -> machines.role().append(stream, rows, keepLate, done)),
+            (machines, done) -> {
+              if (step.isPresent()) {
+                machines.role().appendFromSource(step.get(), stream, rows, keepLate, done);
+              } else if (caller.grant() instanceof Grant.Scanner) {
+                machines.role().appendFromScanner(caller.name(), stream, rows, keepLate, done);
+              } else {
+                machines.role().append(stream, rows, keepLate, done);
+              }
+            },
             reply -> {
               traffic.appended(reply, isDeclaredLate(stream), System.nanoTime() - start);
               if (reply instanceof Depot.Late(var late)) {

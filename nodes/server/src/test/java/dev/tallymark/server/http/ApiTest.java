@@ -122,6 +122,12 @@ class ApiTest {
     }
 
     @Override
+    public void appendFromScanner(
+        String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+      append(stream, rows, keepLate, done);
+    }
+
+    @Override
     public void appendFromSource(
         SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
       done.accept(new Overloaded());

@@ -3,7 +3,6 @@ package dev.tallymark.cli.cluster;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.cli.KnownBug;
 import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,22 +118,26 @@ class AbuseIT {
   }
 
   @Test
-  @KnownBug("guesses that were answered")
   void aScannersGuessesAtAPrivateValueAreBounded() throws Exception {
     Node depot = cluster.node("d002-a");
-    Node scanner = depot.as(token("guesser", "\"scanner\", \"depot\": \"d002\""));
+    String guesser = token("guesser", "\"scanner\", \"depot\": \"d002\"");
     var fact = (ObjectNode) Json.MAPPER.readTree(Cluster.scan("P", "d002", 1));
+    String real = fact.put("signer", "64").toString();
+    depot.insist("POST", "/v1/facts/scan", real).is(200);
     depot.insist("POST", "/v1/close", "{\"through\": 1}").is(200);
     String guesses =
         IntStream.range(0, 2_000)
             .mapToObj(pin -> fact.put("signer", "" + pin) + "\n")
             .collect(joining());
 
-    var reply = scanner.insist("POST", "/v1/facts/scan?late=refuse", guesses);
+    for (String member : List.of("d002-a", "d002-b")) {
+      Node scanner = cluster.node(member).as(guesser);
+      var reply = scanner.insist("POST", "/v1/facts/scan?late=refuse", guesses);
 
-    assertThat(reply.json().path("late").size())
-        .as("guesses that were answered")
-        .isLessThanOrEqualTo(1_000);
+      assertThat(reply.json().path("late").size()).as("lines that look wrong").isEqualTo(2_000);
+      scanner.insist("POST", "/v1/facts/scan?late=refuse", real).is(409);
+    }
+    depot.insist("POST", "/v1/facts/scan?late=refuse", real).is(200);
   }
 
   @Test

@@ -1,0 +1,119 @@
+package dev.tallymark.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two depots that differ only in a PIN must give a scanner the same replies. */
+class ScannerGuessesTest {
+  private static final String SCHEMA =
+      ".stream scan(parcel: symbol, pin: symbol private, depot: symbol owner, at: time clock) late 10ms";
+  private static final Depot.Reply ON_TIME = new Depot.Acked(1, List.of(), List.of());
+
+  private static final class Site {
+    final FailingDisk disk = new FailingDisk();
+    Log log = open();
+
+    Site() {
+      log.rename(1);
+    }
+
+    Log open() {
+      return new Log(
+          disk, new Streams(Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow()));
+    }
+
+    void close(long through) {
+      log.append(intake().close(through, List.of(Scans.SCAN)).entries());
+    }
+
+    Depot.Reply send(String scanner, boolean keepLate, List<byte[]> rows) {
+      var call = new Request.Append(Scans.SCAN, rows, keepLate, Optional.of(scanner));
+      Intake.Decision decision = intake().append(call, Time.NEVER, Time.FOR_EVER);
+      if (!decision.entries().isEmpty()) {
+        log.append(decision.entries());
+      }
+      return decision.reply();
+    }
+
+    Intake intake() {
+      return new Intake(log, new SplittableRandom(1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, 1, 99",
+    "false, false, 200, 99",
+    "false, true, 1, 99",
+    "true, true, 7, 99",
+    "true, true, 1, 9223372036854775807"
+  })
+  void theRightGuessLooksLikeAnyOther(boolean wasLate, boolean keepLate, int atOnce, long closed) {
+    var replies = new ArrayList<List<Depot.Reply>>();
+    for (int pin : List.of(64, 150)) {
+      var site = new Site();
+      site.close(wasLate ? 6 : 1);
+      var _ = site.send("gate", true, List.of(scan("P", pin)));
+      site.close(closed);
+      replies.add(new ArrayList<>());
+      for (int from = 0; from < 200; from += atOnce) {
+        replies.getLast().add(site.send("guesser", keepLate, pins(from, from + atOnce)));
+        site.log = site.open();
+      }
+    }
+
+    assertThat(replies.getFirst()).isEqualTo(replies.getLast());
+  }
+
+  @Test
+  void backlogsAndCorrectionsAndOthersGuessesSpoilNoRetry() {
+    var site = new Site();
+    List<byte[]> first = List.of(scan("P", 500));
+    var _ = site.send("gate", false, first);
+    site.close(6);
+    var _ = site.send("guesser", false, pins(0, 200));
+    for (int i = 0; i < 200; i++) {
+      var _ = site.send("gate", false, List.of(scan("Q" + i, i), scan("P", i % 9)));
+    }
+
+    assertThat(site.send("gate", false, first)).isEqualTo(ON_TIME);
+  }
+
+  @Test
+  void factsThatDifferOnlyInPrivateAreEachStoredOnce() {
+    var site = new Site();
+    var _ = site.send("gate", true, pins(0, 100));
+    site.close(6);
+    assertThat(site.send("gate", false, pins(0, 100)))
+        .isEqualTo(new Depot.Acked(100, List.of(), List.of()));
+
+    assertThat(site.send("gate", true, pins(100, 300))).isInstanceOf(Depot.Acked.class);
+    assertThat(site.send("gate", true, pins(0, 300))).isInstanceOf(Depot.Acked.class);
+    site.close(99);
+
+    assertThat(site.log.marks()).extracting(Mark::count).containsExactly(100L, 200L);
+  }
+
+  private static List<byte[]> pins(int from, int to) {
+    return IntStream.range(from, to).mapToObj(pin -> scan("P", pin)).toList();
+  }
+
+  private static byte[] scan(String parcel, int pin) {
+    return Values.encode(List.of(parcel, "" + pin, "d000", 5L));
+  }
+}
