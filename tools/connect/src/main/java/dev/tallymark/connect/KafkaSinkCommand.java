@@ -2,6 +2,7 @@ package dev.tallymark.connect;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.apache.kafka.clients.producer.Producer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +26,8 @@ final class KafkaSinkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    relay.run(new KafkaSink(new Outlet(kafka.producer(), topic)));
+    Producer<byte[], byte[]> producer = kafka.producer();
+    relay.run(() -> new KafkaSink(new Outlet(producer, topic)));
     return 0;
   }
 }

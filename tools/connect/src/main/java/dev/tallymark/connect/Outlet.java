@@ -10,7 +10,7 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
-/** A topic to write to, whose failures cannot go unnoticed. */
+/** A topic to write to, whose failures cannot go unnoticed. After one, every flush fails. */
 final class Outlet {
   private final Producer<byte[], byte[]> producer;
   private final String topic;

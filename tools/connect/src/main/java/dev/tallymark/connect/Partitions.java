@@ -90,7 +90,7 @@ final class Partitions {
       throws IOException {
     var brokers = new BrokerCalls(kafka.network());
     surveyedLogs = new LeaderLogs(brokers);
-    trails = new TrailCheck(brokers);
+    trails = new TrailCheck(brokers, brokers::connectionsMade);
     probedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
     this.progress = progress;
     this.admin = admin;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -38,8 +39,11 @@ final class RelayOptions {
 
   @Mixin private FleetOptions fleet;
 
-  /** Returns only if no program can have more answers. */
-  void run(Sink sink) throws IOException, InterruptedException {
+  /**
+   * Returns only if no program can have more answers. Each try of a program asks for a sink, so
+   * that a failure need not outlast it.
+   */
+  void run(Supplier<Sink> sinks) throws IOException, InterruptedException {
     int count = programs.names().size();
     List<TallyClient> tallies = fleet.talliesInTurn();
     if (count > 1 && !Files.isDirectory(cursor)) {
@@ -48,7 +52,7 @@ final class RelayOptions {
     var wanted = new AnswerQuery(relation, where, 1, Optional.empty());
     int remembered = Math.ceilDiv(REMEMBERED_ANSWERS, count);
     programs.serveEach(
-        name -> new Relay(tallies, name, wanted, fileOf(name)).run(sink, remembered));
+        name -> new Relay(tallies, name, wanted, fileOf(name)).run(sinks.get(), remembered));
   }
 
   private Path fileOf(String program) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
@@ -20,12 +21,14 @@ final class TrailCheck {
   /** A log only grows while one run of one broker leads it. A new run needs a new connection. */
   private record Checked(Node leader, Optional<Integer> epoch, long connections, Offset place) {}
 
-  private final BrokerCalls brokers;
+  private final LeaderLogs.Brokers brokers;
+  private final LongSupplier connectionsMade;
   private final Map<TopicPartition, Checked> checked = new HashMap<>();
   private RecordLookups logs;
 
   /** The surveys must use the same connections. */
-  TrailCheck(BrokerCalls brokers) {
+  TrailCheck(LeaderLogs.Brokers brokers, LongSupplier connectionsMade) {
+    this.connectionsMade = connectionsMade;
     this.brokers = brokers;
     logs = new RecordLookups(brokers, Map.of());
   }
@@ -61,7 +64,7 @@ final class TrailCheck {
 
   /** Where to read again those partitions that have lost records. Only just after a survey. */
   Map<TopicPartition, Offset> setBacks(Map<TopicPartition, Offset> places) {
-    long connections = brokers.connectionsMade();
+    long connections = connectionsMade.getAsLong();
     var news = new HashMap<TopicPartition, Checked>();
     places.forEach(
         (partition, place) -> {

@@ -48,7 +48,8 @@ final class WebhookCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    relay.run(new Webhook(url, statusUrl, headers(), timeout));
+    var webhook = new Webhook(url, statusUrl, headers(), timeout);
+    relay.run(() -> webhook);
     return 0;
   }
 

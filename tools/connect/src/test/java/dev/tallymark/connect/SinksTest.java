@@ -196,7 +196,7 @@ class SinksTest {
             "--url=" + urls,
             "--token-file=" + token)
         .run(
-            new Sink() {
+            () -> new Sink() {
               @Override
               public void send(String program, Event.Answer answer) {
                 atEachAnswer.run();

@@ -25,11 +25,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -398,6 +401,35 @@ class KafkaLossIT {
     try (Connector sink =
         site.start("kafka-sink --program wide --topic parts --cursor " + temp.resolve("wide"))) {
       Site.eventually(sink, "all answers", () -> joined("parts").containsAll(wanted));
+    }
+  }
+
+  @Test
+  void aSinkOfTwoProgramsGoesOnOnceKafkaTakesRecordsAgain() throws Exception {
+    // It refuses each record that is not from this very millisecond.
+    String age = "message.timestamp.before.max.ms";
+    var strict = new NewTopic("strict", 1, (short) 1).configs(Map.of(age, "0"));
+    site.broker.admin.createTopics(List.of(strict)).all().get();
+    var admin = site.cluster.node("t0").as(site.cluster.adminToken());
+    String source = ".decl o(s: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
+    for (String name : List.of("refused", "idle")) {
+      admin.insist("PUT", "/v1/programs/" + name, source.formatted(name)).is(201);
+    }
+    String fact = scan("P", "d000", System.currentTimeMillis()).replace("arrive", "refused");
+    site.cluster.node("d000-a").insist("POST", "/v1/facts/scan", fact).is(200);
+
+    try (Connector sink =
+        site.start(
+            "kafka-sink --program refused,idle --topic strict --cursor " + temp.resolve("two"))) {
+      Site.eventually(sink, "the refusal", () -> sink.words().contains("Kafka refused a record"));
+      var lift = new AlterConfigOp(new ConfigEntry(age, ""), AlterConfigOp.OpType.DELETE);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "strict");
+      site.broker.admin.incrementalAlterConfigs(Map.of(topic, List.of(lift))).all().get();
+
+      Site.eventually(sink, "the answer", () -> joined("strict").contains("P"));
+      Path cursor = temp.resolve("two/refused.cursor");
+      Site.eventually(
+          sink, "its cursor", () -> !Files.readString(cursor).startsWith("expired-at-first"));
     }
   }
 
