@@ -174,6 +174,23 @@ class UnionOfFiltersTest {
   }
 
   @Test
+  @KnownBug("a row from before the only reader of routes")
+  void aRowLacksTheColumnsOfReadersThatBeginLater() {
+    deploy("later", WITH_ROUTE.formatted("status: \"a\""), 200 * HOUR);
+    Deployment removed = deploy("removed", WITH_ROUTE.formatted("status: \"a\""), 0);
+    ofStatus("a");
+    remove(removed);
+    sent.clear();
+    fleet.scan("new", "d000", 90 * HOUR, "a");
+    fleet.settle();
+
+    assertThat(rowsSent().flatMap(rows -> Values.decode(rows.rows()).stream()))
+        .contains("new")
+        .as("a row from before the only reader of routes")
+        .doesNotContain("r");
+  }
+
+  @Test
   void aFilterIsCompleteOnlyFromItsOwnSince() {
     fleet.catalog.setDown(true);
     fleet.catalog.apply(new Change.AddProgram("old", LAST.formatted("status: \"a\""), 0, true));

@@ -81,6 +81,18 @@ class ScannerGuessesTest {
   }
 
   @Test
+  void theLastGuessThatIsAnsweredIsThe64th() {
+    var site = new Site();
+    var _ = site.send("gate", false, pins(64, 65));
+    site.close(6);
+
+    assertThat(site.send("lucky", false, pins(1, 65)))
+        .isEqualTo(new Depot.Late(IntStream.range(0, 63).boxed().toList()));
+    assertThat(site.send("unlucky", false, pins(0, 65)))
+        .isEqualTo(new Depot.Late(IntStream.range(0, 65).boxed().toList()));
+  }
+
+  @Test
   void backlogsAndCorrectionsAndOthersGuessesSpoilNoRetry() {
     var site = new Site();
     List<byte[]> first = List.of(scan("P", 500));

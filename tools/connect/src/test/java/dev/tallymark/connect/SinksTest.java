@@ -196,15 +196,16 @@ class SinksTest {
             "--url=" + urls,
             "--token-file=" + token)
         .run(
-            () -> new Sink() {
-              @Override
-              public void send(String program, Event.Answer answer) {
-                atEachAnswer.run();
-                sent.add(answer);
-              }
+            () ->
+                new Sink() {
+                  @Override
+                  public void send(String program, Event.Answer answer) {
+                    atEachAnswer.run();
+                    sent.add(answer);
+                  }
 
-              @Override
-              public void flush() {}
-            });
+                  @Override
+                  public void flush() {}
+                });
   }
 }
