@@ -6,7 +6,7 @@
 
 **Cause.** A row could be as wide as the header or as the first row, so that only one of them might end in a delimiter. An empty last column looks the same.
 
-**Fix.** Every row is exactly as wide as the header. One width for all rows would not do: it passes a file of one row, a file whose rows all have the same route, and the first row of a pipe.
+**Fix.** Every row is exactly as wide as the header, unless there is only one column, in which nothing can shift. One width for all rows would not do: it passes a file of one row, a file whose rows all have the same route, and the first row of a pipe.
 
 **Test.** `FactsTest.noRowIsShiftedByADelimiterTooManyOrTooFew`.
 

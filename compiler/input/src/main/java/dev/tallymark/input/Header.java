@@ -77,7 +77,8 @@ final class Header {
       throw new BadInput(line, "repeats the header");
     }
     // An empty cell too many may be the last column's, pushed on by a delimiter inside a value.
-    if (cells.length != names.length) {
+    boolean mayBeShifted = positions.length > 1 || Cells.filledWidth(cells) > 1;
+    if (cells.length != names.length && mayBeShifted) {
       var refusal =
           new BadInput(
               line,
