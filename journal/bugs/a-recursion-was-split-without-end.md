@@ -12,4 +12,6 @@ The seed's version now takes 16 million steps of the compiler's budget, and took
 **Tried first.** To put the rule into the listed part at the split. That part then counted as blinded before its values were matched, and was itself split without end. Nor would that have covered two relations that feed each other.
 Earlier we had blamed the prover of bounds, where the time was spent, and raised the budget.
 
-**Tests.** The last two recursions in `blinded.dl`, against the oracle. Both were refused before.
+**Behind it** the seed had a second refusal, "too complex to plan". A version with a start, an end and a bridge had 304 rules, and the splits made 1,647 of them. None was needed, since the depots derive the constant's row and blind it. Over 100 rules, the planner now tries without splits first. That run takes 401 of its 720 million steps, which is still some 25 s.
+
+**Tests.** `PlansOfDividedVersionsTest`. The last two recursions in `blinded.dl`, against the oracle. Both were refused before.

@@ -20,7 +20,7 @@ Behind that, a twin stops any run with no start at its first answer from before 
 A deploy or a table with no time waits up to 7 s for a site's report of the time of day, and then gets 503. At first a fleet in which no site had served was exempt, and a fast clock still began its programs too late. `up` returns only once the sites serve, so that exemption went.
 
 **At first it took every rule that did not fire for one with a date.** An independent, model-written test of that fix got 422 for "idle or busy", and for a rule over an empty table. And a rule that fired for one row of a table passed for all.
-Now the rules run twice over empty streams (`WithoutFacts`): as they are, and without their tests of the date (`TickTests`, `UndatedRule`). A series of rows that only the second gives has a date. A plain bound is kept, and tested against the first fact, so a depot that opens later bars nothing.
+Now the rules run twice over empty streams (`WithoutFacts`): as they are, and without their tests of the date (`TickTests`, `UndatedRule`). A series of rows that only the second gives has a date. A test that stays true once it holds is kept, and tested against the first fact, so a depot that opens later bars nothing.
 To ignore the rules that do not fire would drop dated rows. A second run just before the first fact would miss a span of dates that has ended. To drop the tests of weekdays too would take a depot with no shifts for a dated one.
 
 **Rejected.** To refuse every tick with no start would break each simulation. To drop early answers at the twins needs a first fact on which they agree. To begin the ticks later, and not the answers, loses sliding windows that open before the first fact.

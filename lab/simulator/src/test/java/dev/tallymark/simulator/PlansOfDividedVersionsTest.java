@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -10,6 +11,8 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
@@ -96,6 +99,34 @@ class PlansOfDividedVersionsTest {
         """;
 
     assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
+  }
+
+  /** Seed 1700133 had a run of 304 such rules, and splits made 1,647 of them. */
+  @Test
+  void manyRulesAreNotSplitForAConstantThatTheDepotsCanBlind() {
+    var rules =
+        new StringBuilder(
+            """
+            .decl seen, o(p: symbol, t: time) .output o
+            seen("c", t) :- move{at: t}.
+            seen(p, t) :- pack{item: p, at: t}, !move{parcel: p, at: t + 1}.
+            o(p, t - 1) :- seen(p, t), p != "a".
+            """);
+    for (int i = 0; i < 100; i++) {
+      rules.append("o(p, t + %d) :- seen(p, t).%n".formatted(i));
+    }
+
+    Plan plan =
+        Compiler.compile(SCHEMA, new Source("p", rules.toString()), new Layout.Fleet(3))
+            .orElseThrow();
+
+    assertThat(
+            plan.stages().stream()
+                .flatMap(stage -> stage.strata().stream())
+                .mapToInt(List::size)
+                .sum())
+        .as("the plan's steps")
+        .isLessThan(150);
   }
 
   @Test

@@ -141,12 +141,13 @@ class WhereQuestionsBeginTest {
         .hasMessageContainingAll("1970", "`start`");
   }
 
-  @Test
-  void butOneIsIfThatDateIsAfterTheFirstFact() {
+  @ParameterizedTest
+  @ValueSource(strings = {"w >= s", "s < w + 1d", "w / 1d >= s / 1d", "!{ since(d, x), w < x }"})
+  void butOneIsIfThatDateIsAfterTheFirstFact(String bound) {
     scan("d000", IN_2024 + HOUR);
     fleet.closeAll(IN_2024 + 3 * DAY - 1, ALL);
 
-    assertThat(ask(SINCE.formatted("20002d", "since(d, s), w >= s")))
+    assertThat(ask(SINCE.formatted("20002d", "since(d, s), " + bound)))
         .containsExactlyInAnyOrder(
             List.of("o", "old", IN_2024 + DAY),
             List.of("o", "old", IN_2024 + 2 * DAY),

@@ -48,6 +48,12 @@ public final class Blinding {
 
   private static final int MOST_GROWTH = 8;
 
+  /**
+   * Splits would multiply more rules than this beyond any budget, so they are tried last. A
+   * constant needs none if the depots derive its row, and blind it.
+   */
+  private static final int MANY_RULES = 100;
+
   /** The rest of the planner, which knows nothing of tokens but what not to move to the shards. */
   public interface Planning {
     Result<Plan> plan(Analysis analysis, Layout layout);
@@ -90,6 +96,13 @@ public final class Blinding {
     Result<Plan> result = plain.then(Blinding::markAndCheck);
     if (result.value().isPresent()) {
       return result;
+    }
+    if (analysis.program().rules().size() > MANY_RULES
+        && checked(Analyzer.analyzeRewritten(analysis, Blinding::rewrittenUnsplit), fleet, planning)
+                .orElse(null)
+            instanceof Result<Plan> unsplit
+        && unsplit.value().isPresent()) {
+      return unsplit;
     }
     // The waits of the written rules may name a depot by a token, and then only the new ones do.
     Result<Plan> pushed =
@@ -193,6 +206,12 @@ public final class Blinding {
     return with(program, names, PushValueTests.apply(split(rules, names, MOST_ROUNDS), names));
   }
 
+  private static Program rewrittenUnsplit(Program program) {
+    var names = new Namespace(program);
+    List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
+    return withTestsPushed(program, names, MatchListedValues.apply(rules, names));
+  }
+
   /** The limits grow with the rules here, since the guards of a run copy them. */
   private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
@@ -201,6 +220,10 @@ public final class Blinding {
     List<Rule> parts = split(rules, names, MOST_ROUNDS + program.relations().size());
     List<Rule> paired = MatchListedValues.whereANegationLooksThemUp(parts, names);
     rules = paired.equals(rules) ? rules : HoistValueTests.apply(paired, names);
+    return withTestsPushed(program, names, rules);
+  }
+
+  private static Program withTestsPushed(Program program, Namespace names, List<Rule> rules) {
     return with(program, names, PushValueTests.applyToRun(rules, names));
   }
 

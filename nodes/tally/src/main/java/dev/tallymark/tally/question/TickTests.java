@@ -68,6 +68,10 @@ final class TickTests {
     return new Body(rule.body(), Map.of());
   }
 
+  boolean readsTicks(Literal literal) {
+    return !graph.timeless(literal);
+  }
+
   /** Whether the term is a tick of every derivation of the rule. */
   boolean isTick(Rule rule, Term term) {
     for (Literal literal : rule.body()) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -11,6 +12,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.tally.question.TickTests.Varies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -52,10 +54,8 @@ final class UndatedRule {
     for (Literal literal : rule.body()) {
       if (body.test(literal).compareTo(least) < 0) {
         kept.add(literal);
-      } else if (literal instanceof Literal.Comparison(var operator, var left, var right, _)) {
-        atBestTick(operator, left, right)
-            .or(() -> atBestTick(operator.turned(), right, left))
-            .ifPresent(kept::add);
+      } else {
+        atBestTick(literal).ifPresent(kept::add);
       }
     }
     awaited.stream()
@@ -67,17 +67,61 @@ final class UndatedRule {
   }
 
   /** A bound of a tick holds for some tick only if it does for the first or the last. */
-  private Optional<Literal> atBestTick(Literal.Operator operator, Term tick, Term bound) {
-    if (!isFixed(bound) || !tests.isTick(rule, tick)) {
+  private Optional<Literal> atBestTick(Literal test) {
+    List<Variable> varying = Variables.of(test).stream().filter(one -> !isFixed(one)).toList();
+    if (varying.size() != 1 || !tests.isTick(rule, varying.getFirst()) || tests.readsTicks(test)) {
       return Optional.empty();
     }
-    return switch (operator) {
-      case GREATER, GREATER_OR_EQUAL, EQUAL ->
-          Optional.of(compare(Literal.Operator.GREATER_OR_EQUAL, start, bound));
-      case LESS, LESS_OR_EQUAL ->
-          Optional.of(compare(operator, new Term.Numeric(0, Type.TIME), bound));
-      default -> Optional.empty();
+    Variable tick = varying.getFirst();
+    Literal bound = test;
+    if (test instanceof Literal.Comparison(var operator, var left, var right, _)
+        && operator == Literal.Operator.EQUAL) {
+      bound =
+          compare(
+              rises(left, tick)
+                  ? Literal.Operator.GREATER_OR_EQUAL
+                  : Literal.Operator.LESS_OR_EQUAL,
+              left,
+              right);
+    }
+    boolean isLower = staysTrue(bound, tick, true);
+    Term best = isLower ? start : new Term.Numeric(0, Type.TIME);
+    return isLower || staysTrue(bound, tick, false)
+        ? Optional.of(Substitution.of(Map.of(tick, best)).apply(bound))
+        : Optional.empty();
+  }
+
+  /**
+   * Whether a test that holds of one tick surely does of all later ones, or of all earlier ones.
+   */
+  private static boolean staysTrue(Literal test, Variable tick, boolean later) {
+    return switch (test) {
+      case Literal any when !Variables.of(any).contains(tick) -> true;
+      case Literal.Negation none ->
+          none.body().stream().allMatch(one -> staysTrue(one, tick, !later));
+      case Literal.Comparison(var operator, var left, var right, _) ->
+          switch (later ? operator : operator.turned()) {
+            case GREATER, GREATER_OR_EQUAL ->
+                rises(left, tick) && !Variables.of(right).contains(tick);
+            case LESS, LESS_OR_EQUAL -> rises(right, tick) && !Variables.of(left).contains(tick);
+            default -> false;
+          };
+      default -> false;
     };
+  }
+
+  private static boolean rises(Term term, Variable tick) {
+    if (!(term instanceof Term.Call call)) {
+      return term.equals(tick);
+    }
+    List<Term> parts = call.arguments();
+    boolean keepsOrder =
+        switch (call.functor()) {
+          case ADD, SUBTRACT -> call.sumsTimes() && !Variables.of(parts.getLast()).contains(tick);
+          case DIVIDE, BUCKET -> parts.getLast() instanceof Term.Numeric(long by, _) && by > 0;
+          default -> false;
+        };
+    return keepsOrder && rises(parts.getFirst(), tick);
   }
 
   private boolean isFixed(Term term) {
