@@ -14,11 +14,10 @@
 Saved and spilled state count beside the rows. Only the bytes that the next checkpoint frees put that off, and the count of files is gone. What the rows took is saved with them, and they stay to blame until there is room again.
 
 **What we rejected.** We wanted a verdict with no memory at all, such as "would this program's rows end the wait?". But then any file that fills the volume for 20 s costs the largest program, which is usually the main alert.
-"Rows take half of the volume" never fires on a shared one. So the arbiter keeps one remembered fact.
-
-**A hoarder above the others.** We first spared one that is alone in a higher lane, taking its suspension for a lower lane stopping a higher. But its own rows have stopped it already. With the lanes of the second run swapped, the alert was even suspended for it: the alert grew into the room that the hoarder must leave free, and then held over a sixteenth.
-So a twin now also says how much it lacks, and lower lanes count only by what they hold beyond that. If that is little, the lane has stopped itself, and gives way once a lower one has no room at all.
-A critical program that has read facts which are gone is still spared. Its rows may be their last copy, so no choice keeps both it and the lower lane going, and a wait loses nothing.
+"Rows take half of the volume" never fires on a shared one. So the arbiter keeps one remembered fact. We also did not let a lower lane's wait suspend a hoarder that is alone in a higher one, since that is a lower lane stopping a higher.
 
 **Tests.** In `OutOfRoomTest`, `soItDoesBesideAProgramWhoseStateLiesInFiles` and `aHoarderThatIsAloneInItsLaneGivesWayToAHigherLane` fail without the fix. Our first bystander passed without it, since the planner kept no state for it. `RowRoomTest` has the restarts.
-`andToALowerOneOnceItsOwnRowsHaveStoppedIt` failed before the second fix. `DiskArbiterTest` has the order of the lanes.
+
+**Suspending it for a lower lane was undone.** We reasoned that a lane which its own rows have stopped is not stopped by a lower one, and let it give way once that had no room. Only a critical program whose facts had expired was spared.
+An independent, model-written test then filled the disks with a peak of the critical alert, before anything had expired. A background program got it suspended, its facts expired, and none of its 100,021 alerts came. A wait keeps facts in the depots' logs, and a suspension does not.
+Even with no retention, the alert would need a resume where room alone was enough. No node can tell a peak from a hoard, so any such fix lets a lower lane stop a higher one. The lower lane waits, and the node warns that it has no room. If it grows past a sixteenth meanwhile, its own largest program is suspended.

@@ -20,8 +20,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rows that have no room wait in the depots' logs. Only hoarders are suspended. */
 class OutOfRoomTest {
@@ -42,9 +40,9 @@ class OutOfRoomTest {
       .output first
       first(p) :- scan{parcel: p, at: t, status: "rare"}, !{ scan{parcel: p, at: u%s}, t - 1000d <= u, u < t }.""";
 
-  private ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> HEAP_BYTES);
-  private Deployment missing = fleet.deploy("missing", example("missing"));
-  private FakeFiles files = fleet.tally("t0").disk().files();
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> HEAP_BYTES);
+  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private final FakeFiles files = fleet.tally("t0").disk().files();
   private final Random random = new Random(1);
   private final List<String> lost = new ArrayList<>();
 
@@ -167,74 +165,6 @@ class OutOfRoomTest {
         .asString()
         .contains("fill the disk");
     assertAllAnswered(172 * DAY);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"NORMAL, true", "CRITICAL, false"})
-  void andToALowerOneOnceItsOwnRowsHaveStoppedIt(Lane lane, boolean restarts) {
-    Deployment hoarder = addHoarderAboveTheAlert(lane);
-    fillTheDiskWith(hoarder);
-    assertThat(fleet.tally("t0").node().suspended(hoarder)).as("while nobody waits").isEmpty();
-    if (restarts) {
-      fleet.tally("t0").powerCut();
-      fleet.tally("t0").start();
-    }
-    growTheAlertsWindow();
-
-    assertThat(fleet.tally("t0").node().suspended(hoarder))
-        .get()
-        .asString()
-        .contains("fill the disk");
-    assertAllAnswered(102 * DAY);
-  }
-
-  @Test
-  void butNotACriticalOneThatCouldNotBeResumed() {
-    fleet = new ScriptedFleet(3, 1, 1, Quotas.DEFAULT, _ -> HEAP_BYTES);
-    missing = fleet.deploy("missing", example("missing"));
-    files = fleet.tally("t0").disk().files();
-    Deployment hoarder = addHoarderAboveTheAlert(Lane.CRITICAL);
-    fleet.scan("burnt", "d002", 2, "delivered");
-    fleet.world.run(30_000);
-    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).crash());
-    fleet.catalog.apply(new Change.WriteOffSite("d002", "fire", "admin"));
-    fillTheDiskWith(hoarder);
-    growTheAlertsWindow();
-
-    assertThat(fleet.tally("t0").node().suspended(hoarder)).isEmpty();
-    assertThat(meters().waitsForRoom()).isTrue();
-    files.setCapacity(Long.MAX_VALUE);
-    assertAllAnswered(102 * DAY);
-    assertThat(fleet.progressOf("t0", hoarder)).isEqualTo(102 * DAY);
-  }
-
-  private Deployment addHoarderAboveTheAlert(Lane lane) {
-    fleet.catalog.apply(new Change.SetPriority(missing.id(), Lane.BACKGROUND));
-    fleet.catalog.apply(new Change.SetPriority(addHoarder("all", "").id(), lane));
-    fleet.catalog.fleet().sites().keySet().forEach(depot -> fleet.close(1, depot));
-    fleet.world.run(30_000);
-    missing = requireNonNull(fleet.catalog.fleet().programs().get("missing"));
-    return requireNonNull(fleet.catalog.fleet().programs().get("all"));
-  }
-
-  private void fillTheDiskWith(Deployment hoarder) {
-    files.setCapacity(12 * DISK_BYTES);
-    for (int day = 1; day <= 100; day++) {
-      scan("d000", day * DAY, 800, 256);
-      fleet.close(day * DAY, "d000", "d001");
-      fleet.world.run(3_000);
-    }
-    fleet.world.run(60_000);
-    assertThat(fleet.progressOf("t0", hoarder)).isLessThan(90 * DAY);
-  }
-
-  private void growTheAlertsWindow() {
-    for (int batch = 1; batch <= 30; batch++) {
-      scan("d000", 100 * DAY + batch, 1_000, 256);
-      fleet.close(100 * DAY + batch, "d000", "d001");
-      fleet.world.run(3_000);
-    }
-    fleet.world.run(120_000);
   }
 
   @Test

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Says which lane of a node must give up some of the disk: the lowest that holds enough to matter.
- * A lane that its own rows have stopped for good gives way to any other. It goes by what each twin
- * last said of itself. For any thread.
+ * It goes by what each twin last said of itself. For any thread.
  */
 public final class DiskArbiter {
   /** What a twin has no room for. */
@@ -25,28 +24,24 @@ public final class DiskArbiter {
    * What one twin says of itself.
    *
    * @param heldBytes what its rows and its programs' state take of the disk
-   * @param missingBytes how much must be freed before any of its rows can come again
    * @param lacksRoomForState whether it will have to suspend a program unless room is made
    * @param tookTheRest whether its lane's rows took the last room, and not something else
    * @param expectsRoom whether its next checkpoint will free much
-   * @param isIrreplaceable whether it must wait for room, however long a lower lane waits with it
    */
   public record Claim(
       Lane lane,
       long heldBytes,
       Lack lack,
-      long missingBytes,
       boolean lacksRoomForState,
       boolean tookTheRest,
-      boolean expectsRoom,
-      boolean isIrreplaceable) {}
+      boolean expectsRoom) {}
 
   /** For whose sake a lane must give way. */
   public enum Verdict {
     NOBODY,
     /** Only if some of its programs would then go on. */
     ITS_OWN_PROGRAMS,
-    ANOTHER_LANE
+    A_HIGHER_LANE
   }
 
   /** A lane that holds less than this part of what all hold would free next to nothing. */
@@ -59,58 +54,29 @@ public final class DiskArbiter {
   /** Takes the twin's claim in place of its last, and judges its lane. */
   public synchronized Verdict judge(Object twin, Claim claim) {
     claims.put(twin, claim);
-    if (any(Lane.BY_PRIORITY, Claim::expectsRoom)
+    List<Lane> all = Lane.BY_PRIORITY;
+    List<Lane> higher = all.subList(0, all.indexOf(claim.lane));
+    List<Lane> lower = all.subList(higher.size() + 1, all.size());
+    if (any(all, Claim::expectsRoom)
+        || lower.stream().anyMatch(this::holdsMuch)
         || claim.heldBytes < largestTwinOf(claim.lane) / 2) {
       return Verdict.NOBODY;
     }
-    List<Lane> higher = above(claim.lane);
-    List<Lane> lower = below(claim.lane);
-    boolean rowsFilledIt = any(Lane.BY_PRIORITY, Claim::tookTheRest);
-    Predicate<Claim> needsItsRoom =
-        one ->
-            one.lacksRoomForState
-                || (rowsFilledIt && one.lack != Lack.NOTHING && isCrowdedFromBelow(one));
+    boolean rowsFilledIt = any(all, Claim::tookTheRest);
     if (holdsMuch(claim.lane)
-        && lower.stream().noneMatch(this::holdsMuch)
-        && any(higher, needsItsRoom)) {
-      return Verdict.ANOTHER_LANE;
+        && any(
+            higher, one -> one.lacksRoomForState || (rowsFilledIt && one.lack != Lack.NOTHING))) {
+      return Verdict.A_HIGHER_LANE;
     }
-    if (!hasStoppedItself(claim)
-        || any(higher, one -> hasStoppedItself(one) && !one.isIrreplaceable)) {
+    if (claim.lack != Lack.ALL_ROWS || !claim.tookTheRest || !isLargePart(claim.lane)) {
       return Verdict.NOBODY;
     }
-    boolean holdsUpALowerLane =
-        any(lower, one -> one.lack == Lack.ALL_ROWS || one.lacksRoomForState);
-    return holdsUpALowerLane && !claim.isIrreplaceable
-        ? Verdict.ANOTHER_LANE
-        : Verdict.ITS_OWN_PROGRAMS;
+    return Verdict.ITS_OWN_PROGRAMS;
   }
 
   /** The twin has stopped. */
   public synchronized void leave(Object twin) {
     claims.remove(twin);
-  }
-
-  /** Whether its lane's own rows have stopped it, so that it is no lower lane that does. */
-  private boolean hasStoppedItself(Claim claim) {
-    return claim.lack == Lack.ALL_ROWS
-        && claim.tookTheRest
-        && isLargePart(heldBy(List.of(claim.lane)))
-        && !isCrowdedFromBelow(claim);
-  }
-
-  /** What lower lanes have taken since it stopped would not move it, and so does not count. */
-  private boolean isCrowdedFromBelow(Claim claim) {
-    List<Lane> lower = below(claim.lane);
-    return lower.stream().anyMatch(this::holdsMuch) && isMuch(heldBy(lower) - claim.missingBytes);
-  }
-
-  private static List<Lane> above(Lane lane) {
-    return Lane.BY_PRIORITY.subList(0, Lane.BY_PRIORITY.indexOf(lane));
-  }
-
-  private static List<Lane> below(Lane lane) {
-    return Lane.BY_PRIORITY.subList(Lane.BY_PRIORITY.indexOf(lane) + 1, Lane.BY_PRIORITY.size());
   }
 
   /** A busy key may fill one shard alone, and the largest program of another is not to blame. */
@@ -119,15 +85,11 @@ public final class DiskArbiter {
   }
 
   private boolean holdsMuch(Lane lane) {
-    return isMuch(heldBy(List.of(lane)));
+    return heldBy(List.of(lane)) > NEGLIGIBLE_BYTES && isLargePart(lane);
   }
 
-  private boolean isMuch(long bytes) {
-    return bytes > NEGLIGIBLE_BYTES && isLargePart(bytes);
-  }
-
-  private boolean isLargePart(long bytes) {
-    return bytes > heldBy(Lane.BY_PRIORITY) / NEGLIGIBLE_PART;
+  private boolean isLargePart(Lane lane) {
+    return heldBy(List.of(lane)) > heldBy(Lane.BY_PRIORITY) / NEGLIGIBLE_PART;
   }
 
   private long heldBy(List<Lane> lanes) {

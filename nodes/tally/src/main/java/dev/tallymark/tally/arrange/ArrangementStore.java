@@ -171,11 +171,6 @@ final class ArrangementStore {
     return gauge.rowsTookTheRest();
   }
 
-  /** How much room any further row lacked then. */
-  long missingBytes() {
-    return gauge.missingBytes();
-  }
-
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
     account();

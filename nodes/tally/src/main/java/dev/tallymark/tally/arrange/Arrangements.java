@@ -471,11 +471,6 @@ public final class Arrangements {
     return store.hasFilledTheDisk();
   }
 
-  /** How much room any further row lacked, when {@link #lack} was last asked. */
-  public long missingBytes() {
-    return store.missingBytes();
-  }
-
   /** After the last program has been removed. */
   public void close() {
     store.close();

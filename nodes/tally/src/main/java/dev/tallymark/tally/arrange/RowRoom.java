@@ -43,7 +43,6 @@ enum RowRoom {
     /** How far they are above the least that they have taken since room began to be reserved. */
     private long takenBytes;
 
-    private long missingBytes;
     private boolean wasShort;
     private RowRoom leastLogged = AMPLE;
     private boolean rowsTookTheRest;
@@ -55,11 +54,6 @@ enum RowRoom {
     /** Whether the rows, and not something else, have used up the room since it became short. */
     boolean rowsTookTheRest() {
       return rowsTookTheRest;
-    }
-
-    /** How much had to be freed at the last reading, for any depot to go on. */
-    long missingBytes() {
-      return missingBytes;
     }
 
     void write(Out out) {
@@ -96,10 +90,9 @@ enum RowRoom {
           setTaken(isShort && wasShort ? Math.max(0, takenBytes + twinBytes - ownBytes) : 0);
       ownBytes = twinBytes;
       wasShort = isShort;
-      missingBytes = isShort ? Math.max(0, Math.max(taken, reserve / LAST_PART) - freeBytes) : 0;
       RowRoom room;
       if (isShort) {
-        room = missingBytes > 0 ? NONE : RESERVED;
+        room = freeBytes < Math.max(taken, reserve / LAST_PART) ? NONE : RESERVED;
       } else {
         room = freeBytes < 3 * reserve ? CROWDED : AMPLE;
       }

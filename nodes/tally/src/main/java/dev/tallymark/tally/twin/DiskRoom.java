@@ -5,9 +5,7 @@ import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Scratch;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.RowHoarders;
@@ -181,7 +179,7 @@ public final class DiskRoom {
    * To be called every second or so. No close can end a wait for the disk, and one program must not
    * hold up the others for ever (I6).
    */
-  void lookAtHoarders(Fleet fleet) {
+  void lookAtHoarders() {
     Arrangements rows = evaluations.arrangements();
     var claim =
         new DiskArbiter.Claim(
@@ -189,11 +187,9 @@ public final class DiskRoom {
             rows.census().bytes()
                 + evaluations.all().stream().mapToLong(DiskRoom::ownBytesOf).sum(),
             rows.lack(),
-            rows.missingBytes(),
             lacksRoomSince != Long.MAX_VALUE || kennel.isShortOfDisk(),
             rows.hasFilledTheDisk(),
-            expectedBytes > LEAST_ROOM_BYTES,
-            lane == Lane.CRITICAL && rows.isOutOfRoom() && hasReadMissingFacts(fleet));
+            expectedBytes > LEAST_ROOM_BYTES);
     DiskArbiter.Verdict verdict = kennel.diskArbiter().judge(this, claim);
     long now = clock.steadyMillis();
     holdsUpSince =
@@ -202,12 +198,6 @@ public final class DiskRoom {
       holdsUpSince = Long.MAX_VALUE;
       suspendHoarders(verdict);
     }
-  }
-
-  /** If so, a suspension might be for good, where a wait loses nothing (I8). */
-  private boolean hasReadMissingFacts(Fleet fleet) {
-    return evaluations.all().stream()
-        .anyMatch(one -> MissingFacts.ofRun(fleet, one.program()).isPresent());
   }
 
   void stop() {
@@ -223,7 +213,7 @@ public final class DiskRoom {
       }
     }
     var hoarders = new TreeSet<>(RowHoarders.among(hoards));
-    if (verdict == DiskArbiter.Verdict.ANOTHER_LANE
+    if (verdict == DiskArbiter.Verdict.A_HIGHER_LANE
         || !hoarders.containsAll(evaluations.arrangements().programs())) {
       hoarders.stream()
           .flatMap(id -> evaluations.get(id).stream())

@@ -735,7 +735,7 @@ public final class Twin {
     dropKeptIfNeedless();
     savings.trim(evaluations.version());
     budgets.endDelaysOfRestored();
-    diskRoom.lookAtHoarders(fleet);
+    diskRoom.lookAtHoarders();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
     if (!checkpoints.isUnderWay()) {
       diskRoom.lookAtState();
