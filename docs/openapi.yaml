@@ -1250,6 +1250,8 @@ components:
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
         expired_through: {$ref: '#/components/schemas/Time'}
         cause: {type: string, description: 'Why a site will not serve without an operator.'}
+        warning: {type: string, description: 'As in a health of 200.'}
+        replayable: {type: boolean, description: 'As in a health of 200.'}
         diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
     Output:
       type: object
@@ -1695,7 +1697,7 @@ components:
         name: {type: string}
         checked: {type: boolean}
         whole: {type: boolean}
-        replayable: {type: boolean, description: 'At a tally node: facts have no retention, none has expired, and no site is written off.'}
+        replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and no site is written off.'}
         warning: {type: string}
         troubles: {$ref: '#/components/schemas/Troubles'}
     Schema:

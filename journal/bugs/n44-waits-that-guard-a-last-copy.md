@@ -8,8 +8,10 @@
 
 **Cause.** [Such errors may pass](d1-one-io-error-condemned-a-store.md), and the two stores may be the only copies of something. The nodes never asked whether they were.
 
-**Fix.** A tally node's health now says whether the depots can send everything again. If a voter says so and is whole, it has the catalog and the answers, and any shard can be rebuilt. The failing nodes then set their stores aside as they would alone.
+**Fix.** A tally node's health now says whether it is whole and the depots can send everything again. If a voter says so, it has the catalog and the answers, and any shard can be rebuilt. The failing nodes then set their stores aside as they would alone.
 We did not break the tie by name. Once the first has given up, the second sees no other error, and follows.
+Our first form passed its test and did nothing on real processes. The third voter has lost both twins of a shard, so it answers 503, and only a 200 had the field.
+That also hid [the warning about two damaged twins](n36-two-damaged-twins-told-nobody.md), as an independent, model-written test of the operator's tools found. A 503 now has both. Only runs on real processes check that.
 
 **Left.** With a retention of facts, a write-off, or no third voter, they still wait. There the earlier argument stands: a node cannot tell errors that will pass from bad sectors.
 

@@ -305,11 +305,15 @@ public final class Api {
       if (session.ask(it -> it.catalog().trouble()).orElse(null) instanceof String stuck) {
         throw Problem.unavailable(stuck);
       }
-      session.requireServing(health);
+      ObjectNode more = session.ask(it -> details.apply(it.role()));
+      if (session.ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
+        Problem problem = Problem.unavailable(reason);
+        more.retain("warning", "replayable").forEachEntry(problem::with);
+        throw problem;
+      }
       if (supervisor.catalog().fleet().isEmpty()) {
         throw Problem.unavailable("it has not heard from the catalog which tokens are valid");
       }
-      ObjectNode more = session.ask(it -> details.apply(it.role()));
       exchange.reply(
           200,
           Json.object()
@@ -331,7 +335,7 @@ public final class Api {
 
   private static ObjectNode tallyHealth(Tally tally, Optional<Fleet> fleet) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
-    json.put("replayable", fleet.filter(Fleet::isReplayable).isPresent());
+    json.put("replayable", tally.isWhole() && fleet.filter(Fleet::isReplayable).isPresent());
     tally.warning().ifPresent(warning -> json.put("warning", warning));
     List<SiteTrouble> troubles = tally.troubles();
     return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));

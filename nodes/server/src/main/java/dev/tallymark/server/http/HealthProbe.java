@@ -38,8 +38,7 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
   public Future<Boolean> mayNeedOwnStore(List<String> others, List<String> voters) {
     return any(
             others.stream().filter(voters::contains).toList(),
-            (_, health) ->
-                health.path("whole").asBoolean(false) && health.path("replayable").asBoolean(false))
+            (_, health) -> health.path("replayable").asBoolean(false))
         .compose(hasAll -> hasAll ? Future.succeededFuture(false) : mayHaveDeviceErrors(others));
   }
 

@@ -71,15 +71,14 @@ class HealthProbeTest {
 
   @Test
   void aSecondFailingStoreIsNoReasonToWaitWhileAVoterHasAll() {
-    failBeside(true, true);
+    failBeside(true);
     assertNeedless();
   }
 
   @ParameterizedTest
-  @CsvSource({"false, true, t2", "true, false, t2", "true, true, t1"})
-  void butItIsUnlessThatIsWholeAndNothingHasExpired(
-      boolean whole, boolean replayable, String voter) {
-    failBeside(whole, replayable);
+  @CsvSource({"false, t2", "true, t1"})
+  void butItIsUnlessThatIsWholeAndNothingHasExpired(boolean replayable, String voter) {
+    failBeside(replayable);
     for (int tries = 0; !probe.mayNeedOwnStore(OTHERS, List.of(voter)).await(); tries++) {
       assertThat(tries).isLessThan(30);
     }
@@ -88,7 +87,7 @@ class HealthProbeTest {
   @Test
   @KnownBug("the wait")
   void evenThenTheWaitEnds() {
-    failBeside(true, false);
+    failBeside(false);
     assertNeedless();
   }
 
@@ -99,9 +98,9 @@ class HealthProbeTest {
     }
   }
 
-  private void failBeside(boolean whole, boolean replayable) {
+  private void failBeside(boolean replayable) {
     answer(nodes.getFirst(), Store.DEVICE_ERROR);
-    reply(nodes.getLast(), 200, "{\"whole\": %b, \"replayable\": %b}".formatted(whole, replayable));
+    reply(nodes.getLast(), 503, "{\"replayable\": %b}".formatted(replayable));
   }
 
   private void answer(Endpoint node, String detail) {
