@@ -1697,7 +1697,7 @@ components:
         name: {type: string}
         checked: {type: boolean}
         whole: {type: boolean}
-        replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and no site is written off.'}
+        replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and every site serves and has not closed ahead.'}
         warning: {type: string}
         troubles: {$ref: '#/components/schemas/Troubles'}
     Schema:

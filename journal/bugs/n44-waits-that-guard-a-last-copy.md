@@ -12,8 +12,9 @@
 We did not break the tie by name. Once the first has given up, the second sees no other error, and follows.
 Our first form passed its test and did nothing on real processes. The third voter has lost both twins of a shard, so it answers 503, and only a 200 had the field.
 That also hid [the warning about two damaged twins](n36-two-damaged-twins-told-nobody.md), as an independent, model-written test of the operator's tools found. A 503 now has both. Only runs on real processes check that.
+Another such test saw that a depot which is switched off could not send its log again. So every site must have just been heard, too.
 
-**Left.** With a retention of facts, a write-off, or no third voter, they still wait. There the earlier argument stands: a node cannot tell errors that will pass from bad sectors.
+**Left.** With a retention of facts, a site that is silent or has closed ahead, or no third voter, they still wait. There the earlier argument stands: a node cannot tell errors that will pass from bad sectors.
 
 **Tests.** `HealthProbeTest.aSecondFailingStoreIsNoReasonToWaitWhileAVoterHasAll`. `evenThenTheWaitEnds` is the expected failure.
 

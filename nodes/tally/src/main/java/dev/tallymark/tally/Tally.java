@@ -305,6 +305,11 @@ public interface Tally {
    */
   boolean isWhole();
 
+  /** Whether this node and the depots could now give again all that other tally nodes store. */
+  default boolean isReplayable() {
+    return false;
+  }
+
   /**
    * The changes that let a node go which has been silent for long, and runs shards that are moving.
    * They are to be made in this order. A move ends only once every depot is heard, and a site that

@@ -374,6 +374,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public boolean isReplayable() {
+    return catalog.current().isReplayable() && sites.allServe() && isWhole();
+  }
+
+  @Override
   public List<SiteTrouble> troubles() {
     return sites.troubles();
   }

@@ -2,7 +2,6 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
@@ -13,7 +12,6 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.SiteTrouble;
 import io.vertx.core.Future;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -130,14 +128,7 @@ public final class Api {
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis::schema, supervisor);
-    routes.add(
-        "GET",
-        "/v1/health",
-        health(
-            name,
-            supervisor,
-            Tally::health,
-            tally -> tallyHealth(tally, supervisor.catalog().fleet())));
+    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
     routes.add("GET", PROGRAMS, gate.forReaders(programs::list));
     var versions = new VersionCalls(supervisor, bodies, programs);
     Consumer<Exchange> put =
@@ -333,9 +324,9 @@ public final class Api {
     return json;
   }
 
-  private static ObjectNode tallyHealth(Tally tally, Optional<Fleet> fleet) {
+  private static ObjectNode tallyHealth(Tally tally) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
-    json.put("replayable", tally.isWhole() && fleet.filter(Fleet::isReplayable).isPresent());
+    json.put("replayable", tally.isReplayable());
     tally.warning().ifPresent(warning -> json.put("warning", warning));
     List<SiteTrouble> troubles = tally.troubles();
     return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));

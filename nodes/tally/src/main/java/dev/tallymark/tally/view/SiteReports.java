@@ -101,6 +101,17 @@ public final class SiteReports {
     }
   }
 
+  /** Whether every site has just been heard to serve, and none may be switched off. */
+  public boolean allServe() {
+    return catalog.current().sites().values().stream()
+        .allMatch(
+            site ->
+                site.status().lacks().isEmpty()
+                    && !site.isClosedAheadOf(host.clock().wallMillis())
+                    && heard.get(site.depot()) instanceof Heard last
+                    && host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS);
+  }
+
   private Optional<SiteTrouble> troubleAt(Site site) {
     if (site.status().writeOff().orElse(null) instanceof WriteOff writeOff) {
       String detail =
