@@ -127,6 +127,8 @@ class WhereQuestionsBeginTest {
   @ValueSource(
       strings = {
         "since(d, s), w >= s",
+        "since(d, s), m = max(w, s), m < w + 1d",
+        "since(e, s), w >= s, d = cat(e, to_string(w))",
         "since(d, s), s <= w, w < s + 9000d",
         "since(d, s), day = w / 1d, s / 1d - day <= 0",
         "since(d, _), !{ since(d, s), w < s }",
@@ -142,7 +144,17 @@ class WhereQuestionsBeginTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"w >= s", "s < w + 1d", "w / 1d >= s / 1d", "!{ since(d, x), w < x }"})
+  @ValueSource(
+      strings = {
+        "w >= s",
+        "s < w + 1d",
+        "a = w - s, a >= 0",
+        "start_of(w, \"day\", \"UTC\") >= s",
+        "count : { since(d, x), x <= w } > 0",
+        "_ = max x : { since(d, x), x <= w }",
+        "w / 1d >= s / 1d",
+        "!{ since(d, x), w < x }"
+      })
   void butOneIsIfThatDateIsAfterTheFirstFact(String bound) {
     scan("d000", IN_2024 + HOUR);
     fleet.closeAll(IN_2024 + 3 * DAY - 1, ALL);

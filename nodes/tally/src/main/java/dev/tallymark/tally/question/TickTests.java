@@ -2,6 +2,7 @@ package dev.tallymark.tally.question;
 
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -110,6 +111,9 @@ final class TickTests {
     private final Map<Variable, Varies> values = new HashMap<>();
     private final Set<Literal> definitions = new HashSet<>();
 
+    /** Of the defined variables that vary, over those that have no definition. */
+    private final Map<Variable, Term> meanings = new HashMap<>();
+
     private Body(List<Literal> literals, Map<Variable, Varies> outer) {
       this.literals = literals;
       for (Literal literal : literals) {
@@ -133,10 +137,18 @@ final class TickTests {
       defined.removeAll(values.keySet());
       for (Variable variable : defined) {
         values.put(variable, operands(literal));
-        if (literal instanceof Literal.Comparison) {
+        if (literal instanceof Literal.Comparison(_, var left, var right, _)) {
           definitions.add(literal);
+          if (value(variable) != Varies.NEVER) {
+            meanings.put(variable, spelledOut().apply(left.equals(variable) ? right : left));
+          }
         }
       }
+    }
+
+    /** Puts its definition in place of each variable that varies. */
+    Substitution spelledOut() {
+      return Substitution.of(meanings);
     }
 
     private Varies operands(Literal literal) {
@@ -193,8 +205,16 @@ final class TickTests {
               && arguments.getLast() instanceof Term.Numeric(long length, _)
               && 0 <= length
               && length <= YEAR
-          : value(term) == Varies.WITH_THE_DATE;
+          : value(term) == Varies.WITH_THE_DATE && !mayStandStill(spelledOut().apply(term));
     }
+  }
+
+  private static boolean mayStandStill(Term term) {
+    return term instanceof Term.Call(var functor, var arguments, _)
+        && (functor == Functor.MIN
+            || functor == Functor.MAX
+            || functor == Functor.IF
+            || arguments.stream().anyMatch(TickTests::mayStandStill));
   }
 
   private static boolean repeats(Term.Call call) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Weakens the body of a rule that reads no stream, so that it holds in 1970 if it holds at any time
@@ -40,12 +41,23 @@ final class UndatedRule {
     return rule.body().stream().anyMatch(one -> body.test(one) == Varies.WITH_THE_DATE);
   }
 
-  /** The terms of the head that are the same at every tick. */
+  /** The parts of the head that are the same at every tick. */
   List<Term> series() {
     Set<Variable> bound = Variables.bound(without(Varies.WITH_THE_DATE), Set.of());
     return rule.head().arguments().stream()
-        .filter(term -> isFixed(term) && bound.containsAll(Variables.of(term)))
+        .flatMap(term -> fixedParts(body.spelledOut().apply(term)))
+        .filter(term -> bound.containsAll(Variables.of(term)))
+        .distinct()
         .toList();
+  }
+
+  private Stream<Term> fixedParts(Term term) {
+    if (isFixed(term)) {
+      return Variables.of(term).isEmpty() ? Stream.empty() : Stream.of(term);
+    }
+    return term instanceof Term.Call call
+        ? call.arguments().stream().flatMap(this::fixedParts)
+        : Stream.empty();
   }
 
   /** The body without the tests that vary so or more, and without what needs their values. */
@@ -55,7 +67,9 @@ final class UndatedRule {
       if (body.test(literal).compareTo(least) < 0) {
         kept.add(literal);
       } else {
-        atBestTick(literal).ifPresent(kept::add);
+        atBestTick(
+                literal instanceof Literal.Comparison ? body.spelledOut().apply(literal) : literal)
+            .ifPresent(kept::add);
       }
     }
     awaited.stream()
@@ -68,11 +82,21 @@ final class UndatedRule {
 
   /** A bound of a tick holds for some tick only if it does for the first or the last. */
   private Optional<Literal> atBestTick(Literal test) {
-    List<Variable> varying = Variables.of(test).stream().filter(one -> !isFixed(one)).toList();
+    List<Variable> varying = varyingIn(test);
+    if (varying.size() == 1 && isGrowingCount(varying.getFirst())) {
+      return Optional.of(test)
+          .filter(one -> staysTrue(one, varying.getFirst(), true) && !tests.readsTicks(one));
+    }
     if (varying.size() != 1 || !tests.isTick(rule, varying.getFirst()) || tests.readsTicks(test)) {
       return Optional.empty();
     }
     Variable tick = varying.getFirst();
+    if (test instanceof Literal.Aggregate fold) {
+      return !isFixed(fold.result())
+              && fold.body().stream().allMatch(one -> staysTrue(one, tick, true))
+          ? Optional.of(Substitution.of(Map.of(tick, start)).apply(test))
+          : Optional.empty();
+    }
     Literal bound = test;
     if (test instanceof Literal.Comparison(var operator, var left, var right, _)
         && operator == Literal.Operator.EQUAL) {
@@ -110,6 +134,24 @@ final class UndatedRule {
     };
   }
 
+  private List<Variable> varyingIn(Literal test) {
+    return (test instanceof Literal.Point point
+            ? point.outer().stream()
+            : Variables.of(test).stream())
+        .filter(one -> !isFixed(one))
+        .toList();
+  }
+
+  private boolean isGrowingCount(Variable value) {
+    return rule.body().stream()
+        .anyMatch(
+            one ->
+                one instanceof Literal.Aggregate count
+                    && count.fold() == Literal.Fold.COUNT
+                    && count.result().equals(value)
+                    && atBestTick(count).isPresent());
+  }
+
   private static boolean rises(Term term, Variable tick) {
     if (!(term instanceof Term.Call call)) {
       return term.equals(tick);
@@ -118,6 +160,7 @@ final class UndatedRule {
     boolean keepsOrder =
         switch (call.functor()) {
           case ADD, SUBTRACT -> call.sumsTimes() && !Variables.of(parts.getLast()).contains(tick);
+          case START_OF, END_OF -> true;
           case DIVIDE, BUCKET -> parts.getLast() instanceof Term.Numeric(long by, _) && by > 0;
           default -> false;
         };
