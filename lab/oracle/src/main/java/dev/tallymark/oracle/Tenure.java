@@ -1,5 +1,8 @@
 package dev.tallymark.oracle;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.Set;
 import dev.tallymark.oracle.naive.Derivations;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,28 +64,21 @@ public record Tenure(
    * @param windows if present, it gives just these, wherever their facts lie
    * @param endsTicks whether it leaves the other open derivations from ticks to the next version
    * @param readsBack whether the next version gives all its open derivations
-   * @param subject the columns in which a row must agree with one that the next passes over, if the
-   *     version gives it for that reason. Empty if in all.
-   * @param meetsPastDeadlines whether a past deadline of the next version's tables counts as such a
-   *     row
-   */
+   * @param isBridged whether it holds its rows against those that the next passes over
+ */
   public record Kept(
       long lastTick,
       Listed listed,
       Optional<Windows> windows,
       boolean endsTicks,
       boolean readsBack,
-      List<Integer> subject,
-      boolean meetsPastDeadlines) {
+      boolean isBridged) {
     static final Kept NOTHING =
         new Kept(
             Event.NEVER,
             new Listed(List.of(), false, Event.NEVER),
             Optional.empty(),
-            false,
-            false,
-            List.of(),
-            false);
+            false, false, false);
   }
 
   /**
@@ -187,7 +183,7 @@ public record Tenure(
                 all.of(output, row, instant).stream()
                     .anyMatch(way -> way.hasAnEvent() && way.place() == Derivation.Place.INSIDE))
         .collect(
-            Collectors.groupingBy(row -> row.stream().filter(String.class::isInstance).toList()));
+            Collectors.groupingBy(Tenure::namesIn));
   }
 
   public Stretch stretchOf(String output) {
@@ -244,40 +240,39 @@ public record Tenure(
         && derivation.finalTime().isSurelyWithin(after, through);
   }
 
-  /** Whether the next version derives the row too, and would pass it over. */
-  public boolean isPassedOverBy(Derivations next, String output, List<Object> row) {
-    List<Integer> subject = kept.getOrDefault(output, Kept.NOTHING).subject;
-    long clock = stretchOf(output).through();
-    return kept.containsKey(output)
-        && next.rows(output).stream()
-            .filter(
-                other ->
-                    subject.isEmpty()
-                        ? other.equals(row)
-                        : subject.stream()
-                            .allMatch(column -> other.get(column).equals(row.get(column))))
-            .flatMap(other -> next.of(output, other, Stretch.ALL).stream())
-            .anyMatch(
-                way ->
-                    way.finalTime().earliest() <= endsAt
-                        || (way.mayHaveAFact()
-                            && Math.min(way.lastClock(), way.lastFact()) <= clock));
-  }
+  /**
+ * Whether it may give a row because the next version would pass over that very row, or over one for
+ * the same names that takes its place: a fact's for a listed deadline, or the reverse.
+ *
+ * @param listed what the next version derives with no fact at all
+ */
+public boolean mayBridge(Derivations own, Derivations next, Derivations listed, String output, List<Object> row) {
+if (!kept.getOrDefault(output, Kept.NOTHING).isBridged) { return false; }
+long clock = stretchOf(output).through();
+Predicate<Derivation> isPassedOver = way -> way.mayHaveAFact() && Math.min(way.lastClock(), way.lastFact()) <= clock;
+Set<Derivation> ways = own.of(output, row, Stretch.ALL);
+return waysOf(next, output, row::equals).anyMatch(isPassedOver)
+|| (ways.stream().anyMatch(way -> !way.hasAnEvent()) && waysOf(next, output, other -> namesIn(other).equals(namesIn(row))).anyMatch(isPassedOver))
+|| (own.of(output, row, new Stretch(clock, endsAt, Event.NEVER)).stream().anyMatch(way -> way.place() != Derivation.Place.OUTSIDE)
+ && waysOf(listed, output, other -> namesIn(other).equals(namesIn(row))).anyMatch(way -> way.finalTime().earliest() <= endsAt));
+}
 
-  /** Whether the next version's tables, with no fact at all, give its subject a past deadline. */
-  public boolean isListedAsPastBy(Derivations next, String output, List<Object> row) {
-    Kept own = kept.getOrDefault(output, Kept.NOTHING);
-    return own.meetsPastDeadlines
-        && next.rows(output).stream()
-            .filter(
-                other ->
-                    own.subject.stream()
-                        .allMatch(column -> other.get(column).equals(row.get(column))))
-            .flatMap(other -> next.of(output, other, Stretch.ALL).stream())
-            .anyMatch(way -> way.finalTime().earliest() <= endsAt);
-  }
+/** Whether it leaves an open tick's row to a next version that derives it, and may not give it. */
+public boolean strands(Derivations own, Tenure following, Derivations next, String output, List<Object> row) {
+Tenure later = following.forRow(output, row);
+return own.of(output, row, forRow(output, row).stretchOf(output)).stream()
+.allMatch(way -> isLeftToTheNext(output, way) && way.place() == Derivation.Place.INSIDE && way.finalTime().isSurelyWithin(Math.max(after, factlessUntil), givenUpAt))
+&& next.rows(output).contains(row)
+&& next.of(output, row, later.stretchOf(output)).stream().noneMatch(way -> later.mayGive(output, row, way));
+}
 
-  private boolean isListed(String output, List<Object> row, Derivation derivation) {
+private static Stream<Derivation> waysOf(Derivations all, String output, Predicate<List<Object>> rows) {
+return all.rows(output).stream().filter(rows).flatMap(row -> all.of(output, row, Stretch.ALL).stream());
+}
+
+private static List<Object> namesIn(List<Object> row) { return row.stream().filter(String.class::isInstance).toList(); }
+
+private boolean isListed(String output, List<Object> row, Derivation derivation) {
     return !derivation.hasAnEvent()
         && kept.getOrDefault(output, Kept.NOTHING).listed.mayHave(row, derivation.finalTime());
   }

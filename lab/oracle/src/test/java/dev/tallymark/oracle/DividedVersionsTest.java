@@ -159,7 +159,8 @@ class DividedVersionsTest {
 
   private void checkVersion(VersionChain chain, int place, long start, SplittableRandom random) {
     Case subject = chain.cases().get(place);
-    Tenure tenure = Tenure.of(chain.changes(), start).get(place);
+    List<Tenure> tenures = Tenure.of(chain.changes(), start);
+Tenure tenure = tenures.get(place);
     Oracle oracle = subject.oracle();
     Derivations all = oracle.derivations(subject.facts(), Event.horizon(subject.history()));
     Case following = chain.cases().get(Math.min(place + 1, chain.cases().size() - 1));
@@ -185,14 +186,13 @@ class DividedVersionsTest {
       assertThat(subject.facts())
           .as("facts that the edge of %s loses", output)
           .noneMatch(fact -> tenure.losesAFactAtItsEdge(all, next, output, fact.clock()));
-      all.rows(output)
-          .forEach(
-              values ->
-                  checkRow(
+      assertThat(all.rows(output)).as("open ticks of %s that nobody decides", output)
+.filteredOn(values -> !given.contains(new Row(output, values)))
+.noneMatch(values -> tenure.strands(all, tenures.get(Math.min(place + 1, tenures.size() - 1)), next, output, values));
+all.rows(output).forEach(values -> checkRow(
                       new Row(output, values),
                       all,
-                      tenure.isPassedOverBy(next, output, values)
-                          || tenure.isListedAsPastBy(listed, output, values),
+                      tenure.mayBridge(all, next, listed, output, values),
                       tenure.forRow(output, values),
                       given));
     }

@@ -164,8 +164,7 @@ final class VersionChain {
         one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
         one.endsTicks(),
         one.readsBack(),
-        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()),
-        one.bridge().filter(bridge -> bridge.listed().addsPastOnes()).isPresent());
+        one.bridge().isPresent());
   }
 
   private static Object valueOf(Term constant) {

@@ -302,8 +302,7 @@ final class VersionModels {
         one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
         one.endsTicks(),
         one.readsBack(),
-        one.bridge().map(bridge -> bridge.listed().subject()).orElse(List.of()),
-        one.bridge().filter(bridge -> bridge.listed().addsPastOnes()).isPresent());
+        one.bridge().isPresent());
   }
 
   private static Object valueOf(Term constant) {

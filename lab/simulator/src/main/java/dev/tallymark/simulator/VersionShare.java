@@ -65,9 +65,7 @@ record VersionShare(
   private boolean isPassedOverByTheNext(Row row) {
     return next.filter(
             one ->
-                tenure.isPassedOverBy(one.derivations(), row.relation(), row.values())
-                    || tenure.isListedAsPastBy(
-                        one.derivationsFrom(List.of(), one.horizon()),
+                tenure.mayBridge(model.derivations(), one.derivations(), one.derivationsFrom(List.of(), one.horizon()),
                         row.relation(),
                         row.values()))
         .isPresent();
