@@ -1,15 +1,15 @@
 package dev.tallymark.oracle;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.Set;
 import dev.tallymark.oracle.naive.Derivations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Which derivations one version of a program gives: those that have a positive fact in its stretch,
@@ -65,7 +65,7 @@ public record Tenure(
    * @param endsTicks whether it leaves the other open derivations from ticks to the next version
    * @param readsBack whether the next version gives all its open derivations
    * @param isBridged whether it holds its rows against those that the next passes over
- */
+   */
   public record Kept(
       long lastTick,
       Listed listed,
@@ -78,7 +78,9 @@ public record Tenure(
             Event.NEVER,
             new Listed(List.of(), false, Event.NEVER),
             Optional.empty(),
-            false, false, false);
+            false,
+            false,
+            false);
   }
 
   /**
@@ -182,8 +184,7 @@ public record Tenure(
             row ->
                 all.of(output, row, instant).stream()
                     .anyMatch(way -> way.hasAnEvent() && way.place() == Derivation.Place.INSIDE))
-        .collect(
-            Collectors.groupingBy(Tenure::namesIn));
+        .collect(Collectors.groupingBy(Tenure::namesIn));
   }
 
   public Stretch stretchOf(String output) {
@@ -241,38 +242,63 @@ public record Tenure(
   }
 
   /**
- * Whether it may give a row because the next version would pass over that very row, or over one for
- * the same names that takes its place: a fact's for a listed deadline, or the reverse.
- *
- * @param listed what the next version derives with no fact at all
- */
-public boolean mayBridge(Derivations own, Derivations next, Derivations listed, String output, List<Object> row) {
-if (!kept.getOrDefault(output, Kept.NOTHING).isBridged) { return false; }
-long clock = stretchOf(output).through();
-Predicate<Derivation> isPassedOver = way -> way.mayHaveAFact() && Math.min(way.lastClock(), way.lastFact()) <= clock;
-Set<Derivation> ways = own.of(output, row, Stretch.ALL);
-return waysOf(next, output, row::equals).anyMatch(isPassedOver)
-|| (ways.stream().anyMatch(way -> !way.hasAnEvent()) && waysOf(next, output, other -> namesIn(other).equals(namesIn(row))).anyMatch(isPassedOver))
-|| (own.of(output, row, new Stretch(clock, endsAt, Event.NEVER)).stream().anyMatch(way -> way.place() != Derivation.Place.OUTSIDE)
- && waysOf(listed, output, other -> namesIn(other).equals(namesIn(row))).anyMatch(way -> way.finalTime().earliest() <= endsAt));
-}
+   * Whether it may give a row because the next version would pass over that very row, or over one
+   * for the same names that takes its place: a fact's for a listed deadline, or the reverse.
+   *
+   * @param listed what the next version derives with no fact at all
+   */
+  public boolean mayBridge(
+      Derivations own, Derivations next, Derivations listed, String output, List<Object> row) {
+    if (!kept.getOrDefault(output, Kept.NOTHING).isBridged) {
+      return false;
+    }
+    long clock = stretchOf(output).through();
+    Predicate<Derivation> isPassedOver =
+        way -> way.mayHaveAFact() && Math.min(way.lastClock(), way.lastFact()) <= clock;
+    Set<Derivation> ways = own.of(output, row, Stretch.ALL);
+    return waysOf(next, output, row::equals).anyMatch(isPassedOver)
+        || (ways.stream().anyMatch(way -> !way.hasAnEvent())
+            && waysOf(next, output, other -> namesIn(other).equals(namesIn(row)))
+                .anyMatch(isPassedOver))
+        || (own.of(output, row, new Stretch(clock, endsAt, Event.NEVER)).stream()
+                .anyMatch(way -> way.place() != Derivation.Place.OUTSIDE)
+            && waysOf(listed, output, other -> namesIn(other).equals(namesIn(row)))
+                .anyMatch(way -> way.finalTime().earliest() <= endsAt));
+  }
 
-/** Whether it leaves an open tick's row to a next version that derives it, and may not give it. */
-public boolean strands(Derivations own, Tenure following, Derivations next, String output, List<Object> row) {
-Tenure later = following.forRow(output, row);
-return own.of(output, row, forRow(output, row).stretchOf(output)).stream()
-.allMatch(way -> isLeftToTheNext(output, way) && way.place() == Derivation.Place.INSIDE && way.finalTime().isSurelyWithin(Math.max(after, factlessUntil), givenUpAt))
-&& next.rows(output).contains(row)
-&& next.of(output, row, later.stretchOf(output)).stream().noneMatch(way -> later.mayGive(output, row, way));
-}
+  /**
+   * Whether it leaves an open tick's row to a next version that derives it, and may not give it.
+   */
+  public boolean strands(
+      Derivations own, Tenure following, Derivations next, String output, List<Object> row) {
+    if (!kept.getOrDefault(output, Kept.NOTHING).endsTicks) {
+      return false;
+    }
+    Tenure later = following.forRow(output, row);
+    return own.of(output, row, forRow(output, row).stretchOf(output)).stream()
+            .allMatch(
+                way ->
+                    isLeftToTheNext(output, way)
+                        && way.place() == Derivation.Place.INSIDE
+                        && way.finalTime()
+                            .isSurelyWithin(Math.max(after, factlessUntil), givenUpAt))
+        && next.rows(output).contains(row)
+        && next.of(output, row, later.stretchOf(output)).stream()
+            .noneMatch(way -> later.mayGive(output, row, way));
+  }
 
-private static Stream<Derivation> waysOf(Derivations all, String output, Predicate<List<Object>> rows) {
-return all.rows(output).stream().filter(rows).flatMap(row -> all.of(output, row, Stretch.ALL).stream());
-}
+  private static Stream<Derivation> waysOf(
+      Derivations all, String output, Predicate<List<Object>> rows) {
+    return all.rows(output).stream()
+        .filter(rows)
+        .flatMap(row -> all.of(output, row, Stretch.ALL).stream());
+  }
 
-private static List<Object> namesIn(List<Object> row) { return row.stream().filter(String.class::isInstance).toList(); }
+  private static List<Object> namesIn(List<Object> row) {
+    return row.stream().filter(String.class::isInstance).toList();
+  }
 
-private boolean isListed(String output, List<Object> row, Derivation derivation) {
+  private boolean isListed(String output, List<Object> row, Derivation derivation) {
     return !derivation.hasAnEvent()
         && kept.getOrDefault(output, Kept.NOTHING).listed.mayHave(row, derivation.finalTime());
   }

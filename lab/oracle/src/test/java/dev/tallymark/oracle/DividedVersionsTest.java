@@ -160,7 +160,7 @@ class DividedVersionsTest {
   private void checkVersion(VersionChain chain, int place, long start, SplittableRandom random) {
     Case subject = chain.cases().get(place);
     List<Tenure> tenures = Tenure.of(chain.changes(), start);
-Tenure tenure = tenures.get(place);
+    Tenure tenure = tenures.get(place);
     Oracle oracle = subject.oracle();
     Derivations all = oracle.derivations(subject.facts(), Event.horizon(subject.history()));
     Case following = chain.cases().get(Math.min(place + 1, chain.cases().size() - 1));
@@ -186,10 +186,21 @@ Tenure tenure = tenures.get(place);
       assertThat(subject.facts())
           .as("facts that the edge of %s loses", output)
           .noneMatch(fact -> tenure.losesAFactAtItsEdge(all, next, output, fact.clock()));
-      assertThat(all.rows(output)).as("open ticks of %s that nobody decides", output)
-.filteredOn(values -> !given.contains(new Row(output, values)))
-.noneMatch(values -> tenure.strands(all, tenures.get(Math.min(place + 1, tenures.size() - 1)), next, output, values));
-all.rows(output).forEach(values -> checkRow(
+      assertThat(all.rows(output))
+          .as("open ticks of %s that nobody decides", output)
+          .filteredOn(values -> !given.contains(new Row(output, values)))
+          .noneMatch(
+              values ->
+                  tenure.strands(
+                      all,
+                      tenures.get(Math.min(place + 1, tenures.size() - 1)),
+                      next,
+                      output,
+                      values));
+      all.rows(output)
+          .forEach(
+              values ->
+                  checkRow(
                       new Row(output, values),
                       all,
                       tenure.mayBridge(all, next, listed, output, values),

@@ -84,33 +84,42 @@ class PassedOverTest {
   void theOldTableKeepsJustTheDeadlinesThatTheNextMovesIntoThePast(String rules) {
     String text = ".decl on(p: symbol, t: time) .decl o(p: symbol, t: time) .output o " + rules;
     int kept = 0;
-for (long seed = 0; seed < 25; seed++) { kept += checkTables(text, seed, false); }
-assertThat(kept).isPositive(); }
+    for (long seed = 0; seed < 25; seed++) {
+      kept += checkTables(text, seed, false);
+    }
+    assertThat(kept).isPositive();
+  }
 
-/** A chain goes on without a change that is refused. It is then tried again with that change. */
-private static int checkTables(String text, long seed, boolean acceptsLosses) {
-var random = new SplittableRandom(seed);
-List<Event> scans = scans(random);
-var chain = new VersionChain(caseOf(text, scans, random), new Layout.Fleet(1 + (int) (seed % 2)));
-var refused = new HashSet<Long>();
-for (long at : changeTimes(random)) {
-Case next = caseOf(text, scans, random);
-Case old = chain.cases().getLast();
-if (!chain.change(next, at, true).isEmpty()) {
-assertThat(readInTwoWays(deadlines(old).keySet(), deadlines(next).keySet(), at)).as("refused, seed %d", seed).isNotEmpty();
-refused.add(at);
-if (!acceptsLosses) { chain.undo(); }
-}
-}
-int kept = acceptsLosses || refused.isEmpty() ? 0 : checkTables(text, seed, true);
-for (int place = 0; place + 1 < chain.cases().size(); place++) {
-kept += checkOldTable(chain, place, acceptsLosses ? refused : Set.of(), random);
-}
-return kept;
-}
+  /** A chain goes on without a change that is refused. It is then tried again with that change. */
+  private static int checkTables(String text, long seed, boolean acceptsLosses) {
+    var random = new SplittableRandom(seed);
+    List<Event> scans = scans(random);
+    var chain =
+        new VersionChain(caseOf(text, scans, random), new Layout.Fleet(1 + (int) (seed % 2)));
+    var refused = new HashSet<Long>();
+    for (long at : changeTimes(random)) {
+      Case next = caseOf(text, scans, random);
+      Case old = chain.cases().getLast();
+      if (!chain.change(next, at, true).isEmpty()) {
+        assertThat(readInTwoWays(deadlines(old).keySet(), deadlines(next).keySet(), at))
+            .as("refused, seed %d", seed)
+            .isNotEmpty();
+        refused.add(at);
+        if (!acceptsLosses) {
+          chain.undo();
+        }
+      }
+    }
+    int kept = acceptsLosses || refused.isEmpty() ? 0 : checkTables(text, seed, true);
+    for (int place = 0; place + 1 < chain.cases().size(); place++) {
+      kept += checkOldTable(chain, place, acceptsLosses ? refused : Set.of(), random);
+    }
+    return kept;
+  }
 
   /**
-   * Gives the number of rows that it owes after its end. A change that was made despite its refusal may lose only what was in doubt.
+   * Gives the number of rows that it owes after its end. A change that was made despite its refusal
+   * may lose only what was in doubt.
    */
   private static int checkOldTable(
       VersionChain chain, int place, Set<Long> refused, SplittableRandom random) {

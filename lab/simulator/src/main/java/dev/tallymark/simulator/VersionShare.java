@@ -65,9 +65,12 @@ record VersionShare(
   private boolean isPassedOverByTheNext(Row row) {
     return next.filter(
             one ->
-                tenure.mayBridge(model.derivations(), one.derivations(), one.derivationsFrom(List.of(), one.horizon()),
-                        row.relation(),
-                        row.values()))
+                tenure.mayBridge(
+                    model.derivations(),
+                    one.derivations(),
+                    one.derivationsFrom(List.of(), one.horizon()),
+                    row.relation(),
+                    row.values()))
         .isPresent();
   }
 

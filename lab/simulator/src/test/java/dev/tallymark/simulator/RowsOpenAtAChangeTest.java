@@ -253,7 +253,10 @@ class RowsOpenAtAChangeTest {
         """);
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
-    put("cut_off", List.of(List.of("pickup", 0L)));
+    assertThat(offer("cut_off", List.of(List.of("pickup", 0L))))
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class,
+            done -> assertThat(done.warnings()).anyMatch(one -> one.contains("other facts")));
     scanDueOnDay5("P1", 3 * DAY, "early");
     close(10 * DAY);
     assertThat(rows()).containsExactly(List.of("P1", 5 * DAY));
@@ -278,6 +281,28 @@ class RowsOpenAtAChangeTest {
     close(2 * DAY + 2 * HOUR);
     edit(head + pickup);
     close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void tablesThatSwapTheStatusAreTakenOnceFactsHaveExpired() {
+    deploy(
+        """
+        .decl out(parcel: symbol) .output out
+        out(p) :- scan{parcel: p, status: s, at: t}, cut_off(s, _),
+            !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= t + 1d }.
+        """);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(5 * DAY), OptionalLong.empty()));
+    scanDueOnDay5("P1", HOUR, "pickup");
+    close(10 * DAY);
+    scanDueOnDay5("P1", 13 * DAY - HOUR, "early");
+    close(13 * DAY);
+    fleet.world.run(120_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThanOrEqualTo(HOUR);
+    put("cut_off", List.of(List.of("pickup", 0L)));
+    close(13 * DAY + HOUR);
+    put("cut_off", List.of(List.of("pickup", 0L), List.of("depart", 0L)));
+    close(15 * DAY);
     assertThat(rows()).containsExactly(List.of("P1"));
   }
 
@@ -391,6 +416,24 @@ class RowsOpenAtAChangeTest {
 
     assertThat(rows().stream().map(row -> row.get(1))).doesNotHaveDuplicates();
     assertThat(rows().stream().mapToLong(row -> (Long) row.getLast()).sum()).isEqualTo(54);
+  }
+
+  @Test
+  void aWindowThatSpansAnEditOfItsLengthSeesTheTableThatComesWhileItIsOpen() {
+    String text =
+        """
+        .decl out(start: time, hour: number, scans: number) .output out
+        out(w, h, n) :- scan{status: r, at: t}, cut_off(r, h), w = bucket(t, 5h),
+            n = count : { scan{at: u}, bucket(u, 5h) = w }.
+        """;
+    deploy(text);
+    close(10 * HOUR + 1);
+    edit(text.replace("5h", "3h"));
+    scanDueOnDay5("P1", 11 * HOUR, "early");
+    close(11 * HOUR);
+    put("cut_off", List.of(List.of("early", 7L)));
+    close(DAY);
+    assertThat(rows()).containsExactly(List.of(9 * HOUR, 7L, 1L));
   }
 
   @Test

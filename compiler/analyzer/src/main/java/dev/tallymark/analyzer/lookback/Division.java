@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -151,6 +152,15 @@ public record Division(
   /** If present, this divides the output in place of its clock. */
   public Optional<WindowEdge> windowOf(String output) {
     return passedOver.getOrDefault(output, PassedOver.NONE).lastWindow();
+  }
+
+  /**
+   * The outputs whose rows may now rest on other facts, so that each version gives its open ones.
+   */
+  public List<String> overlapping() {
+    var outputs = new TreeMap<>(passedOver);
+    outputs.values().removeIf(kept -> !kept.readsBack() || kept.widens() || kept.endsTicks());
+    return List.copyOf(outputs.keySet());
   }
 
   boolean readsBack(String output) {

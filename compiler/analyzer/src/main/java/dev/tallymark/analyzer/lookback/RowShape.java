@@ -64,6 +64,21 @@ final class RowShape {
     return columnsWhere(this::tellsAClock);
   }
 
+  /** The columns that are computed from a clock or a tick, perhaps through a range. */
+  Set<Integer> timedColumns() {
+    var timed = new HashSet<>(clocks);
+    for (Literal literal : way.body()) {
+      if (literal instanceof Literal.Atom atom
+          && version.program().relation(atom.relation()).kind() instanceof Relation.Tick) {
+        timed.addAll(Variables.of(atom));
+      } else if (literal instanceof Literal.Range range
+          && !Collections.disjoint(Variables.of(range), timed)) {
+        timed.add(range.value());
+      }
+    }
+    return columnsWhere(one -> !Collections.disjoint(Variables.of(one), timed));
+  }
+
   /** The columns that show an aggregate over facts. */
   Set<Integer> foldColumns() {
     return columnsShowing(_ -> true);

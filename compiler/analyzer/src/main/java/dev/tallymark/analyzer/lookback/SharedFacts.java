@@ -234,10 +234,17 @@ final class SharedFacts {
         .anyMatch(from -> next.ways.stream().anyMatch(to -> test.test(from, to)));
   }
 
-  /** Whether their rows can differ just in these aggregates, as neither version's own rows do. */
+  /** Whether two rows for one thing can differ in these aggregates, as neither version's own do. */
   private boolean foldOtherwise(Way from, Way to, Function<RowShape, Set<Integer>> folds) {
     if (Collections.disjoint(folds.apply(from.shape), folds.apply(to.shape))
-        || !differingColumns(from, to).allMatch(from.shape.foldColumns()::contains)) {
+        || !mayShareARow(from, to)
+        || nameOtherThings(from, to)
+        || differingColumns(from, to)
+            .anyMatch(
+                i ->
+                    !from.shape.foldColumns().contains(i)
+                        && (from.shape.timedColumns().contains(i)
+                            || to.shape.timedColumns().contains(i)))) {
       return false;
     }
     Function<Way, List<String>> had =

@@ -134,7 +134,7 @@ record WindowCut(
     return Optional.empty();
   }
 
-  /** The next version has no clock to keep it from the windows that those have begun. */
+  /** The next version has no clock to keep it from the windows that those have given. */
   private long lastOfEarlierVersions(Division earlier, int column) {
     long after = earlier.clockOf(output);
     return earlier
@@ -142,10 +142,15 @@ record WindowCut(
         .filter(one -> one.column() == column)
         .map(WindowEdge::last)
         .orElseGet(
-            () ->
-                after == Time.NEVER
-                    ? Candidates.NO_TIME
-                    : next.lastWindowWithAFactUpTo(output, column, after));
+            () -> after == Time.NEVER ? Candidates.NO_TIME : lastWindowThatEndsBy(after, column));
+  }
+
+  /** One that spans the clock came with an edit of its length, and no earlier version has it. */
+  private long lastWindowThatEndsBy(long time, int column) {
+    long begun = next.lastWindowWithAFactUpTo(output, column, time);
+    long end =
+        begun == Time.FOR_EVER ? begun : next.latestFactUpTo(output, new WindowEdge(column, begun));
+    return end <= time || end == Time.FOR_EVER ? begun : begun - (end - time);
   }
 
   private Optional<WindowEdge> unlessTheClockWillDo(WindowEdge edge) {

@@ -26,7 +26,7 @@ final class ReplaceProblems {
       case ReplaceOutcome.FarAhead(var reached) ->
           throw new Problem(
                   409,
-                  "%s, which is far ahead, as after a fact with a wrong date. The change could take force only then.%s Delete such a program and add it again afterwards, or give a `%s` of %d to wait."
+                  "%s, which is far ahead, as after a fact with a wrong date or a close for a holiday. The change could take force only then.%s Delete such a program and add it again afterwards, or give a `%s` of %d to wait."
                       .formatted(
                           some(reached, "`%s` has had an answer at %d", ", and "),
                           UNCHANGED,

@@ -273,6 +273,13 @@ final class RunPlanner {
                     next.dividedAt().get(output),
                     next.number()));
       }
+      for (String output : isNew.test(next) ? next.division().overlapping() : List.<String>of()) {
+        warnings.add(
+            ("`%s`: rows of `%s` may now rest on other facts. One that was final for version %d by %d does not come"
+                    + " if version %d derives it only from a later fact")
+                .formatted(
+                    program.name(), output, next.number(), next.from(), old.version().number()));
+      }
     }
     return List.copyOf(warnings);
   }
