@@ -307,6 +307,56 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
+  void aTableThatLengthensOneWaitAndShortensAnotherAlertsOnce() {
+    deploy(
+        """
+        .decl out(parcel: symbol, by: time) .output out
+        out(p, y) :- scan{parcel: p, status: s, at: t, due: x}, cut_off(s, h), y = x + h * 1h,
+            !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= y }.
+        """);
+    scanDueOnDay5("P1", DAY, "early");
+    close(2 * DAY);
+    put("cut_off", List.of(List.of("early", 12L), List.of("evening", 3L)));
+    close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 9 * HOUR));
+  }
+
+  @Test
+  void anEditOfAShownDeadlineCanBeUndone() {
+    String text =
+        """
+        .decl out(parcel: symbol, by: time) .output out
+        out(p, y) :- scan{parcel: p, status: "pickup", at: t, due: x}, y = x + 9h,
+            !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= y }.
+        """;
+    deploy(text);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+    edit(text.replace("9h", "2h"));
+    close(3 * DAY);
+    edit(text);
+    close(10 * DAY);
+    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 9 * HOUR));
+  }
+
+  @Test
+  @KnownBug("the rows that both tables give")
+  void aTableThatSwapsTwoShownNumbersKeepsBothRows() {
+    deploy(
+        """
+        .decl out(parcel: symbol, hour: number) .output out
+        out(p, h) :- scan{parcel: p, status: s, due: x}, cut_off(s, h),
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
+        """);
+    scanDueOnDay5("P1", DAY, "early");
+    close(2 * DAY);
+    put("cut_off", List.of(List.of("early", 20L), List.of("evening", 9L)));
+    scanDueOnDay5("P1", 3 * DAY, "evening");
+    close(10 * DAY);
+    assertThat(rows()).as("the rows that both tables give").hasSize(2);
+  }
+
+  @Test
   void versionsOverlapUnderABoundOffSite() {
     String old =
         """

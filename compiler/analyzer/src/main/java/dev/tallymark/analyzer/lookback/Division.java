@@ -46,7 +46,7 @@ public record Division(
   /**
    * Divides each output at the earliest clock, not below the one before, such that neither version
    * can make a derivation with a later positive fact final by the time of the change. Where the
-   * versions overlap, the clock may be that time.
+   * versions overlap, the clock may be later.
    *
    * @param before the division with which the old version began
    * @param firstFact the program sees no fact with an earlier clock

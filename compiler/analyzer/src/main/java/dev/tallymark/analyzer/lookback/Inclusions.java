@@ -25,11 +25,14 @@ final class Inclusions {
   private final FixedRules given;
   private final FixedRules wanted;
   private final Predicate<String> isUnchanged;
+  private final boolean eitherWay;
   private final Map<List<Object>, Boolean> known = new HashMap<>();
   private final Map<String, Long> givenLateness;
   private final Map<String, Long> wantedLateness;
 
-  Inclusions(FixedRules given, FixedRules wanted, Predicate<String> isUnchanged) {
+  Inclusions(
+      FixedRules given, FixedRules wanted, Predicate<String> isUnchanged, boolean eitherWay) {
+    this.eitherWay = eitherWay;
     this.given = given;
     this.wanted = wanted;
     this.isUnchanged = isUnchanged;
@@ -98,7 +101,10 @@ final class Inclusions {
       return false;
     }
     Set<List<Term>> listed =
-        has.stream().map(one -> one.subList(0, keys.size())).collect(Collectors.toSet());
+        has.stream()
+            .filter(one -> !(eitherWay && had.contains(one)))
+            .map(one -> one.subList(0, keys.size()))
+            .collect(Collectors.toSet());
     ToLongFunction<List<Term>> reach =
         one ->
             isUp ? ((Term.Numeric) one.getLast()).bits() : ~((Term.Numeric) one.getLast()).bits();

@@ -3,8 +3,13 @@ package dev.tallymark.analyzer.lookback;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -13,6 +18,8 @@ import java.util.function.Consumer;
  */
 record OutputCut(
     ClockBounds old, ClockBounds next, TableChange tables, String output, long at, long clock) {
+  private static final int MAX_ATOMS_OF_A_BRIDGED_RECURSION = 4;
+
   /**
    * @param clock the old version decides the facts up to this one
    * @param hasClock false if the next version gives its rows whatever the clocks of their facts
@@ -44,7 +51,7 @@ record OutputCut(
     if (!isChanged) {
       return new Outcome(PassedOver.NONE.widening(earlier.widens(output)), clock, true);
     }
-    var facts = new SharedFacts(asWritten(old), asWritten(next), tables, output, clock);
+    var facts = new SharedFacts(asWritten(old), asWritten(next), tables, output, clock, false);
     if (verdict.isSettled()) {
       MovedDeadlines.Found found = deadlines(facts, oldHasFacts, doubts);
       return new Outcome(found.kept(), clock, !found.needsEarlierFacts());
@@ -52,21 +59,22 @@ record OutputCut(
     boolean joinsLaterFacts = old.hasBoundedSpan(output, clock);
     // Rows that show no aggregate need no edge, since one that both versions give comes once.
     verdict.doubt().filter(_ -> facts.showAnAggregate() || !joinsLaterFacts).ifPresent(doubts);
-    if (facts.mayAnswerAGroupTwice()) {
+    // A count for one parcel looks like one for a route, and must not bar a table.
+    if (facts.mayAnswerAGroupTwice() && (isAnEdit() || !facts.showANameFromAFact())) {
       doubts.accept(
           ("the change alters an aggregate of `%s`, and nothing keeps the facts of one group on one side of it, so a group could get a total from each version")
               .formatted(output));
     }
     SharedFacts.Verdict proved = facts.verdict(earlier.widens(output), joinsLaterFacts);
-    if (proved == SharedFacts.Verdict.MOVED) {
-      return overlapping(facts, earlier.widens(output), oldHasFacts, doubts);
+    if (proved == SharedFacts.Verdict.MOVED && !(joinsLaterFacts && onlyRevalues(facts))) {
+      return overlapping(facts, oldHasFacts, doubts);
     }
     Outcome divided = bridged(deadlines(facts, oldHasFacts, doubts), Time.NEVER, clock, doubts);
     boolean isWider = proved == SharedFacts.Verdict.WIDER;
     return divided.with(
         divided
             .kept
-            .widening(isWider || earlier.widens(output))
+            .widening(proved != SharedFacts.Verdict.NO_WIDER || earlier.widens(output))
             .readingBack(divided.kept.readsBack() || (isWider && facts.keepsEveryRow())));
   }
 
@@ -85,27 +93,65 @@ record OutputCut(
    * If a row bounds the clocks of its facts, a bridge finds all that both versions derive. If not,
    * it would never end, and so each version gives the rows that it has open at the change.
    */
-  private Outcome overlapping(
-      SharedFacts facts, boolean wasWidened, boolean oldHasFacts, Consumer<String> doubts) {
+  private Outcome overlapping(SharedFacts facts, boolean oldHasFacts, Consumer<String> doubts) {
     long last = lastFactOfASharedRow(doubts);
-    if (last != Time.FOR_EVER) {
+    boolean isTooLarge = hasALargeRecursion(old) || hasALargeRecursion(next);
+    if (last <= clock || (last != Time.FOR_EVER && !isTooLarge)) {
       return bridged(
           deadlines(facts, oldHasFacts, doubts), Time.NEVER, Math.max(last, clock), doubts);
     }
     long later = Math.max(at, clock);
+    SharedFacts.Clocks open =
+        isTooLarge ? new SharedFacts.Clocks(later, later) : facts.windowsAround(later);
     // A join that spans the change may get a row from each version in any case.
     if (facts.mayAnswerAFactTwice()
-        && facts.verdict(wasWidened, true) == SharedFacts.Verdict.MOVED
+        && !onlyRevalues(facts)
         && next.lastStamp(output, later, PassedOver.NONE) > at) {
       doubts.accept(
           ("the change alters both which facts give the rows of `%s` and what those rows show, so an open one would be lost or come twice. Make those two changes one after the other")
               .formatted(output));
     }
     var cut = new OutputCut(old, next, tables, output, at, later);
-    SharedFacts.Clocks open = facts.windowsAround(later);
+
     Outcome divided =
         cut.bridged(cut.deadlines(facts, oldHasFacts, doubts), open.first(), open.last(), doubts);
     return divided.with(divided.kept.readingBack(true));
+  }
+
+  /** Two of those in one run are too costly to plan. */
+  private boolean hasALargeRecursion(ClockBounds version) {
+    Dependencies order = version.analysis().needs().dependencies();
+    return order.beneath(List.of(output), order::timeless).stream()
+            .filter(name -> !order.timeless(name) && !order.rules(name).isEmpty())
+            .filter(name -> order.recursive(order.components().get(order.componentOf(name))))
+            .flatMap(name -> order.rules(name).stream())
+            .mapToInt(rule -> Literals.atoms(rule.body()).size())
+            .sum()
+        > MAX_ATOMS_OF_A_BRIDGED_RECURSION;
+  }
+
+  private boolean isAnEdit() {
+    return tables.changed().isEmpty();
+  }
+
+  /**
+   * Whether the change gives the same candidates other values, so that an overlap would answer each
+   * open one twice. The clock then has each fact decided once. That is less than a proof: a row
+   * that the versions derive from two different facts can be lost.
+   */
+  private boolean onlyRevalues(SharedFacts facts) {
+    boolean swapsNothing = facts.verdict(false, true) != SharedFacts.Verdict.MOVED;
+    if (facts.mayAnswerAFactTwice()) {
+      return swapsNothing || !isAnEdit() || (facts.showAnAggregate() && facts.swapNoCandidates());
+    }
+    Set<Type> fromTables = facts.valuesFromChangedTables();
+    return !fromTables.isEmpty()
+        && (swapsNothing
+            || (fromTables.equals(Set.of(Type.SYMBOL))
+                ? new SharedFacts(asWritten(old), asWritten(next), tables, output, clock, true)
+                        .verdict(false, true)
+                    != SharedFacts.Verdict.MOVED
+                : facts.swapNoCandidates()));
   }
 
   /** The old version's last fact for a row that the next derives from facts up to the clock. */

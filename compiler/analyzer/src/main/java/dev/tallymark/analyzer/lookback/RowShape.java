@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
@@ -91,6 +92,26 @@ final class RowShape {
 
   boolean isOfOneFact(Literal.Aggregate fold) {
     return way.groups().getOrDefault(fold.result(), List.of()).stream().anyMatch(this::tellsAClock);
+  }
+
+  /** What its row, or an aggregate in it, takes from these tables and from no fact. */
+  Stream<Variable> valuesFrom(Predicate<String> tables) {
+    Set<Variable> used = Variables.ofTerms(way.row());
+    way.groups()
+        .forEach(
+            (result, group) -> {
+              if (used.contains(result)) {
+                used.addAll(Variables.ofTerms(group));
+              }
+            });
+    used.removeAll(ofEvents);
+    return way.tests().stream()
+        .filter(version.needs()::timeless)
+        .filter(
+            test ->
+                Literals.atoms(List.of(test)).stream().map(Literal.Atom::relation).anyMatch(tables))
+        .flatMap(test -> Variables.of(test).stream())
+        .filter(used::contains);
   }
 
   /** The columns that show a name from a fact, such as its parcel. */

@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -73,7 +75,17 @@ final class SharedFacts {
   private final Map<RowShape, Set<String>> endingWindows = new HashMap<>();
   private final long clock;
 
-  SharedFacts(Analysis old, Analysis next, TableChange tables, String output, long clock) {
+  /**
+   * @param eitherWay whether a table may widen the rows of one name, such as a region, and narrow
+   *     another's
+   */
+  SharedFacts(
+      Analysis old,
+      Analysis next,
+      TableChange tables,
+      String output,
+      long clock,
+      boolean eitherWay) {
     this.clock = clock;
     var unchanged = new HashMap<String, Boolean>();
     isUnchanged =
@@ -86,8 +98,8 @@ final class SharedFacts {
                         && tables.leavesAlone(name, old, next));
     var before = new FixedRules(old, tables.before());
     var after = new FixedRules(next, tables.after());
-    var kept = new Inclusions(before, after, isUnchanged);
-    var had = new Inclusions(after, before, isUnchanged);
+    var kept = new Inclusions(before, after, isUnchanged, eitherWay);
+    var had = new Inclusions(after, before, isUnchanged, eitherWay);
     List<Optional<List<Selection>>> ways =
         List.of(Selection.allOf(output, old), Selection.allOf(output, next));
     boolean areListed = ways.stream().allMatch(Optional::isPresent);
@@ -113,17 +125,33 @@ final class SharedFacts {
         ways.add(new Way(way, shape, Picking.of(way, shape), hasFacts));
       }
     }
-    var same = new Inclusions(fixed, fixed, _ -> true);
+    var same = new Inclusions(fixed, fixed, _ -> true, false);
     return new Version(fixed, ways, fromOther, new Implication(same, same));
   }
 
   /** Whether some fact may be a candidate for the old version alone. */
   boolean mayLoseFacts() {
-    return hasOwnCandidates(old, next);
+    return hasOwnCandidates(old, next, true);
   }
 
   boolean mayGainFacts() {
-    return hasOwnCandidates(next, old);
+    return hasOwnCandidates(next, old, true);
+  }
+
+  /** Whether one version has all the other's candidates, whatever values its tables give them. */
+  boolean swapNoCandidates() {
+    return !hasOwnCandidates(old, next, false) || !hasOwnCandidates(next, old, false);
+  }
+
+  Set<Type> valuesFromChangedTables() {
+    return next.ways.stream()
+        .flatMap(way -> way.shape.valuesFrom(isUnchanged.negate()))
+        .map(Variable::type)
+        .collect(Collectors.toSet());
+  }
+
+  boolean showANameFromAFact() {
+    return next.ways.stream().anyMatch(way -> !way.shape.nameColumns().isEmpty());
   }
 
   /**
@@ -311,9 +339,11 @@ final class SharedFacts {
             if (way.shape.formulas().get(i).equals(other.shape.formulas().get(i))) {
               own.add(way.selection.row().get(i));
               others.add(other.selection.row().get(i));
-              if (hasTheRow && own.getLast() instanceof Variable shown) {
-                settled.add(shown);
-              }
+              Variables.of(own.getLast()).stream()
+                  .filter(
+                      shown ->
+                          hasTheRow && (shown.type() == Type.SYMBOL || shown.equals(own.getLast())))
+                  .forEach(settled::add);
             }
           }
           if (!hasTheRow) {
@@ -368,7 +398,7 @@ final class SharedFacts {
     return version.analysis().program().relation(LateUnions.writtenName(atom.relation())).kind();
   }
 
-  private static boolean hasOwnCandidates(Version version, Version other) {
+  private static boolean hasOwnCandidates(Version version, Version other, boolean testsValues) {
     return version.ways.stream()
         .filter(Way::hasFacts)
         .anyMatch(
@@ -377,16 +407,20 @@ final class SharedFacts {
                     .noneMatch(
                         one ->
                             other.fromOther.holds(
-                                way.selection.body(), beforeItsWaits(one, other), List.of())));
+                                way.selection.body(),
+                                beforeItsWaits(one, other, testsValues),
+                                List.of())));
   }
 
-  private static List<Literal> beforeItsWaits(Way way, Version version) {
+  private static List<Literal> beforeItsWaits(Way way, Version version, boolean testsValues) {
     var body = new ArrayList<Literal>(way.selection.events());
     way.selection.tests().stream()
         .filter(version.fixed.analysis().needs()::timeless)
         .forEach(body::add);
-    Set<Variable> bound = Variables.bound(body, Set.of());
-    body.removeIf(test -> !bound.containsAll(Variables.of(test)));
+    Set<Variable> bound =
+        testsValues ? Variables.bound(body, Set.of()) : Variables.of(way.selection.events());
+    body.removeIf(
+        test -> !(test instanceof Literal.Atom) && !bound.containsAll(Variables.of(test)));
     return body;
   }
 }

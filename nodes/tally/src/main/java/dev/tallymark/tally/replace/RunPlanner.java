@@ -262,7 +262,12 @@ final class RunPlanner {
     for (int i = 1; i < periods.size(); i++) {
       Timeline.Period old = periods.get(i - 1);
       ProgramVersion next = periods.get(i).version();
-      for (String output : isNew.test(next) ? divider.unboundedJoins(old) : List.<String>of()) {
+      if (!isNew.test(next)) {
+        continue;
+      }
+      var overlapping = new ArrayList<>(next.division().overlapping());
+      for (String output : divider.unboundedJoins(old)) {
+        overlapping.remove(output);
         warnings.add(
             ("`%s`: nothing bounds the time between the facts that version %d joins for `%s`, so it"
                     + " uses only those up to %d. A row that also needs a later fact comes only if version %d derives it")
@@ -273,7 +278,7 @@ final class RunPlanner {
                     next.dividedAt().get(output),
                     next.number()));
       }
-      for (String output : isNew.test(next) ? next.division().overlapping() : List.<String>of()) {
+      for (String output : overlapping) {
         warnings.add(
             ("`%s`: rows of `%s` may now rest on other facts. One that was final for version %d by %d does not come"
                     + " if version %d derives it only from a later fact")
