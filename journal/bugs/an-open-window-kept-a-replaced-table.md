@@ -6,6 +6,6 @@
 
 **Cause.** An edge left the old version every window with a fact up to the previous change's clock, so that none of an earlier version's came again. A window that spans that clock is no earlier version's.
 
-**Fix.** The edge takes only the windows that end by that clock.
+**Fix.** A report's edge takes only the windows that end by that clock. Doing so for alerts too repeated some, as seed 1403 of `ChangesAgainstEachAloneTest` showed.
 
 **Test.** `RowsOpenAtAChangeTest.aWindowThatSpansAnEditOfItsLengthSeesTheTableThatComesWhileItIsOpen`.

@@ -142,15 +142,21 @@ record WindowCut(
         .filter(one -> one.column() == column)
         .map(WindowEdge::last)
         .orElseGet(
-            () -> after == Time.NEVER ? Candidates.NO_TIME : lastWindowThatEndsBy(after, column));
+            () -> after == Time.NEVER ? Candidates.NO_TIME : lastWindowGivenBy(after, column));
   }
 
-  /** One that spans the clock came with an edit of its length, and no earlier version has it. */
-  private long lastWindowThatEndsBy(long time, int column) {
+  /**
+   * A report's window that spans the clock is no earlier version's. An alert's facts up to it were.
+   */
+  private long lastWindowGivenBy(long time, int column) {
     long begun = next.lastWindowWithAFactUpTo(output, column, time);
     long end =
         begun == Time.FOR_EVER ? begun : next.latestFactUpTo(output, new WindowEdge(column, begun));
-    return end <= time || end == Time.FOR_EVER ? begun : begun - (end - time);
+    return end <= time
+            || end == Time.FOR_EVER
+            || !new WindowColumns(next.analysis(), output, this::isAlike).foldsFacts()
+        ? begun
+        : begun - (end - time);
   }
 
   private Optional<WindowEdge> unlessTheClockWillDo(WindowEdge edge) {
