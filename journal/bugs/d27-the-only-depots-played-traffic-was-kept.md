@@ -15,6 +15,7 @@
 | The same for the first of several depots | One file with a wrong year would raise `expired_through` for good, and bar the others' real facts from programs |
 
 **Cost.** Such a depot reads its log once more in each session. Any other reads nothing, or up to its first fact of the present. One more time in the catalog. Not measured.
+A depot whose every fact has a wrong year looks like played traffic, as an independent, model-written test showed. `expired_through` then rises into that year, and a program that starts today gets 422.
 
 **Tests.** `WrongTimeTest.theOnlyDepotsPlayedTrafficExpires`. The test after it guards the other side, and has a mutant.
 
