@@ -22,7 +22,7 @@ A deploy or a table with no time waits up to 7 s for a site's report of the time
 **At first it took every rule that did not fire for one with a date.** An independent, model-written test of that fix got 422 for "idle or busy", and for a rule over an empty table. And a rule that fired for one row of a table passed for all.
 Now the rules run twice over empty streams (`WithoutFacts`): as they are, and without their tests of the date (`TickTests`, `UndatedRule`). A series of rows that only the second gives has a date. A test that stays true once it holds is kept, and tested against the first fact, so a depot that opens later bars nothing.
 To ignore the rules that do not fire would drop dated rows. A second run just before the first fact would miss a span of dates that has ended. To drop the tests of weekdays too would take a depot with no shifts for a dated one.
-A further such test found a second shift whose hour shows only within the row's time, and later dates that were refused unless compared plainly. So definitions are spelled out first. A later date behind `max(w, s)` is still refused, which is the safe side.
+A further such test found a second shift whose hour shows only within the row's time, and later dates that were refused unless compared plainly. So definitions are spelled out first. A later date behind a test that is not seen to stay true is still refused, which is the safe side.
 
 **Rejected.** To refuse every tick with no start would break each simulation. To drop early answers at the twins needs a first fact on which they agree. To begin the ticks later, and not the answers, loses sliding windows that open before the first fact.
 

@@ -148,6 +148,7 @@ class WhereQuestionsBeginTest {
       strings = {
         "w >= s",
         "s < w + 1d",
+        "m = max(w, s), m < w + 1d",
         "a = w - s, a >= 0",
         "start_of(w, \"day\", \"UTC\") >= s",
         "count : { since(d, x), x <= w } > 0",

@@ -108,6 +108,7 @@ final class UndatedRule {
               left,
               right);
     }
+    bound = withoutMaximum(bound);
     boolean isLower = staysTrue(bound, tick, true);
     Term best = isLower ? start : new Term.Numeric(0, Type.TIME);
     return isLower || staysTrue(bound, tick, false)
@@ -132,6 +133,24 @@ final class UndatedRule {
           };
       default -> false;
     };
+  }
+
+  /** What is above a maximum is above the fixed part of it. */
+  private Literal withoutMaximum(Literal test) {
+    if (!(test instanceof Literal.Comparison(var operator, var left, var right, _))) {
+      return test;
+    }
+    return switch (operator) {
+      case LESS, LESS_OR_EQUAL -> compare(operator, fixedPartOfMaximum(left), right);
+      case GREATER, GREATER_OR_EQUAL -> compare(operator, left, fixedPartOfMaximum(right));
+      default -> test;
+    };
+  }
+
+  private Term fixedPartOfMaximum(Term term) {
+    return term instanceof Term.Call call && call.functor() == Functor.MAX
+        ? call.arguments().stream().filter(this::isFixed).findFirst().orElse(term)
+        : term;
   }
 
   private List<Variable> varyingIn(Literal test) {
