@@ -54,9 +54,6 @@ final class Partitions {
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** A consumer that is told of a new leader moves there sooner. */
-  private static final int MAX_SURVEYS_ASTRAY = 3;
-
   private final Admin admin;
   private final KafkaOptions kafka;
   private final ConsumerGroup group;
@@ -75,9 +72,7 @@ final class Partitions {
 
   private final Map<String, Uuid> ids = new HashMap<>();
 
-  private final Map<TopicPartition, Integer> leaderEpochs = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
-  private int surveysAstray;
   private volatile Set<TopicPartition> known = Set.of();
 
   Partitions(
@@ -112,14 +107,16 @@ final class Partitions {
       throw new UnknownTopicOrPartitionException("no broker that was asked knows all partitions");
     }
     settings.refresh();
-    leaveDeposedLeaders(found);
+    if (!trails.surveyed(found) || !followsTheLeaders(found)) {
+      replaceConsumer(found);
+    }
     adopt(found.keySet());
-    trails.surveyed(found);
     found.forEach((partition, end) -> progress.noteLogStart(partition, end.start()));
     if (!trails.setBacks(progress.of(known)).isEmpty()) {
       // A standby may have gone back already, so the depot's offsets decide.
       progress.setBack(trails.setBacks(heldByDepot(known)));
-      startAgain(found);
+      progress.forget();
+      replaceConsumer(found);
       throw new SetBack();
     }
     var ends = new HashMap<TopicPartition, Long>();
@@ -129,10 +126,9 @@ final class Partitions {
 
   /**
    * A consumer stays with a leader that does not know that it has been replaced, and may ask no
-   * other broker for news. So a new one is made, which asks the true leaders first. Nor does it
-   * believe in an epoch below one that it has seen, which a restored Kafka may have.
+   * other broker for news.
    */
-  private void leaveDeposedLeaders(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
+  private boolean followsTheLeaders(Map<TopicPartition, LeaderLogs.End> found) {
     var followed = new HashSet<TopicPartition>();
     for (String topic : streams.keySet()) {
       for (PartitionInfo one : consumer.partitionsFor(topic)) {
@@ -143,24 +139,20 @@ final class Partitions {
         }
       }
     }
-    surveysAstray = followed.containsAll(found.keySet()) ? 0 : surveysAstray + 1;
-    boolean epochsWentBack = false;
-    for (var end : found.entrySet()) {
-      int epoch = end.getValue().epoch().orElse(-1);
-      epochsWentBack |= leaderEpochs.put(end.getKey(), epoch) instanceof Integer it && it > epoch;
-    }
-    if (surveysAstray > MAX_SURVEYS_ASTRAY || epochsWentBack) {
-      LOG.warn("a broker whose news is old has misled the consumer, so it starts again");
-      startAgain(found);
-    }
+    return followed.containsAll(found.keySet());
   }
 
-  private void startAgain(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
-    surveysAstray = 0;
+  /**
+   * Goes back to what the depot has acknowledged. No trail covers the aborted records and the ends
+   * of transactions that a consumer has passed since, and another log may have facts there. A seek
+   * would keep what the consumer has fetched ahead, and its ideas of leaders and epochs.
+   */
+  private void replaceConsumer(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer =
         kafka.consumer(found.values().stream().map(LeaderLogs.End::leader).distinct().toList());
-    progress.forget();
+    consumer.assign(progress.partitions());
+    progress.partitions().forEach(this::seekAcknowledged);
   }
 
   /** Stops if a topic is no longer the one that has been read. Returns them as they are now. */

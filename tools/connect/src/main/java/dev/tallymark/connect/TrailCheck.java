@@ -15,16 +15,20 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NetworkException;
 
 /** Tells by their {@link Trail}s whether offsets are still those of the logs that Kafka has. */
 final class TrailCheck {
-  /** A log only grows while one run of one broker leads it. A new run needs a new connection. */
-  private record Checked(Node leader, Optional<Integer> epoch, long connections, Offset place) {}
+  private record Reign(Node leader, Optional<Integer> epoch) {}
 
   private final LeaderLogs.Brokers brokers;
   private final LongSupplier connectionsMade;
-  private final Map<TopicPartition, Checked> checked = new HashMap<>();
+  private final Map<TopicPartition, Offset> checked = new HashMap<>();
+
+  // As of the last survey.
   private RecordLookups logs;
+  private Map<TopicPartition, Reign> reigns = Map.of();
+  private long connections;
 
   /** The surveys must use the same connections. */
   TrailCheck(LeaderLogs.Brokers brokers, LongSupplier connectionsMade) {
@@ -33,11 +37,27 @@ final class TrailCheck {
     logs = new RecordLookups(brokers, Map.of());
   }
 
-  void surveyed(Map<TopicPartition, LeaderLogs.End> ends) {
+  /**
+   * Returns whether the logs can only have grown since the last survey, as a log does while one run
+   * of one broker leads it. A new run needs a new connection.
+   */
+  boolean surveyed(Map<TopicPartition, LeaderLogs.End> ends) {
+    var now = new HashMap<TopicPartition, Reign>();
+    ends.forEach((partition, end) -> now.put(partition, new Reign(end.leader(), end.epoch())));
+    boolean haveOnlyGrown = now.equals(reigns) && connectionsMade.getAsLong() == connections;
     logs = new RecordLookups(brokers, ends);
+    reigns = now;
+    connections = connectionsMade.getAsLong();
+    if (!haveOnlyGrown) {
+      checked.clear();
+    }
+    return haveOnlyGrown;
   }
 
-  /** The partitions that have lost the last record of their trail. */
+  /**
+   * The partitions that have lost the last record of their trail. It throws if the logs may be
+   * others than those of the last survey.
+   */
   Set<TopicPartition> broken(Map<TopicPartition, Offset> places) {
     var last = new HashMap<TopicPartition, Print>();
     places.forEach(
@@ -55,6 +75,9 @@ final class TrailCheck {
                 broken.add(partition);
               }
             });
+    if (connectionsMade.getAsLong() != connections) {
+      throw new NetworkException("a broker may have started again since the last survey");
+    }
     return broken;
   }
 
@@ -64,16 +87,8 @@ final class TrailCheck {
 
   /** Where to read again those partitions that have lost records. Only just after a survey. */
   Map<TopicPartition, Offset> setBacks(Map<TopicPartition, Offset> places) {
-    long connections = connectionsMade.getAsLong();
-    var news = new HashMap<TopicPartition, Checked>();
-    places.forEach(
-        (partition, place) -> {
-          LeaderLogs.End end = logs.endOf(partition);
-          news.put(partition, new Checked(end.leader(), end.epoch(), connections, place));
-        });
-    news.entrySet().removeAll(checked.entrySet());
     var unchecked = new HashMap<>(places);
-    unchecked.keySet().retainAll(news.keySet());
+    unchecked.entrySet().removeAll(checked.entrySet());
     Set<TopicPartition> broken = broken(unchecked);
     var back = new HashMap<TopicPartition, Offset>();
     unchecked.forEach(
@@ -85,7 +100,7 @@ final class TrailCheck {
             String trail = Trail.parse(place.trail()).before(to - 1).text();
             back.put(partition, new Offset(place.topicId(), -1, to, place.mark(), trail));
           } else {
-            checked.put(partition, news.get(partition));
+            checked.put(partition, place);
           }
         });
     return back;
@@ -115,7 +130,8 @@ final class TrailCheck {
 
   /**
    * Takes some places on to positions that no fact lies before, with trails that reach them. It
-   * leaves out those that Kafka does not bear out.
+   * leaves out those that Kafka does not bear out. The logs must only have grown since the reading
+   * left the places.
    */
   Map<TopicPartition, Offset> extend(
       Map<TopicPartition, Offset> places, Map<TopicPartition, Long> positions) {
