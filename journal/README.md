@@ -303,3 +303,5 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Checks that changed with the fixes of formats 9](checks-that-changed-with-formats-9.md)
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)
 - [What the fixes of formats 8 cost](what-the-fixes-of-formats-8-cost.md)
+- [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
+- [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)

@@ -321,3 +321,28 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X18 again: a median passed the `offsite` limit](x18-a-median-passed-the-offsite-limit.md)
 - [An overlap sent rows from before the program's start](an-overlap-sent-rows-from-before-the-start.md)
 - [A busy machine looked like a hung seed](m17-a-busy-machine-looked-like-a-hung-seed.md)
+- [A count by `due` got a total from each version](a-count-by-due-got-two-totals.md)
+- [A depot's holiday puts off changes of reports on ticks](a-holiday-puts-off-changes-of-tick-reports.md)
+- [A recursion with a constant parcel was split without end](a-recursion-was-split-without-end.md)
+- [A slip in `where` matched nothing](a-slip-in-where-matched-nothing.md)
+- [On a slow line, a depot never learned what the twins had saved](a-slow-line-voided-what-twins-had-saved.md)
+- [A spreadsheet's error was stored as a parcel](a-spreadsheets-error-was-stored-as-a-parcel.md)
+- [A stray comma shifted a row](a-stray-comma-shifted-a-row.md)
+- [A unit of time turned off the check for dates](a-unit-of-time-turned-off-the-check-for-dates.md)
+- [A write-off had a program planned over and over](a-write-off-had-a-program-planned-over-and-over.md)
+- [An old record's reject was deleted at once](an-old-records-reject-was-deleted-at-once.md)
+- [An open window kept a replaced table](an-open-window-kept-a-replaced-table.md)
+- [An ordinary restart passed for a rollback](an-ordinary-restart-passed-for-a-rollback.md)
+- [An overlap sent the new rules' past rows off site](an-overlap-sent-the-new-rules-past-rows.md)
+- [D26: a spare's damaged store was not searched](d26-a-spares-damaged-store-was-not-searched.md)
+- [D27: the only depot's played traffic was kept, and what is left](d27-the-only-depots-played-traffic-was-kept.md)
+- [Two damaged twins said only that they were catching up](damaged-twins-said-only-catching-up.md)
+- [Java's ask hid that facts had expired](javas-ask-hid-that-facts-had-expired.md)
+- [N44: a depot took no more news after the catalog had lost a change](n44-a-depot-took-no-news-after-a-lost-change.md)
+- [N44: waits that guard a last copy](n44-waits-that-guard-a-last-copy.md)
+- [Open alerts were lost when the scan that counts was swapped](open-alerts-were-lost-when-the-scan-was-swapped.md)
+- [The Kafka sink never forgot a failure](the-kafka-sink-never-forgot-a-failure.md)
+- [The Kafka source trusted a position in a lost log](the-kafka-source-trusted-a-position-in-a-lost-log.md)
+- [`why` judged candidates by the wrong version](why-judged-candidates-by-the-wrong-version.md)
+- [X18 and X20: what stays open, and why](x18-x20-what-stays-open.md)
+- [X20: a scanner guessed at private values without limit](x20-a-scanner-guessed-without-limit.md)

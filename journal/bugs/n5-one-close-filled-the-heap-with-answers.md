@@ -27,6 +27,6 @@ We first suspected the pause alone. A trace of the queue showed both.
 
 **Fix.** `DepotIntake` also counts what waits on the heap for any program, held or paused, and gives no credit while that fills the room for waiting input.
 
-**Test.** `OverloadTest.whatADepotHasDerivedForAHeldProgramWaitsAtTheDepot`, which also runs without the limit and must then fail. Two earlier drafts looked for a suspension, and passed without the fix.
+**Test.** `OverloadTest.whatADepotHasDerivedForAHeldProgramWaitsAtTheDepot`, which also runs without the limit and must then fail. Two earlier drafts looked for a suspension, and passed without the fix. The reproduction then held in three of three runs, at a load of about 65.
 
 **Cost.** While a held program has that much waiting, the others of its lane wait with it.

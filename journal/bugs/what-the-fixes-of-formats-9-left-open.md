@@ -4,12 +4,18 @@
 
 | how it shows | cause | new? |
 | --- | --- | --- |
-| A table that swaps which status counts loses open alerts | Only lists in the text are compared | no |
-| So does adding a rule for another scan, and later dropping the old one | Each step is covered by the other version, so there is no bridge | no |
-| So does an edit from a parcel's last scan to its first | `Selection` leaves away what waits | no |
-| A count by the day of `due` gets two final counts | Its facts have no bound in time | no |
-| After a new table, `why` says `no candidate` for a row that an ended version refuted | `Why.probeEachVersion` passes that version over | no |
+| A shown deadline goes from `bucket(t, 1d) + 2d` to `3d`, and one day has no alerts | The versions derive those rows from different facts, and [the proof](../a-division-is-proved-pair-by-pair.md) leaves out columns that they compute differently | no |
+| A table gives a count by the day of `due` two totals | It is refused only if the row shows no name from a fact. The wider refusal barred ordinary tables | no |
+| A wrong year in every fact of the only depot bars programs that start today | Such traffic looks like [a played one](d27-the-only-depots-played-traffic-was-kept.md) | yes |
+| `ingest` takes `260104` for milliseconds, and `where` takes seconds for them | No check knows those forms | no |
 
-A lead that nobody followed: under `offsite` the versions seem not to overlap, which may lose rows in silence.
+Two leads that nobody followed: a voter that lags may still say `whole`, and so let two unreadable stores be set aside. And `Member.warmed` may use up a spare's consent before a member asks for it.
 
-Those attempts found nine regressions in under an hour, in code that had passed its own new tests. Each of the others is mended, or told of in its bug's entry.
+## What those attempts taught
+
+They found nine regressions in their first hour, in code that had passed its own new tests, and more each time after. Two fixes were taken out for that:
+
+- The seal of the list of depots let an answer pass a planned depot. But after a plain restart it gave a newcomer another depot's holiday, and so raised false alerts.
+- Suspending a program for the sake of a lower lane let a background program cost the critical alert all of its 100,021 answers.
+
+Both had traded a wait for a way to be wrong. Each other regression is mended, or told of in its bug's entry.
