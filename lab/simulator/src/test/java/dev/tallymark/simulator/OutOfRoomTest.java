@@ -168,6 +168,29 @@ class OutOfRoomTest {
   }
 
   @Test
+  @KnownBug("the progress below a hoarder")
+  void aLowerLaneGoesOnWithoutHavingAHigherOneSuspended() {
+    fleet.catalog.apply(new Change.SetPriority(addHoarder("all", "").id(), Lane.CRITICAL));
+    fleet.close(1, "d000", "d001");
+    fleet.world.run(30_000);
+    files.setCapacity(12 * DISK_BYTES);
+    for (int step = 1; step <= 130; step++) {
+      long at = Math.min(step, 100) * DAY + step;
+      scan("d000", at, 800, 256);
+      fleet.close(at, "d000", "d001");
+      fleet.world.run(3_000);
+    }
+    fleet.world.run(120_000);
+
+    Deployment hoarder = requireNonNull(fleet.catalog.fleet().programs().get("all"));
+    assertThat(fleet.tally("t0").node().suspended(hoarder)).isEmpty();
+    assertThat(fleet.tally("t0").node().warning()).get().asString().contains("no room");
+    assertThat(fleet.progressOf("t0", missing))
+        .as("the progress below a hoarder")
+        .isEqualTo(100 * DAY + 130);
+  }
+
+  @Test
   void soDoTheProgramsOfAnAuthorWhoHasManySuch() {
     assertOnlyTheyAreSuspended(
         IntStream.range(0, 10)
