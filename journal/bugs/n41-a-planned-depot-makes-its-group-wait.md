@@ -30,3 +30,12 @@ Without the seal, the answer has waited for the sponsor's own close, so whoever 
 A join at the time of day would cover a wall clock, but only while the clocks are right, and it would bar a newcomer's history under a manual clock.
 
 **Tests.** `PlannedDepotTest` loses the catalog's changes in three ways, and two failed with the seal. `NeedlessWaitsTest.aListedDepotThatHasNotJoinedDoesNotMakeItsGroupWaitForAll` is marked `@KnownBug` again, and the promise check allows that wait again.
+
+## An excluded depot
+
+`d != "d001"` waits for d001 for the same reason. It matches every depot that may yet join, and d001 may admit one just above its own closes, unheard of by any other (`NeedlessWaitsTest.anExcludedDepotMayLetANewcomerJoinBelowTheClosesOfAllOthers`).
+We worked out a need for "all but these" on paper. It would rest on the seal above, and so could give a wrong answer in the same cases.
+
+## A silent depot and no room
+
+A depot reads its log for a program from one position, for all of its rules. With no room for further candidates, `ProgramBudgets` stops that position, and the program's plain filters stop with it. To go on they would need a position of their own, as another program has, in every flow, cut and checkpoint. We did not build that. `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` is marked `@KnownBug`.
