@@ -347,3 +347,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X18 and X20: what stays open, and why](x18-x20-what-stays-open.md)
 - [X20: a scanner guessed at private values without limit](x20-a-scanner-guessed-without-limit.md)
 - [N46: the complete alert stalls at full hours](n46-the-complete-alert-stalls-at-full-hours.md)
+- [A test waited for a process id that had been reused](a-test-waited-for-a-reused-process-id.md)

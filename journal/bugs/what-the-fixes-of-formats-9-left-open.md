@@ -5,6 +5,9 @@
 | how it shows | cause | new? |
 | --- | --- | --- |
 | A shown deadline goes from `bucket(t, 1d) + 2d` to `3d`, and one day has no alerts | The versions derive those rows from different facts, and [the proof](../a-division-is-proved-pair-by-pair.md) leaves out columns that they compute differently | no |
+| A table that swaps statuses by a number, as in `weight(s, h), h > 0`, loses open alerts with no warning. So does a swap where the row shows a count | `OutputCut.onlyRevalues` leaves it to the clock, although the number only selects | no |
+| After 100 late facts that differ only in a private column, an honest retry gets 409 | `ScannerGuesses` counts late facts as misses, also those that are then kept | yes |
+| With `--time-unit s`, `1970-01-01T12:00:00Z` is refused as a spreadsheet's date | The check sees the value, and not how it was written | yes |
 | A table gives a count by the day of `due` two totals | It is refused only if the row shows no name from a fact. The wider refusal barred ordinary tables | no |
 | A wrong year in every fact of the only depot bars programs that start today | Such traffic looks like [a played one](d27-the-only-depots-played-traffic-was-kept.md) | yes |
 | `ingest` takes `260104` for milliseconds, and `where` takes seconds for them | No check knows those forms | no |

@@ -121,6 +121,19 @@ class ScannerGuessesTest {
     assertThat(site.log.marks()).extracting(Mark::count).containsExactly(100L, 200L);
   }
 
+  @Test
+  @KnownBug("the retry of a fact that is held")
+  void manyLateFactsThatDifferOnlyInPrivateSpoilNoRetry() {
+    var site = new Site();
+    var _ = site.send("gate", false, pins(0, 1));
+    site.close(99);
+    var _ = site.send("gate", true, pins(1, 100));
+
+    assertThat(site.send("gate", false, pins(0, 1)))
+        .as("the retry of a fact that is held")
+        .isEqualTo(ON_TIME);
+  }
+
   private static List<byte[]> pins(int from, int to) {
     return IntStream.range(from, to).mapToObj(pin -> scan("P", pin)).toList();
   }

@@ -89,7 +89,7 @@ final class Broker implements AutoCloseable {
   }
 
   void kill() {
-    process.destroyForcibly().onExit().join();
+    Connector.kill(process);
   }
 
   void start() throws IOException {

@@ -58,6 +58,13 @@ final class Connector implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    kill(process);
+  }
+
+  /** {@code onExit} of a process that has ended would wait for whichever has its id by now. */
+  static void kill(Process process) {
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 }

@@ -149,20 +149,20 @@ class KafkaReplacedLogIT {
               .configs(Map.of("unclean.leader.election.enable", "true"));
       site.broker.admin.createTopics(List.of(topic)).all().get();
       send("t", 3, 100);
-      second.destroyForcibly().onExit().join();
+      Connector.kill(second);
       send("t", 9, 300);
-      first.destroyForcibly().onExit().join();
+      Connector.kill(first);
       second = site.broker.restartAnother(2);
       send("t", 4, 200);
       try (Connector source = site.start(line("t"))) {
         Site.eventually(source, "the close", () -> site.closed("d000") == 200);
       }
-      second.destroyForcibly().onExit().join();
+      Connector.kill(second);
       first = site.broker.restartAnother(1);
       awaitAll(site.start(line("t")), 300);
     } finally {
-      first.destroyForcibly().onExit().join();
-      second.destroyForcibly().onExit().join();
+      Connector.kill(first);
+      Connector.kill(second);
     }
   }
 
@@ -181,7 +181,7 @@ class KafkaReplacedLogIT {
       admin.alterPartitionReassignments(Map.of(offsets, move)).all().get();
       Shell.eventually(
           "the move", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
-      other.destroyForcibly().onExit().join();
+      Connector.kill(other);
       for (long through : List.of(200L, 300L)) {
         send("t", 1, through);
         awaitAll(source, through);
@@ -189,7 +189,7 @@ class KafkaReplacedLogIT {
       other = site.broker.restartAnother(1);
       Site.eventually(source, "the commit", () -> site.broker.committed("t") == 6);
     } finally {
-      other.destroyForcibly().onExit().join();
+      Connector.kill(other);
     }
   }
 

@@ -55,14 +55,14 @@ class KafkaReplicasIT {
         assertThat(site.parcels("d000", "scan"))
             .containsExactlyInAnyOrder("first", "second", "third");
 
-        second.destroyForcibly().onExit().join();
+        Connector.kill(second);
         long killedAt = System.currentTimeMillis();
         Thread.sleep(25_000);
 
         source.requireAlive();
         assertThat(site.closed("d000")).isLessThan(killedAt);
       } finally {
-        second.destroyForcibly().onExit().join();
+        Connector.kill(second);
       }
     }
   }
