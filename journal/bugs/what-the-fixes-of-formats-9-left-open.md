@@ -14,6 +14,17 @@
 
 Two leads that nobody followed: a voter that lags may still say `whole`, and so let two unreadable stores be set aside. And `Member.warmed` may use up a spare's consent before a member asks for it.
 
+## Ten thousand random changes
+
+At 493a56178, `ChangesAgainstEachAloneTest` with `-Dtallymark.cases=1750` counted 10,297 changes and 332 refusals. Eight chains failed, and none has been traced.
+
+| seeds | family | failure |
+| --- | --- | --- |
+| 740, 860, 1316, 1388 | daily deadlines | a deadline that was called off gave its row |
+| 858, 1368 | swapped measures | a row was lost |
+| 1105 | listed parcels | a row was lost |
+| 741 | swapped days | refused, since nothing bounds its windows |
+
 ## What those attempts taught
 
 They found nine regressions in their first hour, in code that had passed its own new tests, and more each time after. Two fixes were taken out for that:
