@@ -39,7 +39,9 @@ class StoredFleetsIT {
         "7/all-facts",
         "7/expired-facts",
         "8/all-facts",
-        "8/expired-facts"
+        "8/expired-facts",
+        "9/all-facts",
+        "9/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
