@@ -1252,6 +1252,7 @@ components:
         cause: {type: string, description: 'Why a site will not serve without an operator.'}
         warning: {type: string, description: 'As in a health of 200.'}
         replayable: {type: boolean, description: 'As in a health of 200.'}
+        catalog_version: {type: integer, format: int64, description: 'As in a health of 200.'}
         diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
     Output:
       type: object
@@ -1698,6 +1699,7 @@ components:
         checked: {type: boolean}
         whole: {type: boolean}
         replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and every site serves and has not closed ahead.'}
+        catalog_version: {type: integer, format: int64, description: 'At a tally node: the version of its copy of the catalog, by which it judges `whole` and `replayable`.'}
         warning: {type: string}
         troubles: {$ref: '#/components/schemas/Troubles'}
     Schema:

@@ -27,3 +27,8 @@ An independent, model-written test of the operator's tools gave the lead. Where 
 It also took only entries with a checksum, and a table file without its footer has none. Such an entry now counts if its digest follows from that of the one before. So only the first after a hole is still lost.
 
 **Tests.** `MendingTest.aWideHoleThatHidesTheLogsEndDoesNotEndTheSearch`, and `DamagedDirectoryTest.theNextKeyIsFoundBeyondBadBlocksAndInTheLog`.
+
+## A lead that was no bug
+
+An independent, model-written reading suspected that `Member.warmed` uses a spare's consent up before a member asks for it. But only an owner that serves warms a spare, and then no member has anything to mend.
+The spare then searches by itself, and a later loss takes a new consent. `MendingTest.consentThatCameTooEarlyCanBeGivenAgain` and the two tests after it passed with no change to the product.

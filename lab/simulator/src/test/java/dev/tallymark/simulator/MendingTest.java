@@ -357,6 +357,56 @@ class MendingTest {
     assertThat(fleet.member("d000-c").node().warning()).isEmpty();
   }
 
+  /** The spare catches up, and so uses its consent up, before the members lose their disks. */
+  @Test
+  void consentThatCameTooEarlyCanBeGivenAgain() {
+    addSpareAndScan();
+    condemn("d000-c", entry(9));
+    consentAt("d000-c");
+    fleet.member("d000-c").start();
+    fleet.settle();
+    site("d000").forEach(node -> fleet.member(node).wipe());
+    expectStopped();
+    assertThat(salvaged()).hasSize(SCANS);
+    site("d000").forEach(node -> fleet.member(node).crash());
+    consentAt("d000-c");
+    fleet.member("d000-c").start();
+    expectEveryFact();
+  }
+
+  /** Only an owner that serves warms a spare, and then no member has anything to mend. */
+  @Test
+  void aSpareKeepsItsConsentUntilTheMembersAreBack() {
+    int intact = leaveOneDamagedStore("d000-c", 9);
+    consentAt("d000-c");
+    fleet.member("d000-c").start();
+    fleet.world.run(60_000);
+    assertThat(fleet.member("d000-c").disk().items()).containsKey(consent().key());
+    expectStopped();
+    assertThat(salvaged()).hasSize(intact);
+  }
+
+  @Test
+  void aSpareThatIsWarmedFromAnOlderLogStillGivesTheRest() {
+    fleet.settle();
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).crash());
+    var old = site("d000").stream().map(node -> fleet.member(node).disk().copy()).toList();
+    int intact = leaveOneDamagedStore("d000-c", 9);
+    for (String node : site("d000")) {
+      fleet.member(node).restore(old.get(site("d000").indexOf(node)));
+      fleet.member(node).start();
+    }
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
+    fleet.world.run(30_000);
+    for (int parcel = 0; parcel < 30; parcel++) {
+      fleet.scan("later" + parcel, "d000", 12 * HOUR, "arrive");
+    }
+    consentAt("d000-c");
+    fleet.member("d000-c").start();
+    fleet.world.run(30_000);
+    assertThat(salvaged()).hasSize(intact + 30);
+  }
+
   private void addSpareAndScan() {
     fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
     fleet.startDepotNode("d000-c");

@@ -16,6 +16,7 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.PermitFile;
+import dev.tallymark.server.host.CatalogMark;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
@@ -157,9 +158,12 @@ final class NodeServer {
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       var probe = new HealthProbe(loop, config, tls);
       Api.addWriteOff(routes, supervisor, access, probe);
+      var mark = CatalogMark.of(dir, self.name());
+      supervisor.catalog().tellVersionsTo(mark::note);
+      List<String> voters = Catalogs.voters(genesis.fleet());
       // Unlike a site's two members, tally nodes cannot go back to stores that they have set aside.
       supervisor.keepUnreadableStoreWhile(
-          () -> probe.mayNeedOwnStore(otherTallies(), Catalogs.voters(genesis.fleet())).await());
+          () -> probe.mayNeedOwnStore(otherTallies(), voters, mark.version()).await());
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class CatalogWatch {
   private Supervisor.@Nullable Running<?> running;
   private volatile @Nullable Fleet newest;
   private Runnable onRemoval = () -> {};
+  private LongConsumer onVersion = _ -> {};
   private volatile boolean confirmed;
   private boolean starting;
   private boolean reading;
@@ -60,6 +62,11 @@ public final class CatalogWatch {
   /** The task runs when this node hears that it has been removed, and perhaps again later. */
   public void whenRemoved(Runnable task) {
     onRemoval = task;
+  }
+
+  /** To be called before the node starts. */
+  public void tellVersionsTo(LongConsumer listener) {
+    onVersion = listener;
   }
 
   /** Whether the node has just started, and may yet hear what changed while it was down. */
@@ -92,6 +99,7 @@ public final class CatalogWatch {
   private void learn(Fleet fleet) {
     if (newest == null || fleet.version() > newest.version()) {
       newest = fleet;
+      onVersion.accept(fleet.version());
       if (fleet.membership().removed().contains(node)) {
         onRemoval.run();
       }

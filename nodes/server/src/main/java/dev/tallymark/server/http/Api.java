@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.access.Access;
+import dev.tallymark.server.host.CatalogWatch;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.tally.Tally;
@@ -128,7 +129,10 @@ public final class Api {
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis::schema, supervisor);
-    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
+    routes.add(
+        "GET",
+        "/v1/health",
+        health(name, supervisor, Tally::health, tally -> tallyHealth(tally, supervisor.catalog())));
     routes.add("GET", PROGRAMS, gate.forReaders(programs::list));
     var versions = new VersionCalls(supervisor, bodies, programs);
     Consumer<Exchange> put =
@@ -299,7 +303,7 @@ public final class Api {
       ObjectNode more = session.ask(it -> details.apply(it.role()));
       if (session.ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
         Problem problem = Problem.unavailable(reason);
-        more.retain("warning", "replayable").forEachEntry(problem::with);
+        more.retain("warning", "replayable", "catalog_version").forEachEntry(problem::with);
         throw problem;
       }
       if (supervisor.catalog().fleet().isEmpty()) {
@@ -324,9 +328,10 @@ public final class Api {
     return json;
   }
 
-  private static ObjectNode tallyHealth(Tally tally) {
+  private static ObjectNode tallyHealth(Tally tally, CatalogWatch catalog) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
     json.put("replayable", tally.isReplayable());
+    catalog.fleet().ifPresent(fleet -> json.put("catalog_version", fleet.version()));
     tally.warning().ifPresent(warning -> json.put("warning", warning));
     List<SiteTrouble> troubles = tally.troubles();
     return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));

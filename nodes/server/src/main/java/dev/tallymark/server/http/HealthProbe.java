@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.net.PemTrustOptions;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import tools.jackson.databind.JsonNode;
@@ -33,12 +34,17 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
   /**
    * Whether a tally node's store may be the last copy of something, given the other tally nodes. It
    * is not while a voter has the catalog and every answer, and the depots can send everything
-   * again.
+   * again. A voter cannot tell that it has missed changes, so its word alone does not do.
+   *
+   * @param version of the catalog in that store, if it is known
    */
-  public Future<Boolean> mayNeedOwnStore(List<String> others, List<String> voters) {
+  public Future<Boolean> mayNeedOwnStore(
+      List<String> others, List<String> voters, OptionalLong version) {
     return any(
             others.stream().filter(voters::contains).toList(),
-            (_, health) -> health.path("replayable").asBoolean(false))
+            (_, health) ->
+                health.path("replayable").asBoolean(false)
+                    && health.path("catalog_version").asLong(-1) >= version.orElse(Long.MAX_VALUE))
         .compose(hasAll -> hasAll ? Future.succeededFuture(false) : mayHaveDeviceErrors(others));
   }
 

@@ -79,8 +79,21 @@ class HealthProbeTest {
   @CsvSource({"false, t2", "true, t1"})
   void butItIsUnlessThatIsWholeAndNothingHasExpired(boolean replayable, String voter) {
     failBeside(replayable);
-    for (int tries = 0; !probe.mayNeedOwnStore(OTHERS, List.of(voter)).await(); tries++) {
+    for (int tries = 0;
+        !probe.mayNeedOwnStore(OTHERS, List.of(voter), OptionalLong.of(7)).await();
+        tries++) {
       assertThat(tries).isLessThan(30);
+    }
+  }
+
+  @Test
+  void aVoterThatMayHaveMissedAChangeDoesNotHaveAll() {
+    failBeside(true);
+    assertNeedless();
+    for (OptionalLong own : List.of(OptionalLong.of(8), OptionalLong.empty())) {
+      for (int tries = 0; !probe.mayNeedOwnStore(OTHERS, OTHERS, own).await(); tries++) {
+        assertThat(tries).as("the wait with " + own).isLessThan(30);
+      }
     }
   }
 
@@ -94,13 +107,14 @@ class HealthProbeTest {
   private void assertNeedless() {
     for (int tries = 0, inARow = 0; inARow < 3; tries++) {
       assertThat(tries).as("the wait").isLessThan(30);
-      inARow = probe.mayNeedOwnStore(OTHERS, OTHERS).await() ? 0 : inARow + 1;
+      inARow = probe.mayNeedOwnStore(OTHERS, OTHERS, OptionalLong.of(7)).await() ? 0 : inARow + 1;
     }
   }
 
   private void failBeside(boolean replayable) {
     answer(nodes.getFirst(), Store.DEVICE_ERROR);
-    reply(nodes.getLast(), 503, "{\"replayable\": %b}".formatted(replayable));
+    reply(
+        nodes.getLast(), 503, "{\"replayable\": %b, \"catalog_version\": 7}".formatted(replayable));
   }
 
   private void answer(Endpoint node, String detail) {

@@ -109,6 +109,7 @@ public final class SiteReports {
                 site.status().lacks().isEmpty()
                     && !site.isClosedAheadOf(host.clock().wallMillis())
                     && heard.get(site.depot()) instanceof Heard last
+                    && last.report.health().takesFacts()
                     && host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS);
   }
 
