@@ -1,4 +1,5 @@
 """Judges the people of `teams.py`. Like a revocation (S6), a new restriction binds a node once that can have heard of it."""
+import re
 from math import inf
 
 from history import UNKNOWN
@@ -62,7 +63,8 @@ class TeamJudge(Judge):
         elif is_open is False:
             self.expect(call["status"] == 403 and not call["marked"], promise, "somebody of another team was not refused", *self.where(call))
         if call["status"] == 200 and name == "private":
-            self.expect((call["node"], call["person"], call["call"]) in logged, "T4", "a restricted program's read is not in the audit log", *self.where(call))
+            noted = re.sub(r"=[^&]*", "=...", call["call"]) if call["call"].startswith("GET") else call["call"]
+            self.expect((call["node"], call["person"], noted) in logged, "T4", "a restricted program's read is not in the audit log", *self.where(call))
         if call.get("open_at") and not is_in_finance(call):
             self.stream(call)
 
