@@ -262,7 +262,7 @@ final class ProgramCalls {
     withSourceAndStart(
         exchange,
         given,
-        (bytes, startPoint, fresh) -> {
+        (bytes, startPoint) -> {
           var session = new Session<>(exchange, supervisor);
           Source source =
               ModuleCalls.linkAs(name, session, new Source(name + ".dl", decode(bytes)));
@@ -288,8 +288,7 @@ final class ProgramCalls {
                 }
                 if (known.isEmpty()) {
                   planRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
-                } else if (fresh
-                    && !accepted.guesses().equals(Guesses.NONE)
+                } else if (!accepted.guesses().equals(Guesses.NONE)
                     && !known.get().source().equals(change.source())) {
                   // Rules that will not run are not charged their guesses.
                   throw holdsAnother(name);
@@ -303,7 +302,7 @@ final class ProgramCalls {
                     accepted.guesses(),
                     () -> add(exchange, compiled, priority, accepted));
               },
-              refused -> refuseIfSure(refused, fresh));
+              ProgramCalls::refuse);
         });
   }
 
@@ -314,10 +313,7 @@ final class ProgramCalls {
     withSourceAndStart(
         exchange,
         given,
-        (bytes, startPoint, fresh) -> {
-          if (!fresh) {
-            throw mayBeOld();
-          }
+        (bytes, startPoint) -> {
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
@@ -331,22 +327,21 @@ final class ProgramCalls {
         });
   }
 
-  private interface WithSource {
-    /** {@code fresh} says whether the catalog has confirmed this node's copy. */
-    void accept(byte[] source, StartPoint startPoint, boolean fresh);
-  }
-
-  /** The schema, and the depots' clocks that the default start goes by, may have just changed. */
-  private void withSourceAndStart(Exchange exchange, Optional<StartPoint> given, WithSource then) {
+  /**
+   * The schema, the modules, and the depots' clocks that the default start goes by, may have just
+   * changed.
+   */
+  private void withSourceAndStart(
+      Exchange exchange, Optional<StartPoint> given, BiConsumer<byte[], StartPoint> then) {
     long began = System.nanoTime();
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
         bytes -> {
           var session = new Session<>(exchange, supervisor);
-          session.<Boolean>await(
-              (machines, done) -> machines.catalog().refresh(done),
-              fresh -> {
+          current(
+              session,
+              () -> {
                 Fleet fleet = session.ask(machines -> machines.catalog().current());
                 boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
                 if (wall && given.isEmpty()) {
@@ -355,11 +350,9 @@ final class ProgramCalls {
                       "start",
                       now ->
                           then.accept(
-                              bytes,
-                              StartPoint.at(now - (System.nanoTime() - began) / 1_000_000),
-                              fresh));
+                              bytes, StartPoint.at(now - (System.nanoTime() - began) / 1_000_000)));
                 } else {
-                  then.accept(bytes, given.orElse(StartPoint.BEGINNING), fresh);
+                  then.accept(bytes, given.orElse(StartPoint.BEGINNING));
                 }
               });
         });
@@ -390,16 +383,6 @@ final class ProgramCalls {
                     .filter(where -> where.word().equals(word))
                     .findFirst()
                     .orElseThrow(() -> new Problem(400, "`local_work` is `depots` or `shards`.")));
-  }
-
-  /** The schema may have grown meanwhile, and 422 would tell the caller not to try again. */
-  private static void refuseIfSure(Examiner.Refused refused, boolean fresh) {
-    if (!fresh) {
-      throw Problem.unavailable(
-          "it cannot reach the catalog, and its own schema may be old. By that schema: "
-              + refused.text());
-    }
-    refuse(refused);
   }
 
   static void refuse(Examiner.Refused refused) {

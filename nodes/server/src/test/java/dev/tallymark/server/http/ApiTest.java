@@ -300,6 +300,7 @@ class ApiTest {
   /** Somebody changes the program's priority just before the first change is made. */
   private static final class RacedCatalog implements Catalog {
     private volatile Fleet fleet;
+    private volatile boolean confirms = true;
 
     RacedCatalog(Fleet fleet) {
       this.fleet = fleet;
@@ -323,7 +324,7 @@ class ApiTest {
 
     @Override
     public void refresh(Consumer<Boolean> done) {
-      done.accept(true);
+      done.accept(confirms);
     }
   }
 
@@ -335,6 +336,21 @@ class ApiTest {
     assertThat(head(call("PUT /v1/programs/p/priority", "{\"priority\": \"normal\"}")))
         .contains(" 503 ");
     assertThat(head(call("POST /v1/ask", "no program by an old schema"))).contains(" 503 ");
+  }
+
+  /** The quorum comes back between the read and the change. */
+  @Test
+  void aProgramIsNotAddedFromACopyThatMayHaveOldModules() throws Exception {
+    var catalog = new RacedCatalog(genesis().fleet().with(1, Retention.FOR_EVER));
+    catalog.confirms = false;
+    catalogOf = _ -> catalog;
+    serveTally();
+
+    assertThat(head(call("PUT /v1/programs/q", "y"))).contains(" 503 ");
+    assertThat(catalog.current().programs()).doesNotContainKey("q");
+
+    catalog.confirms = true;
+    assertThat(head(call("PUT /v1/programs/q", "y"))).contains(" 201 ");
   }
 
   @Test
@@ -770,6 +786,7 @@ class ApiTest {
 
   @Test
   void aNewProgramThatCannotFitIsRefusedUnlessTheAdminForcesIt() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     BufferedReader refused = call("PUT /v1/programs/large", "x");
     assertThat(head(refused)).contains("422");
