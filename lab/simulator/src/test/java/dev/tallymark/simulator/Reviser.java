@@ -41,6 +41,11 @@ record Reviser(ScriptedFleet fleet, String node) {
   }
 
   Deployment deploy(String name, String source, StartPoint start) {
+    tryToDeploy(name, source, start);
+    return now(name);
+  }
+
+  void tryToDeploy(String name, String source, StartPoint start) {
     CompiledProgram compiled =
         CompiledProgram.compile(
                 fleet.genesis().atRevision(0).schema(), 1, new Source(name, source), start)
@@ -48,7 +53,6 @@ record Reviser(ScriptedFleet fleet, String node) {
     Change.AddProgram add = new Change.AddProgram(name, source, 0, true).with(compiled);
     fleet.tally(node).call(tally -> tally.add(fleet.catalogOf(node), add, _ -> {}));
     fleet.settle();
-    return now(name);
   }
 
   Deployment now(String name) {

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -194,6 +195,31 @@ class WriteOffPastTest {
 
     assertThat(admin.replace(program, longer, 24 * HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
     TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1"));
+  }
+
+  @Test
+  void aSinceAcceptsTheWriteOffAlsoForAReaderOfSeveralTables() {
+    fleet.scan("A", "d000", 2_000, "arrive");
+    fleet.close(HOUR, "d000", "d001");
+    fleet.settle();
+    assertThat(admin.putRegion("moved", HOUR)).isEqualTo(Reviser.done(HOUR));
+    fleet.scan("C", "d000", HOUR + 1, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    admin.deploy("scans", COUNT);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    writeOff();
+    String moved =
+        """
+        .decl seen(parcel: symbol, at: time)
+        .output seen
+        seen(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, "moved").
+        """;
+
+    admin.tryToDeploy("unwarned", moved, StartPoint.BEGINNING);
+    admin.tryToDeploy("moved", moved, StartPoint.hidingBefore(0));
+
+    assertThat(fleet.catalog.fleet().programs()).containsOnlyKeys("scans", "moved");
+    assertThat(admin.rowsAt("t0", admin.now("moved"))).containsExactly("C v2");
   }
 
   /** The site d001 is destroyed, and the twins' nodes go back to before these events. */

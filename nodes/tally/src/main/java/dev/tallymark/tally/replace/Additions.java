@@ -76,7 +76,8 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
             add.name(),
             add.source(),
             add.since(),
-            Deployment.NO_ID,
+            // With a `since`, it is planned as one that was accepted after every write-off.
+            add.startPoint().since().isPresent() ? fleet.version() + 1 : Deployment.NO_ID,
             1,
             add.author(),
             0,
