@@ -121,7 +121,6 @@ class SoundProgramsTest {
   }
 
   @Test
-  @KnownBug("pairs of scans")
   void theNextScanOfABusyLabelKeepsLittle() {
     assertKeepsLittle(
         "o(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 24h }.");

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that match an atom whose table is kept outside the engine. Its key must be known. */
-final class InPlaceProbe extends Level {
+final class InPlaceProbe extends RangedLevel {
   /** Fetching and decoding a row costs about as much as this many steps. */
   private static final int FUEL_PER_ROW = 3;
 
@@ -58,9 +58,24 @@ final class InPlaceProbe extends Level {
         finished = true;
       }
     }
+    reopen(registers, interval[0], interval[1]);
+  }
+
+  @Override
+  long least() {
+    return Math.max(interval[0], source.leastClock());
+  }
+
+  @Override
+  long greatest() {
+    return Math.min(interval[1], source.greatestClock());
+  }
+
+  @Override
+  void reopen(long[] registers, long from, long through) {
     byte[] wanted = keyIn(registers);
     machine.spend(wanted.length / BYTES_PER_FUEL);
-    search.start(wanted, interval[0], interval[1]);
+    search.start(wanted, from, through);
   }
 
   private byte[] keyIn(long[] registers) {

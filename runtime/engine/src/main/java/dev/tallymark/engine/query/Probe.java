@@ -8,7 +8,7 @@ import dev.tallymark.engine.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** The published rows that match an atom: by its whole tuple, through an index, or all of them. */
-final class Probe extends Level {
+final class Probe extends RangedLevel {
   private final Machine machine;
   private final Store store;
   private final Match match;
@@ -77,6 +77,24 @@ final class Probe extends Level {
         finished = true;
       }
     }
+  }
+
+  @Override
+  long least() {
+    return Math.max(interval[0], requireNonNull(index).least());
+  }
+
+  @Override
+  long greatest() {
+    return Math.min(interval[1], requireNonNull(index).greatest());
+  }
+
+  @Override
+  void reopen(long[] registers, long from, long through) {
+    loadKey(registers);
+    started = false;
+    interval[0] = from;
+    interval[1] = through;
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class QueryBuilder {
   private final Scope scope;
   private final List<Literal> remaining;
   private final List<? extends Term> results;
+  private final List<Refutation> refutations;
   private final Set<String> wanted;
   private final Map<String, Integer> occurrences = new HashMap<>();
   private final Map<Literal, Set<String>> variables = new IdentityHashMap<>();
@@ -75,13 +76,19 @@ public final class QueryBuilder {
   private boolean mayRepeat;
 
   private QueryBuilder(
-      Sources sources, Scope scope, List<Literal> body, List<? extends Term> results) {
+      Sources sources,
+      Scope scope,
+      List<Literal> body,
+      List<? extends Term> results,
+      List<Refutation> refutations) {
     this.sources = sources;
+    this.refutations = refutations;
     this.scope = scope;
     this.results = results;
     remaining = new ArrayList<>(body);
+    refutations.forEach(refutation -> remaining.add(refutation.negation()));
     wanted = Variables.of(results).collect(Collectors.toSet());
-    for (Literal literal : body) {
+    for (Literal literal : remaining) {
       List<String> names = Variables.of(literal).toList();
       names.forEach(name -> occurrences.merge(name, 1, Integer::sum));
       variables.put(literal, Set.copyOf(names));
@@ -91,13 +98,24 @@ public final class QueryBuilder {
   /** All the bindings of a body, given what the scope knows. */
   public static Query whole(
       Sources sources, Scope scope, List<Literal> body, List<? extends Term> results) {
-    return new QueryBuilder(sources, scope, body, results).build(null);
+    return new QueryBuilder(sources, scope, body, results, List.of()).build(null);
   }
 
   /** The bindings in which the atom at a position of the body is one given row. */
   public static Query delta(
       Sources sources, Scope scope, List<Literal> body, int at, List<? extends Term> results) {
-    var builder = new QueryBuilder(sources, scope, body, results);
+    return delta(sources, scope, body, at, results, List.of());
+  }
+
+  /** The same without those that are refuted. It may give a binding twice. */
+  public static Query delta(
+      Sources sources,
+      Scope scope,
+      List<Literal> body,
+      int at,
+      List<? extends Term> results,
+      List<Refutation> refutations) {
+    var builder = new QueryBuilder(sources, scope, body, results, refutations);
     return builder.build(builder.match((Atom) builder.remaining.remove(at), new int[0]));
   }
 
@@ -142,14 +160,15 @@ public final class QueryBuilder {
   private void addLevel(Literal literal, Limits limits) {
     CompileBudget.spend(STEPS_PER_LEVEL);
     remaining.remove(literal);
-    int before = scope.names().size();
+    List<String> known = scope.names();
+    int before = known.size();
     Level level =
         switch (literal) {
           case Atom atom ->
               sources
                   .inPlace(atom.relation())
-                  .map(rows -> probeInPlace(atom, rows, limits))
-                  .orElseGet(() -> probe(atom, limits));
+                  .map(rows -> probeInPlace(atom, rows, limits, known))
+                  .orElseGet(() -> probe(atom, limits, known));
           case Literal.Range range -> sequence(range);
           case Literal.Negation negation ->
               new Absence(whole(sources, inner(negation), negation.body(), List.of()));
@@ -171,7 +190,11 @@ public final class QueryBuilder {
     deepestWanted = givesResults ? levels.size() - 1 : deepestWanted;
     level.once = !givesResults && !isUsedLater(bound);
     List<String> free = literal instanceof Literal.Range ? bound : chosen;
-    mayRepeat |= !level.once && (level instanceof InPlaceProbe || !wanted.containsAll(free));
+    mayRepeat |=
+        !level.once
+            && (level instanceof InPlaceProbe
+                || level instanceof Narrowing
+                || !wanted.containsAll(free));
   }
 
   private boolean isUsedLater(List<String> names) {
@@ -217,7 +240,7 @@ public final class QueryBuilder {
     };
   }
 
-  private Probe probe(Atom atom, Limits limits) {
+  private Level probe(Atom atom, Limits limits, List<String> known) {
     Store store = sources.store(atom.relation());
     store.markProbed();
     List<Term> arguments = atom.arguments();
@@ -237,18 +260,39 @@ public final class QueryBuilder {
     Limit[] compiled = best.stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
     boolean everyRow = key.length == 0 && rangeColumn < 0 && sources.isFixed(atom.relation());
     Index index = everyRow || key.length == arguments.size() ? null : store.index(key, rangeColumn);
-    return new Probe(
-        scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
+    var probe =
+        new Probe(
+            scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
+    return rangeColumn < 0 ? probe : narrowed(probe, arguments.get(rangeColumn), known);
   }
 
-  private Level probeInPlace(Atom atom, RowSource rows, Limits limits) {
+  private Level probeInPlace(Atom atom, RowSource rows, Limits limits, List<String> known) {
     Term clock = atom.arguments().get(rows.clockColumn());
     Limit[] compiled =
         (scope.knows(clock) ? List.of(Limits.exactly(clock)) : limits.on(clock))
             .stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
     int key = Match.operand(atom.arguments().get(rows.keyColumn()), scope);
     var found = new Store(sources.store(atom.relation()).types());
-    return new InPlaceProbe(scope.machine(), rows, match(found, atom, new int[0]), key, compiled);
+    var probe =
+        new InPlaceProbe(scope.machine(), rows, match(found, atom, new int[0]), key, compiled);
+    return narrowed(probe, clock, known);
+  }
+
+  /** {@code known} are the variables that stay the same throughout the loop. */
+  private Level narrowed(RangedLevel loop, Term column, List<String> known) {
+    for (Refutation refutation : refutations) {
+      if (column instanceof Variable ranged
+          && !known.contains(ranged.name())
+          && (refutation.upwards().contains(ranged) || refutation.downwards().contains(ranged))
+          && refutation.negation().outer().stream()
+              .allMatch(one -> one.equals(ranged) || known.contains(one.name()))) {
+        Scope inner = scope.inner(known);
+        int tried = inner.bind(ranged.name(), inner.fresh());
+        Query witness = whole(sources, inner, refutation.negation().body(), List.of());
+        return new Narrowing(loop, witness, tried, refutation.upwards().contains(ranged));
+      }
+    }
+    return loop;
   }
 
   private Match match(Atom atom, int[] key) {

@@ -13,6 +13,7 @@ import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
+import dev.tallymark.engine.query.Refutation;
 import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.run.Shape.Tier;
 import dev.tallymark.engine.store.Rows;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,7 +201,8 @@ final class Circuit implements QueryBuilder.Sources {
     List<Literal> points = join.body().stream().filter(Literal.Point.class::isInstance).toList();
     Invariant.check(shape.readsOnlyFixed(points), "a join's points read only fixed relations");
     String head = join.head().relation();
-    react(head, join.body(), join.head().arguments(), table(head)::derive);
+    List<Refutation> refutations = EarlierWitness.against(join, shape);
+    react(head, join.body(), join.head().arguments(), refutations, table(head)::derive);
   }
 
   private void wire(Step.Rank rank) {
@@ -336,20 +339,36 @@ final class Circuit implements QueryBuilder.Sources {
 
   /** Acts on each binding of the body: as its atoms grow, or once at the start if none can. */
   private void react(String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
-    if (!onChange(head, body, results, action)) {
+    react(head, body, results, List.of(), action);
+  }
+
+  private void react(
+      String head,
+      List<Literal> body,
+      List<Term> results,
+      List<Refutation> refutations,
+      Consumer<Query> action) {
+    IntFunction<Query> from =
+        at -> QueryBuilder.delta(this, new Scope(machine), body, at, results, refutations);
+    if (!onChange(head, body, at -> new Trigger(from.apply(at), action))) {
       Query query = QueryBuilder.whole(this, new Scope(machine), body, results);
       seeds.add(new Seed(head, new Trigger(query, action)));
     }
   }
 
-  private boolean onChange(
+  private void onChange(
       String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
+    var _ = onChange(head, body, at -> new Trigger(delta(body, at, results), action));
+  }
+
+  /** Gives each atom that can grow the trigger for its position, and says whether there was one. */
+  private boolean onChange(String head, List<Literal> body, IntFunction<Trigger> triggers) {
     boolean any = false;
     for (int at = 0; at < body.size(); at++) {
       if (body.get(at) instanceof Atom(String relation, var _, var _)
           && !relation.equals(PENDING)
           && shape.growsDuring(relation, head)) {
-        table(relation).onNew(new Trigger(delta(body, at, results), action));
+        table(relation).onNew(triggers.apply(at));
         any = true;
       }
     }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ final class Shape {
   private final Set<String> changing = new HashSet<>();
   private final Set<String> timed = new HashSet<>();
   private @Nullable Map<String, List<Atom>> atomsByRelation;
+  private @Nullable Map<String, Step> readers;
 
   Shape(Stage stage) {
     this.stage = stage;
@@ -147,6 +149,26 @@ final class Shape {
   /** Whether one atom of one step is all that becomes of the relation's tuples. */
   boolean hasOneUse(String relation) {
     return !isFixed(relation) && !isSent(relation) && reads(relation).count() == 1;
+  }
+
+  /** The step that has a relation's {@linkplain #hasOneUse one use}. */
+  Optional<Step> soleReader(String relation) {
+    if (!hasOneUse(relation) || tier(relation) != Tier.TIMED) {
+      return Optional.empty();
+    }
+    if (readers == null) {
+      var all = new HashMap<String, Step>();
+      steps.forEach(step -> atoms(body(step)).forEach(atom -> all.put(atom.relation(), step)));
+      readers = all;
+    }
+    return Optional.ofNullable(readers.get(relation));
+  }
+
+  List<Atom> changingAtoms(Step.Join join) {
+    return join.body().stream()
+        .filter(literal -> literal instanceof Atom atom && !isFixed(atom.relation()))
+        .map(Atom.class::cast)
+        .toList();
   }
 
   private Stream<Atom> reads(String relation) {

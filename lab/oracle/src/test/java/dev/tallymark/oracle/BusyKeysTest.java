@@ -1,0 +1,89 @@
+package dev.tallymark.oracle;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.oracle.random.RandomCases;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Rules that would pair the rows of a key, on histories in which one parcel has nearly all. */
+class BusyKeysTest {
+  private static final Pattern HOLE = Pattern.compile("\\$[A-Z]");
+
+  /** A is a row at t, B a member at u, L and U bound u by t, and N is a small number. */
+  private static final List<String> MINIMA =
+      List.of(
+          "o(t, m) :- $A, m = min u : { $B, $L, $U }.",
+          "o(t, m) :- $A, m = min u : { $B, $L }.",
+          "o(t, t + g) :- $A, scan{parcel: p, at: m}, t < m, g = m - t, !{ $B, $L, u - t < g }.",
+          "o(t, m) :- $A, m = min bucket(u, $N) : { $B, $L, $U }.",
+          "o(t, m) :- $A, m = min u : { $B, $L, $U }, m - t > $N.",
+          "o(t, m) :- $A, m = min u : { $B, $L, $U, u % 3 != t % 3 }.",
+          "o(k, m) :- $A, m = min u : { $B, $L, u < t + 30 }, k = min u : { $B, $L, u < t + 20 }.",
+          "o(w, m) :- $A, w = bucket(t, 90), m = min u : { $B, bucket(u, 90) = w }.",
+          "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, $L, u < m }.",
+          "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, $L, u <= t + $N, u < m }.",
+          "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, m - $N < u, u < m }.",
+          "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, x < u, u - x < m - x, u < m }.");
+
+  @Test
+  void minima() {
+    judge(MINIMA);
+  }
+
+  private static void judge(List<String> shapes) {
+    Campaign.run(
+        3 * shapes.size(),
+        seed -> busy(shapes.get(Math.floorMod(seed, shapes.size())), seed),
+        BusyKeysTest::layout);
+  }
+
+  private static Layout layout(long seed) {
+    var random = new SplittableRandom(~seed);
+    int shards = random.nextInt(3);
+    return shards == 0
+        ? new Layout.OneProcess()
+        : new Layout.Fleet(shards, LocalWork.values()[random.nextInt(3)]);
+  }
+
+  private static Case busy(String shape, long seed) {
+    var random = new SplittableRandom(seed);
+    String rule = HOLE.matcher(shape).replaceAll(hole -> fill(hole.group(), random));
+    Case usual = RandomCases.lengthyAround(".decl o(a: time, b: time) .output o\n" + rule, seed);
+    return usual.withHistory(
+        usual.history().stream()
+            .map(event -> event instanceof Fact fact ? relabelled(fact) : event)
+            .toList());
+  }
+
+  private static Fact relabelled(Fact fact) {
+    var values = new ArrayList<>(fact.values());
+    values.set(0, fact.clock() % 11 == 0 ? "b" : "a");
+    return new Fact(fact.stream(), fact.depot(), fact.clock(), List.copyOf(values));
+  }
+
+  private static String fill(String hole, RandomGenerator random) {
+    List<String> choices =
+        switch (hole) {
+          case "$A" ->
+              List.of(
+                  "scan{parcel: p, depot: d, at: t, due: x}",
+                  "scan{parcel: p, depot: d, at: t, due: x}, x > t");
+          case "$B" ->
+              List.of(
+                  "scan{parcel: p, at: u}",
+                  "scan{parcel: p, at: u, due: y}, y > u + 1",
+                  "scan{depot: d, at: u}",
+                  "move{parcel: p, at: u}",
+                  "move{next: d, at: u}");
+          case "$L" -> List.of("t < u", "u >= t", "t + 3 < u", "t - 5 <= u", "x < u");
+          case "$U" -> List.of("u <= t + 70", "u - t < 90", "t + 50 > u", "u <= x + 60");
+          default -> List.of("2", "3", "7");
+        };
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

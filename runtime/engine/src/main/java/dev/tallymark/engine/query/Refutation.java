@@ -1,0 +1,15 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.List;
+
+/**
+ * A negation that the bindings of a body must pass, and of which one witness refutes many.
+ *
+ * @param upwards what refutes a binding also refutes those with a greater value for one of these,
+ *     and the same values for the negation's other outer variables
+ * @param downwards the same for lesser values
+ */
+public record Refutation(
+    Literal.Negation negation, List<Variable> upwards, List<Variable> downwards) {}
