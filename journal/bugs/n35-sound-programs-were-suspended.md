@@ -16,5 +16,25 @@ Paying for each row found has the same flaw, since a loop may find one row for e
 
 **Tests.** `SoundProgramsTest`, two of whose programs must still be stopped, and `CountedInputTest`.
 
-**Open.** The "next scan" of a busy key, and a threshold whose braces name the scan's own time, are still planned as pairs of rows. Their work is really quadratic, so they need other plans and not more credit.
+## Pairs of rows
+
+Independent, model-written tests of the promises and of everyday use found two more. Their state was really quadratic, so more credit would not have helped.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| "The next scan" of a label with 21,600 scans in a day was suspended | Each scan was joined with every later one, and all those candidates were kept to tell repeats | The join applies the negation itself. After 16 rows, its loop bisects for the nearest refuted time and skips all beyond it (`EarlierWitness`, `Narrowing`) |
+| A threshold with `bucket(u, 1h) = bucket(t, 1h)` was suspended at 10,000 scans in an hour | It had a group for each `t` | The planner names the period outside the braces. A count that waits remembers its result by that period (`OuterPeriods`) |
+| So was one over the hour up to each scan | A table kept each counted pair, only to tell repeats | A join of sets finds no binding twice, so its bindings are counted as they are found (`CountedJoin`). An arrangement can repeat a row, so a threshold above 32 reads none (`LargeCounts`) |
+
+**Why no row changes.** A skipped pair has a witness that the engine has found, so its decision would have dropped it. The period is named only for a count that must reach 1, which it cannot where the period has no value. Needs are derived before all of this.
+The first and third fix lie in the engine and keep the layout of its saved state, so they also serve stored plans.
+
+**A wrong guess.** We took a sliding count by parcel to be covered by the third fix. But where a table is joined to its result, the recomputed steps handed over every number up to the threshold, at 42 KB a scan. Those are no longer recomputed.
+
+**Tests.** `BusyKeyTest` bounds the work in three orders of arrival, `SoundProgramsTest` the state, and `BusyKeysTest` holds such rules against the naive evaluator.
+A real fleet of 2e87376c2 with 16 such programs was upgraded in mid-window, and then had a node killed, a new table and an edit. Every row equalled a model's.
+
+**Cost.** A candidate of "the next scan" that survives is searched for twice. A newly planned sliding threshold above 32 may keep its own copy of the rows in its window.
+
+**Open.** A sliding count still takes a step or two for each pair, and a sliding `count distinct` still keeps up to its threshold for each row. A stored plan that counts over an arrangement keeps its pairs until it is planned again.
 A count's computed labels stay on the heap. Rows that an engine keeps itself still save credit by their bytes.

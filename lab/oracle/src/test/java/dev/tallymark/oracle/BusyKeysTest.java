@@ -30,9 +30,25 @@ class BusyKeysTest {
           "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, m - $N < u, u < m }.",
           "o(t, m) :- $A, scan{parcel: p, at: m}, t < m, !{ $B, x < u, u - x < m - x, u < m }.");
 
+  private static final List<String> COUNTS =
+      List.of(
+          "o(t, t) :- $A, count : { $B, t - 12 < u, u <= t } >= $N.",
+          "o(t, x) :- $A, count : { $B, $L, u < t + 9 } > x - t + $N, !{ $B, u = t + 1 }.",
+          "o(t, t) :- $A, count : { $B, t - 90 < u, u <= t } > 32, !quota(\"z\", _).",
+          "o(t, t) :- $A, count distinct u : { $B, $L, u < t + 9 } >= $N.",
+          "o(t, t) :- $A, count : { $B, $P, u <= t } >= $N, !{ $B, u = t + 1 }.",
+          "o(t, t) :- $A, count : { $B, $P } >= $N.",
+          "o(t, x) :- $A, count : { $B, $P } > $N, !{ $B, u = t + 1 }.",
+          "o(t, t + n) :- $A, n = count : { $B, $P }.");
+
   @Test
   void minima() {
     judge(MINIMA);
+  }
+
+  @Test
+  void counts() {
+    judge(COUNTS);
   }
 
   private static void judge(List<String> shapes) {
@@ -82,6 +98,12 @@ class BusyKeysTest {
                   "move{next: d, at: u}");
           case "$L" -> List.of("t < u", "u >= t", "t + 3 < u", "t - 5 <= u", "x < u");
           case "$U" -> List.of("u <= t + 70", "u - t < 90", "t + 50 > u", "u <= x + 60");
+          case "$P" ->
+              List.of(
+                  "bucket(u, 10) = bucket(t, 10)",
+                  "bucket(u, 10) = bucket(x, 10) - 10",
+                  "u / 9 = t / 9",
+                  "bucket(t, 4) <= u, u < bucket(t, 8) + 16");
           default -> List.of("2", "3", "7");
         };
     return choices.get(random.nextInt(choices.size()));

@@ -127,10 +127,17 @@ class SoundProgramsTest {
   }
 
   @Test
-  @KnownBug("pairs of scans")
   void soDoesASlidingCount() {
     assertKeepsLittle(
         "o(r, t) :- scan{route: r, at: t}, count : { scan{route: r, at: u}, t - 1h < u, u <= t } >= 400.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "!region(\"none\", _), "})
+  void andOneOfALabel(String lookup) {
+    assertKeepsLittle(
+        "o(p, t) :- scan{parcel: p, at: t}, %scount : { scan{parcel: p, at: u}, t - 1h < u, u <= t } >= 400."
+            .formatted(lookup));
   }
 
   private void assertKeepsLittle(String rule) {

@@ -138,7 +138,7 @@ final class ArrangeInputs {
 
   private Optional<Input> input(Send.ByKey send) {
     String relation = send.relation();
-    if (!comesOnlyFromDepots(send, outlines) || send.key().size() > 1) {
+    if (!comesOnlyFromDepots(send, outlines) || send.key().size() > 1 || isCountedInPairs(send)) {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
@@ -157,6 +157,15 @@ final class ArrangeInputs {
                     .findFirst()
                     .map(key -> new Input(send, selection, key)))
         .filter(input -> input.selection.worksOnTokens(input.spec()));
+  }
+
+  /** Beside a narrow selection there are few pairs. */
+  private boolean isCountedInPairs(Send.ByKey send) {
+    List<Step> steps = outlines.get(send.stage()).steps;
+    return LargeCounts.joinsIn(steps, steps).stream()
+        .filter(join -> searches(join, send.relation()))
+        .map(join -> changing(join.body()))
+        .anyMatch(atoms -> atoms.stream().noneMatch(atom -> narrowness.isNarrow(atom.relation())));
   }
 
   /**

@@ -135,7 +135,8 @@ final class ArrangeKeyedSteps {
     Set<String> tables = withSources(results);
     if (kept.isEmpty()
         || !Collections.disjoint(kept, excluded)
-        || !savesState(kept, results, tables)) {
+        || !savesState(kept, results, tables)
+        || handsOverALargeCount(tables)) {
       return Optional.empty();
     }
 
@@ -286,6 +287,16 @@ final class ArrangeKeyedSteps {
       }
     }
     return true;
+  }
+
+  /** The other steps would be handed each number up to it, for every row of a join. */
+  private boolean handsOverALargeCount(Set<String> tables) {
+    Map<Boolean, List<Step>> recomputed =
+        stage.steps.stream()
+            .collect(Collectors.partitioningBy(step -> tables.contains(headOf(step))));
+    return !LargeCounts.joinsIn(
+            requireNonNull(recomputed.get(true)), requireNonNull(recomputed.get(false)))
+        .isEmpty();
   }
 
   private List<Step> keyedSteps() {

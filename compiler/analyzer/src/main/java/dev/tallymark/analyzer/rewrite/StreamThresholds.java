@@ -90,6 +90,12 @@ public final class StreamThresholds {
       replace(clause, written, List.of());
       return;
     }
+    if (OuterPeriods.of(aggregate, names).orElse(null) instanceof OuterPeriods coarser) {
+      var named = new ArrayList<>(coarser.definitions());
+      named.add(coarser.count());
+      replace(clause, List.of(aggregate), named);
+      return;
+    }
     Atom rank = rank(clause, aggregate);
     written.addAll(impliedByAMember(clause, aggregate));
     var arguments = new ArrayList<>(rank.arguments());

@@ -23,6 +23,7 @@ final class Aggregation extends Level {
   private final Accumulator accumulator;
   private final @Nullable PercentileSearch percentile;
   private final Type resultType;
+  private final Check[] naming;
   private final int[] outer;
   private final int result;
   private final boolean firstIsGreatest;
@@ -30,12 +31,23 @@ final class Aggregation extends Level {
   private final Map<WordsKey, OptionalLong> memo;
   private final WordsKey group;
   private @Nullable OptionalLong remembered;
+  private boolean hasGroup;
   private long work;
 
-  /** The body's results are the variables that tell bindings apart, and then the target. */
-  Aggregation(Machine machine, Literal.Aggregate aggregate, Query body, int[] outer, int result) {
+  /**
+   * The body's results are the variables that tell bindings apart, and then the target. The result
+   * depends on the registers {@code outer} alone, of which {@code naming} fills some.
+   */
+  Aggregation(
+      Machine machine,
+      Literal.Aggregate aggregate,
+      Query body,
+      Check[] naming,
+      int[] outer,
+      int result) {
     this.machine = machine;
     this.body = body;
+    this.naming = naming;
     this.outer = outer;
     this.result = result;
     resultType = aggregate.result().type();
@@ -76,8 +88,9 @@ final class Aggregation extends Level {
   @Override
   void open(long[] registers) {
     machine.spend(outer.length / Machine.WORDS_PER_FUEL);
+    hasGroup = Check.all(naming, registers);
     group.load(registers, outer);
-    remembered = memo.get(group);
+    remembered = hasGroup ? memo.get(group) : null;
     if (remembered == null) {
       accumulator.reset();
       if (percentile != null) {
@@ -138,7 +151,7 @@ final class Aggregation extends Level {
   }
 
   private void remember(OptionalLong value) {
-    if (work > WORTH_REMEMBERING) {
+    if (hasGroup && work > WORTH_REMEMBERING) {
       if (memo.size() == MOST_REMEMBERED
           || machine.pages().isCrowdedBy((long) BYTES_REMEMBERED * memo.size())) {
         memo.clear();

@@ -120,6 +120,11 @@ public final class Query {
     return Outcome.DONE;
   }
 
+  /** It gives no further binding until it is started again. */
+  public void stop() {
+    depth = -1;
+  }
+
   /** The values of the result terms for the last binding. The array is used again. */
   public long[] results() {
     return results;

@@ -2,6 +2,7 @@ package dev.tallymark.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.rewrite.OuterPeriods;
 import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Store;
@@ -15,6 +16,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -318,8 +320,21 @@ public final class QueryBuilder {
     var terms = new ArrayList<Term>(aggregate.over());
     terms.add(aggregate.target().orElse(new Term.Numeric(1, Type.NUMBER)));
     Query body = whole(sources, inner(aggregate), aggregate.body(), terms);
-    int[] outer = Variables.of(aggregate.outer()).mapToInt(scope::register).toArray();
-    return new Aggregation(scope.machine(), aggregate, body, outer, scope.fresh());
+    var naming = new ArrayList<Check>();
+    var group = new IntArrayList();
+    for (Variable outer : aggregate.outer()) {
+      List<Term> periods = OuterPeriods.standingFor(outer, aggregate);
+      for (Term part : periods.isEmpty() ? List.<Term>of(outer) : periods) {
+        group.add(scope.compile(part, naming));
+      }
+    }
+    return new Aggregation(
+        scope.machine(),
+        aggregate,
+        body,
+        naming.toArray(Check[]::new),
+        group.toIntArray(),
+        scope.fresh());
   }
 
   private Scope inner(Literal.Point point) {

@@ -33,6 +33,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,10 @@ final class Circuit implements QueryBuilder.Sources {
   private final Waiting.Context context;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
+
+  /** By the relation of their members. */
+  private final Map<String, Ranking> rankings = new HashMap<>();
+
   private final Map<String, Store> runningTotals = new HashMap<>();
 
   /** The tables whose rows a running aggregate must see once only. */
@@ -201,8 +207,47 @@ final class Circuit implements QueryBuilder.Sources {
     List<Literal> points = join.body().stream().filter(Literal.Point.class::isInstance).toList();
     Invariant.check(shape.readsOnlyFixed(points), "a join's points read only fixed relations");
     String head = join.head().relation();
+    if (CountedJoin.rankOf(join, shape, inPlace.tables().keySet()).orElse(null)
+        instanceof Step.Rank rank) {
+      wireCounted(join, rank);
+      return;
+    }
     List<Refutation> refutations = EarlierWitness.against(join, shape);
     react(head, join.body(), join.head().arguments(), refutations, table(head)::derive);
+  }
+
+  /** Its table stays, for the members in a state that was saved with them. */
+  private void wireCounted(Step.Join join, Step.Rank rank) {
+    List<Term> member = join.head().arguments();
+    List<Term> group = Arrays.stream(groupColumns(rank)).mapToObj(member::get).toList();
+    List<Term> results = Stream.concat(group.stream(), member.stream()).toList();
+    int[] first = IntStream.range(0, group.size()).toArray();
+    String name = join.head().relation();
+    var _ =
+        onChange(
+            name,
+            join.body(),
+            at -> {
+              boolean isOneGroup = ((Atom) join.body().get(at)).arguments().containsAll(group);
+              return new Trigger(
+                  delta(join.body(), at, results),
+                  found -> {
+                    Ranking ranking = requireNonNull(rankings.get(name));
+                    if (!ranking.stops() || !ranking.isFull(found.results(), first)) {
+                      ranking.count(found);
+                    } else if (isOneGroup) {
+                      found.stop();
+                    }
+                  });
+            });
+  }
+
+  /** Where a rank's members have its group. */
+  private static int[] groupColumns(Step.Rank rank) {
+    return rank.head().arguments().stream()
+        .limit(rank.head().arguments().size() - 1L)
+        .mapToInt(rank.members().arguments()::indexOf)
+        .toArray();
   }
 
   private void wire(Step.Rank rank) {
@@ -215,15 +260,12 @@ final class Circuit implements QueryBuilder.Sources {
             machine.pages(),
             groups -> expiry(groups, head.table(), List.of()));
     hold(name, ranking);
+    rankings.put(rank.members().relation(), ranking);
     var results = new ArrayList<>(rank.head().arguments());
     results.removeLast();
     results.addAll(rank.members().arguments());
     react(name, List.of(rank.members()), results, ranking::count);
-    int[] group =
-        rank.head().arguments().stream()
-            .limit(rank.head().arguments().size() - 1L)
-            .mapToInt(rank.members().arguments()::indexOf)
-            .toArray();
+    int[] group = groupColumns(rank);
     if (ranking.stops() && shape.hasOneUse(rank.members().relation())) {
       table(rank.members().relation()).ignoreIf(member -> ranking.isFull(member, group));
     }

@@ -164,6 +164,13 @@ final class Shape {
     return Optional.ofNullable(readers.get(relation));
   }
 
+  /** Whether all its tuples come from one step of this stage. */
+  boolean hasOneSource(String relation) {
+    return steps.stream().filter(step -> step.head().relation().equals(relation)).count() == 1
+        && stage.tables().stream()
+            .noneMatch(table -> table.received() && table.relation().name().equals(relation));
+  }
+
   List<Atom> changingAtoms(Step.Join join) {
     return join.body().stream()
         .filter(literal -> literal instanceof Atom atom && !isFixed(atom.relation()))

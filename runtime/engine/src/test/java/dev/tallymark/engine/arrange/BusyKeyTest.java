@@ -9,7 +9,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,6 +27,7 @@ class BusyKeyTest {
     SHUFFLED
   }
 
+  private long mostBytes;
   private final TreeSet<Long> clocks =
       new TreeSet<>(new Random(1).longs(1, 20 * ROWS).distinct().limit(ROWS).boxed().toList());
 
@@ -46,6 +50,32 @@ class BusyKeyTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aCountOfTheRowsOwnPeriod(Order order) {
+    ArrangedRig rig =
+        run(
+            "out(t, t) :- scan(p, _, t), count : { scan(p, _, u), bucket(u, 50s) = bucket(t, 50s) } >= 2000.",
+            order);
+    assertThat(new HashSet<>(rig.answers)).isEqualTo(rowsAt(at -> at < 50_000));
+    assertThat(rig.engine.work() / ROWS).as("steps a row").isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andOneThatWaitsForItsTotal(Order order) {
+    ArrangedRig rig =
+        run(
+            "out(t, t) :- scan(p, _, t), count : { scan(p, _, u), bucket(u, 50s) = bucket(t, 50s) } < 2000.",
+            order);
+    assertThat(new HashSet<>(rig.answers)).isEqualTo(rowsAt(at -> at >= 50_000));
+    assertThat(rig.engine.work() / ROWS).as("steps a row").isLessThan(100);
+  }
+
+  private Set<List<Long>> rowsAt(Predicate<Long> isAnswer) {
+    return clocks.stream().filter(isAnswer).map(at -> List.of(at, at)).collect(Collectors.toSet());
+  }
+
   private ArrangedRig run(String rule, Order order) {
     var rig = new ArrangedRig(OUT + rule, LocalWork.ALL_ON_SHARDS, ArrangementLimits.DEFAULT);
     var arrivals = new ArrayList<>(order == Order.FALLING ? clocks.descendingSet() : clocks);
@@ -58,6 +88,7 @@ class BusyKeyTest {
       rows.append(Values.encode(rows.spec().columns().stream().map(fact::get).toList()));
       if (at % 8 == 0) {
         rig.finish();
+        mostBytes = Math.max(mostBytes, rig.engine.stateBytes());
       }
     }
     rig.advance(ArrangedRig.closedThrough(1L << 40));
