@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -27,7 +29,9 @@ import java.util.stream.Stream;
  *
  * <p>What a node has saved says nothing once it is on an old disk, or has been removed. So only a
  * node whose disk is known to be current is heeded, and a tally node that is not such a voter first
- * needs the word of one. A voter cannot be removed.
+ * needs the word of one. A voter cannot be removed. A node that does not vote may go by the word of
+ * every node of every open site instead. So a name waits for some site's member while such a node
+ * may have been removed or moved behind the sites' backs.
  *
  * <p>A voter can be moved, and its old machine never hears of a removal. So a moved voter counts as
  * away until that machine is shut out: the sites refuse it once they have heard the new one.
@@ -59,6 +63,7 @@ final class NameGuard {
   private final List<String> foundingDepots;
   private final List<String> voters;
   private final Departures departures;
+  private final RemovedTallies removedTallies;
 
   /** A fleet's only voter is always waited for, and so need ask nobody. */
   private final List<String> indispensable;
@@ -76,9 +81,10 @@ final class NameGuard {
     foundingDepots = List.copyOf(founding.sites().keySet());
     voters = founding.tallies().stream().limit(MAX_VOTERS).toList();
     departures = new Departures(host, catalog, witnesses);
+    removedTallies = new RemovedTallies(host, founding, catalog, witnesses);
     exceptions = foundingDepots.size() / SITES_FOR_EACH_EXCEPTION;
     indispensable = voters.size() == 1 ? voters : List.of();
-    host.clock().after(0, departures::follow);
+    host.clock().after(0, this::follow);
     if (witnesses.hasOldMachine()) {
       host.clock().after(0, () -> shutOutOldMachine(new HashSet<>()));
     }
@@ -113,6 +119,7 @@ final class NameGuard {
   /** To be called when the catalog has changed. */
   void follow() {
     departures.follow();
+    removedTallies.follow();
   }
 
   /**
@@ -129,6 +136,8 @@ final class NameGuard {
     var saved = new TreeMap<String, Long>();
     List<String> nodes = Stream.concat(fleet.tallies().stream(), nodesOfSites(fleet)).toList();
     var silent = new HashSet<>(nodes);
+    var atLarge = new TreeSet<>(removedTallies.atLarge(fleet));
+    BooleanSupplier noneAtLarge = () -> atLarge.isEmpty() || shutAllOut(saved.keySet(), fleet);
     witnesses.poll(
         nodes,
         false,
@@ -136,14 +145,20 @@ final class NameGuard {
         SAVE_PATIENCE_MILLIS,
         (from, report) -> {
           silent.remove(from);
+          if (report.hasOldMachine() && !voters.contains(from)) {
+            atLarge.add(from);
+          }
           if (report.version() >= version && !(report.hasOldMachine() && voters.contains(from))) {
             saved.putIfAbsent(from, report.version());
           }
           return saved.containsKey(from);
         },
-        () -> areEnough(saved.keySet(), fleet),
+        () -> areEnough(saved.keySet(), fleet) && noneAtLarge.getAsBoolean(),
         inTime -> {
-          boolean enough = inTime || lackOnlySilentSites(saved.keySet(), silent, fleet);
+          boolean enough =
+              inTime
+                  || (lackOnlySilentSites(saved.keySet(), silent, fleet)
+                      && noneAtLarge.getAsBoolean());
           if (enough) {
             savedThrough =
                 Math.max(savedThrough, saved.values().stream().reduce(fleet.version(), Math::min));
@@ -151,8 +166,17 @@ final class NameGuard {
           done.accept(
               enough
                   ? List.of()
-                  : nodes.stream().filter(node -> !saved.containsKey(node)).toList());
+                  : Stream.concat(
+                          nodes.stream().filter(node -> !saved.containsKey(node)),
+                          atLarge.stream().filter(_ -> !noneAtLarge.getAsBoolean()))
+                      .toList());
         });
+  }
+
+  /** Whether no node that has missed what these have saved can get the word of all its sites. */
+  private static boolean shutAllOut(Set<String> saved, Fleet fleet) {
+    return RemovedTallies.members(fleet).anyMatch(saved::contains)
+        || fleet.sites().values().stream().noneMatch(site -> site.isOpen() || site.isWrittenOff());
   }
 
   /**
@@ -225,6 +249,7 @@ final class NameGuard {
     Fleet fleet = catalog.current();
     List<Site> open = Witnesses.openSites(fleet);
     var heard = new HashSet<String>();
+    var knowNoMore = new HashSet<String>();
     boolean needsVoter = !isCurrentVoter();
     int sitesNeeded = isAlwaysWaitedFor() ? 0 : sitesToAsk(open);
     witnesses.poll(
@@ -235,11 +260,16 @@ final class NameGuard {
         (from, report) -> {
           if (counts(from, report, fleet)) {
             heard.add(from);
+            if (report.version() <= fleet.version()) {
+              knowNoMore.add(from);
+            }
           }
           return true;
         },
         () ->
-            (!needsVoter || voters.stream().anyMatch(heard::contains))
+            (!needsVoter
+                    || voters.stream().anyMatch(heard::contains)
+                    || standInForAVoter(knowNoMore, fleet))
                 && open.stream()
                         .filter(site -> site.nodes().stream().anyMatch(heard::contains))
                         .count()
@@ -255,6 +285,19 @@ final class NameGuard {
     return report.contents().orElse(null) instanceof RevisionReport.Contents contents
         && contents.current()
         && (voters.contains(from) ? report.version() <= fleet.version() : contents.atOpenSite());
+  }
+
+  /**
+   * A new member or site comes only through a node that has heard of it. So these nodes, which know
+   * no more than this one, include every member that a name may have waited for.
+   */
+  private boolean standInForAVoter(Set<String> nodes, Fleet fleet) {
+    return host.disk().isKnownToBeCurrent()
+        && !nodes.isEmpty()
+        && removedTallies.wouldList(host.name(), fleet)
+        && fleet.sites().values().stream()
+            .filter(site -> !site.isWrittenOff() && !site.hasLeft())
+            .allMatch(site -> nodes.containsAll(site.nodes()));
   }
 
   private boolean isCurrentVoter() {

@@ -277,7 +277,7 @@ public final class Witnesses {
     return fleet.sites().values().stream().filter(Site::isOpen).toList();
   }
 
-  private static Stream<String> members(Site site) {
+  static Stream<String> members(Site site) {
     return Stream.of(site.owner(), site.replica());
   }
 }
