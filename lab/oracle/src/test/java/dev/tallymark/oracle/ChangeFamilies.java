@@ -89,11 +89,11 @@ final class ChangeFamilies {
     }
   }
 
-  private static final String QUIET = "!{ scan{depot: d, at: u}, %s < u, u <= %s }.";
+  static final String QUIET = "!{ scan{depot: d, at: u}, %s < u, u <= %s }.";
   private static final String COUNT =
       "on(p, w) :- scan{parcel: p, depot: d, status: $S, at: t}, shift(d, h), h < 9, w = %s."
           + " o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.";
-  private static final Function<List<Object>, Object> DAY =
+  static final Function<List<Object>, Object> DAY =
       row -> List.of(row.getFirst(), (Long) row.getLast() / 12);
 
   private static final Function<List<Object>, Object> DEPOTS_WINDOW =

@@ -50,6 +50,7 @@ class ChangesAgainstEachAloneTest {
           "timetables by deadline",
           "shown ticks",
           "daily deadlines",
+          "daily turns",
           "windows from a table");
 
   /** Only here can a row that shows no window come to rest on another scan. */
@@ -78,6 +79,11 @@ class ChangesAgainstEachAloneTest {
     checkAll(150, SwapFamilies.ALL);
   }
 
+  @Test
+  void andOneWhoseChangesFallBetweenTicksAndTheirDeadlines() {
+    checkAll(24, TurnFamilies.ALL);
+  }
+
   private void checkAll(int chains, List<Family> families) {
     try (var pool = new ForkJoinPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(chains).parallel().forEach(seed -> check(seed, families)))
@@ -99,6 +105,16 @@ class ChangesAgainstEachAloneTest {
   @Test
   void soDoTheChainsThatALongerRunFound() {
     LongStream.of(1400, 1403, 3290, 3324).forEach(this::check);
+
+    assertThat(failures).isEmpty();
+  }
+
+  /** {@link OpenDeadlinesTest} has a small case for each of their causes. */
+  @Test
+  void andThoseThatTenThousandChangesFound() {
+    LongStream.of(740, 860, 1316, 1388).forEach(seed -> check(seed, ChangeFamilies.COMPOSED));
+    check(1105);
+    check(741, SwapFamilies.ALL);
 
     assertThat(failures).isEmpty();
   }
@@ -199,8 +215,6 @@ class ChangesAgainstEachAloneTest {
     boolean altersTheLateness = !lateness(old).equals(lateness(next));
     return switch (family.name()) {
       case "counts by a field", "swapped measures" -> altersTheTotal || altersTheLateness;
-
-      case "swapped days" -> Stream.of(old, next).anyMatch(SwapFamilies::waitsAfterARecursion);
       default -> MAY_BE_UNCLEAR.contains(family.name());
     };
   }

@@ -23,10 +23,6 @@ final class SwapFamilies {
 
   private SwapFamilies() {}
 
-  static boolean waitsAfterARecursion(Case version) {
-    return version.program().matches("(?s).*seen[(]p, v, y[)] :-.*o[(]p, bucket.*!.*");
-  }
-
   private static String scans(Choices choose) {
     return switch (choose.once(
         "means", "table", "negation", "steps", "recursion", "extreme", "any")) {

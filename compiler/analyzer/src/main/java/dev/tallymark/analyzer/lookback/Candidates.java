@@ -67,6 +67,11 @@ final class Candidates {
       Set<Term> subject,
       long deadline,
       long tick) {
+    /** What it shares with the deadlines that differ from it only in their times. */
+    Object series() {
+      return List.of(name, subject);
+    }
+
     Map<Integer, Term> shownTimes() {
       var times = new HashMap<>(row);
       times.keySet().removeAll(name.keySet());

@@ -255,8 +255,8 @@ public final class ClockBounds {
     return lastWindow(analysis, output, column, time);
   }
 
-  long lastWindowWithAFactUpTo(String output, int column, long clock) {
-    return withAFactUpTo(output, clock, true, PassedOver.NONE)
+  long lastWindowWithAFactUpTo(String output, int column, long clock, boolean usesLaterFacts) {
+    return withAFactUpTo(output, clock, usesLaterFacts, PassedOver.NONE)
         .map(rules -> lastWindow(rules, output, column, Time.FOR_EVER))
         .orElse(Time.FOR_EVER);
   }
@@ -320,7 +320,14 @@ public final class ClockBounds {
         lastTick = Math.max(lastTick, window.lastTickBefore(following, clock, fixed));
       }
     }
-    var cut = new MovedDeadlines.Cut(at, clock, lastTick, hasFacts);
+    // The wait of a window was found for one tick, which a filter may have ruled out.
+    boolean hasOpenTicks =
+        windows.stream()
+            .anyMatch(
+                one ->
+                    one.after() > at - (clock - Math.floorMod(clock, one.period()))
+                        || (!one.filters().isEmpty() && lastStamp(output, clock, false) > at));
+    var cut = new MovedDeadlines.Cut(at, clock, lastTick, hasFacts, hasOpenTicks);
     return new MovedDeadlines(analysis, next.analysis, tables, output, cut, facts).find(windows);
   }
 

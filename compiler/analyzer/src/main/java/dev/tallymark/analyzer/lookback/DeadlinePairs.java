@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -54,6 +53,11 @@ final class DeadlinePairs {
       return oldOpen.size() - newOpen.size();
     }
 
+    /** Whether the past gains just as many as the open ones lose. */
+    boolean areEven() {
+      return Math.max(0, gainedInThePast()) == Math.max(0, lostWhileOpen());
+    }
+
     /** How many have crossed the change, by the counts. */
     int crossed() {
       return Math.max(0, Math.min(gainedInThePast(), lostWhileOpen()));
@@ -62,8 +66,12 @@ final class DeadlinePairs {
 
   private final Predicate<Candidate> isPast;
   private final boolean recurs;
-  private final BiPredicate<List<Candidate>, List<Candidate>> areExceptions;
-  private final Set<Candidate> moved = new LinkedHashSet<>();
+  private final Holidays oldHolidays;
+  private final Holidays nextHolidays;
+
+  /** Each with the past one that takes its place. */
+  private final Map<Candidate, Candidate> moved = new LinkedHashMap<>();
+
   private final Set<Candidate> gone = new LinkedHashSet<>();
   private final Set<Candidate> unclear = new LinkedHashSet<>();
 
@@ -71,33 +79,38 @@ final class DeadlinePairs {
    * Both versions' candidates are in the order of their deadlines.
    *
    * @param recurs whether they are only a part of endless series, so that counts say nothing
-   * @param areExceptions whether negated tables, as of holidays, account both for these open
-   *     deadlines being gone and for those past ones being new
    */
   DeadlinePairs(
       Set<Candidate> old,
       Set<Candidate> next,
       Predicate<Candidate> isPast,
       boolean recurs,
-      BiPredicate<List<Candidate>, List<Candidate>> areExceptions) {
-    this.isPast = isPast;
-    this.recurs = recurs;
-    this.areExceptions = areExceptions;
+      Holidays oldHolidays,
+      Holidays nextHolidays) {
+    this(isPast, recurs, oldHolidays, nextHolidays);
     Map<Key, List<Candidate>> had = grouped(old, one -> new Key(one.name(), one.subject()));
     Map<Key, List<Candidate>> has = grouped(next, one -> new Key(one.name(), one.subject()));
     successors(had.keySet(), has.keySet())
         .forEach(
             (from, to) ->
-                compareRows(requireNonNull(had.remove(from)), requireNonNull(has.remove(to))));
+                compareSeries(requireNonNull(had.remove(from)), requireNonNull(has.remove(to))));
     compareUnrelated(
         had.values().stream().flatMap(List::stream).filter(isPast.negate()).toList(),
         has.values().stream().flatMap(List::stream).filter(isPast).toList());
-    gone.removeAll(moved);
+    gone.removeAll(moved.keySet());
+  }
+
+  private DeadlinePairs(
+      Predicate<Candidate> isPast, boolean recurs, Holidays oldHolidays, Holidays nextHolidays) {
+    this.isPast = isPast;
+    this.recurs = recurs;
+    this.oldHolidays = oldHolidays;
+    this.nextHolidays = nextHolidays;
   }
 
   /** The old version's open candidates whose place a past one takes. */
   Set<Candidate> movedIntoThePast() {
-    return moved;
+    return moved.keySet();
   }
 
   /** Those whose place none takes. */
@@ -150,6 +163,34 @@ final class DeadlinePairs {
     }
   }
 
+  /**
+   * A past holiday that is dropped and a new one look like a deadline that has moved. With the
+   * holidays filled in, the series shows which did, unless it has also gained or lost some.
+   */
+  private void compareSeries(List<Candidate> had, List<Candidate> has) {
+    compareRows(had, has);
+    if (had.stream().noneMatch(one -> moved.containsKey(one) || unclear.contains(one))) {
+      return;
+    }
+    List<Candidate> from = oldHolidays.filledIn(had);
+    List<Candidate> to = nextHolidays.filledIn(has);
+    if ((from.size() == had.size() && to.size() == has.size()) || !changes(from, to).areEven()) {
+      return;
+    }
+    var whole = new DeadlinePairs(isPast, recurs, oldHolidays, nextHolidays);
+    whole.compareRows(from, to);
+    if (whole.unclear.isEmpty()) {
+      var standing = new HashSet<>(has);
+      for (Candidate one : had) {
+        unclear.remove(one);
+        moved.remove(one);
+        if (whole.moved.get(one) instanceof Candidate heir && standing.contains(heir)) {
+          moved.put(one, heir);
+        }
+      }
+    }
+  }
+
   /** A row that both versions have tells its own deadlines from the rest of the series. */
   private void compareRows(List<Candidate> had, List<Candidate> has) {
     if (had.equals(has)) {
@@ -169,24 +210,29 @@ final class DeadlinePairs {
     compare(had, rest, false);
   }
 
-  private void compare(List<Candidate> had, List<Candidate> has, boolean isOneRow) {
+  private Changes changes(List<Candidate> had, List<Candidate> has) {
     List<Candidate> dropped = lacking(had, has);
     List<Candidate> added = lacking(has, had);
-    var all =
-        new Changes(
-            where(dropped, isPast),
-            where(dropped, isPast.negate()),
-            where(added, isPast),
-            where(added, isPast.negate()));
+    return new Changes(
+        where(dropped, isPast),
+        where(dropped, isPast.negate()),
+        where(added, isPast),
+        where(added, isPast.negate()));
+  }
+
+  private void compare(List<Candidate> had, List<Candidate> has, boolean isOneRow) {
+    Changes all = changes(had, has);
     if (all.newOpen.isEmpty()) {
       gone.addAll(all.oldOpen);
     }
     if (all.oldOpen.isEmpty()
         || all.newPast.isEmpty()
-        || ((recurs || !isOneRow) && areExceptions.test(all.oldOpen, all.newPast))) {
+        || ((recurs || !isOneRow)
+            && nextHolidays.wouldHave(all.oldOpen)
+            && oldHolidays.wouldHave(all.newPast))) {
       return;
     }
-    List<Candidate> same = where(had, Predicate.not(new HashSet<>(dropped)::contains));
+    List<Candidate> same = where(had, Predicate.not(new HashSet<>(lacking(had, has))::contains));
     Changes near =
         all.between(
             same.stream().filter(isPast).mapToLong(Candidate::deadline).max().orElse(Time.NEVER),
@@ -242,7 +288,9 @@ final class DeadlinePairs {
                     && areNearer(near.newPast.subList(stayed, stayed + count), crossed, past)
                     && areNearer(near.newOpen, others, crossed)));
     if (isClear) {
-      moved.addAll(crossed);
+      for (int i = 0; i < count; i++) {
+        moved.put(crossed.get(i), near.newPast.get(stayed + i));
+      }
     }
     return isClear;
   }
@@ -268,7 +316,7 @@ final class DeadlinePairs {
             && sooner < later / 2
             && areNearer(near.newOpen, near.oldOpen.subList(1, near.oldOpen.size()), List.of(turn));
     if (hasMoved) {
-      moved.add(turn);
+      moved.put(turn, missed.getLast());
     }
     return hasMoved;
   }

@@ -43,8 +43,9 @@ final class MovedDeadlines {
    * Where the change divides the output.
    *
    * @param oldHasFacts whether any derivation of the old version has a positive fact or a tick
+   * @param hasOpenTicks whether it may still wait for a tick up to the clock
    */
-  record Cut(long at, long clock, long lastTick, boolean oldHasFacts) {
+  record Cut(long at, long clock, long lastTick, boolean oldHasFacts, boolean hasOpenTicks) {
     boolean isPast(Candidate candidate) {
       return candidate.tick() == Candidates.NO_TIME
           ? candidate.deadline() <= at
@@ -152,15 +153,9 @@ final class MovedDeadlines {
    * has not moved each of those into the past, they are divided as the deadlines of tables are.
    */
   private void compareOpenTicks(List<TickWindow> windows) {
-
-    if (cut.lastTick != Time.NEVER
-        || windows.stream()
-            .allMatch(
-                one ->
-                    one.after() <= cut.at - (cut.clock - Math.floorMod(cut.clock, one.period())))) {
+    if (cut.lastTick != Time.NEVER || !cut.hasOpenTicks) {
       return;
     }
-    Predicate<Way> isTold = way -> way.basis() == Basis.TABLES || way.basis() == Basis.TICKS;
     long reach = windows.stream().mapToLong(this::longestWait).max().orElseThrow();
     var before = new Candidates(old, tables.before(), cut.clock, reach);
     var after = new Candidates(next, tables.after(), cut.clock, reach);
@@ -177,18 +172,52 @@ final class MovedDeadlines {
         || (facts.mayGainFacts() && periods.apply(after).isEmpty())) {
       return;
     }
-    var turns =
-        new OpenTurns(
-            all(before, isTold).orElseThrow(this::tooMany),
-            all(after, isTold).orElseThrow(this::tooMany),
-            cut.at,
-            cut.clock);
+    OpenTurns turns = openTurns(windows, reach, !periods.apply(before).isEmpty());
+    unclear.addAll(turns.unclear());
     if (!turns.movedIntoThePast().containsAll(turns.open())) {
       endsTicks = true;
       readsBack = turns.goOn();
       open.addAll(turns.open());
       kept.addAll(turns.movedIntoThePast());
     }
+  }
+
+  /** Where ticks are picked, a turn may have moved further than it waits. */
+  private OpenTurns openTurns(List<TickWindow> windows, long wait, boolean recur) {
+    Predicate<Way> isTold = way -> way.basis() == Basis.TABLES || way.basis() == Basis.TICKS;
+    long further =
+        windows.stream()
+            .filter(one -> recur && !one.filters().isEmpty())
+            .mapToLong(one -> widestReach(one.period(), 0))
+            .max()
+            .orElse(0);
+    for (; ; further /= 16) {
+      var before = new Candidates(old, tables.before(), cut.clock, wait + further);
+      var after = new Candidates(next, tables.after(), cut.clock, wait + further);
+      if (all(before, isTold).orElse(null) instanceof Set<Candidate> had
+          && all(after, isTold).orElse(null) instanceof Set<Candidate> has) {
+        return new OpenTurns(
+            had,
+            has,
+            cut.at,
+            cut.clock,
+            others ->
+                new DeadlinePairs(
+                    had,
+                    others,
+                    one -> one.deadline() <= cut.at,
+                    recur,
+                    holidays(before, isTold),
+                    holidays(after, isTold)));
+      }
+      if (further == 0) {
+        throw tooMany();
+      }
+    }
+  }
+
+  private static long widestReach(long period, long length) {
+    return Math.min(Math.max(WEEK_AND_A_DAY, length) / period, 1 << 12) * period;
   }
 
   /** Where the rules do not bound it, the tables' own deadlines show it. */
@@ -264,36 +293,22 @@ final class MovedDeadlines {
   /** Keeps what has moved into the past, and notes what is unclear. It gives what is gone. */
   private Set<Candidate> pair(
       Set<Candidate> had, Set<Candidate> has, Candidates before, Candidates after, Basis basis) {
-    // A turn is known by its tick, so a holiday stays one if the hour changes too.
-    Function<Candidate, Object> turn =
-        one ->
-            basis == Basis.TICKS && one.tick() != Candidates.NO_TIME
-                ? List.of(one.name(), one.subject(), one.tick())
-                : one;
-    var listed = new HashMap<Candidates, Set<Object>>();
-    Function<Candidates, Set<Object>> withoutExceptions =
-        version ->
-            version.waysOf(output).stream()
-                .filter(way -> way.basis() == basis)
-                .flatMap(way -> version.withoutExceptions(way).orElse(List.of()).stream())
-                .map(turn)
-                .collect(Collectors.toSet());
+    Predicate<Way> chosen = way -> way.basis() == basis;
     var pairs =
         new DeadlinePairs(
             had,
             has,
             cut::isPast,
             basis == Basis.TICKS,
-            (gone, added) ->
-                listed
-                        .computeIfAbsent(after, withoutExceptions)
-                        .containsAll(gone.stream().map(turn).toList())
-                    && listed
-                        .computeIfAbsent(before, withoutExceptions)
-                        .containsAll(added.stream().map(turn).toList()));
+            holidays(before, chosen),
+            holidays(after, chosen));
     kept.addAll(pairs.movedIntoThePast());
     unclear.addAll(pairs.unclear());
     return pairs.gone();
+  }
+
+  private Holidays holidays(Candidates version, Predicate<Way> chosen) {
+    return new Holidays(version, version.waysOf(output).stream().filter(chosen).toList());
   }
 
   /** Says whether the next version needs the earlier facts. */
@@ -367,9 +382,7 @@ final class MovedDeadlines {
    * timetable, or the reverse.
    */
   private void compareTicks(long period, long length) {
-    for (long reach = Math.min(Math.max(WEEK_AND_A_DAY, length) / period, 1 << 12) * period;
-        ;
-        reach /= 16) {
+    for (long reach = widestReach(period, length); ; reach /= 16) {
       var before = new Candidates(old, tables.before(), cut.clock, reach);
       var after = new Candidates(next, tables.after(), cut.clock, reach);
       if (all(
@@ -419,7 +432,7 @@ final class MovedDeadlines {
   }
 
   private static Map<Object, List<Candidate>> series(Set<Candidate> candidates) {
-    return DeadlinePairs.grouped(candidates, one -> List.of(one.name(), one.subject()));
+    return DeadlinePairs.grouped(candidates, Candidate::series);
   }
 
   /**

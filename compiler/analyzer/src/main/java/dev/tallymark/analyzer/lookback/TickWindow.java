@@ -112,8 +112,11 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
 
   /** If only the filter changes, {@link MovedDeadlines} compares the ticks that it picks. */
   private boolean isContinuedBy(TickWindow next) {
-    // A deadline that follows its tick may look back past it, but not as far as the tick before.
-    if (next.period == period && before < Math.min(after, period - 1)) {
+    // A deadline may look back past its tick, but not as far as the tick before. It mostly follows
+    // its tick, or else its windows leave time out, as a report's do not.
+    if (next.period == period
+        && before < period - 1
+        && (before < after || before + after < period - 1)) {
       return true;
     }
     return next.period == period

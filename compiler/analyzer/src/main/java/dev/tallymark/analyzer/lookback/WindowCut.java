@@ -147,9 +147,11 @@ record WindowCut(
 
   /**
    * A report's window that spans the clock is no earlier version's. An alert's facts up to it were.
+   * An unbounded join, such as a recursion, took no later fact.
    */
   private long lastWindowGivenBy(long time, int column) {
-    long begun = next.lastWindowWithAFactUpTo(output, column, time);
+    long begun =
+        next.lastWindowWithAFactUpTo(output, column, time, next.hasBoundedSpan(output, time));
     long end =
         begun == Time.FOR_EVER ? begun : next.latestFactUpTo(output, new WindowEdge(column, begun));
     return end <= time
@@ -163,7 +165,8 @@ record WindowCut(
     if (both(
         version ->
             endsBy(version, edge, clock)
-                && version.lastWindowWithAFactUpTo(output, edge.column(), clock) <= edge.last())) {
+                && version.lastWindowWithAFactUpTo(output, edge.column(), clock, true)
+                    <= edge.last())) {
       return Optional.empty();
     }
     if (edge.last() == Time.FOR_EVER
