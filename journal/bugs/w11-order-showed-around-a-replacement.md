@@ -18,6 +18,8 @@
 While d001 is silent the fleet cannot tell this from a history without its fact, so the row must stream (B3, B7), and can only bear the new number. While d000 is silent instead, it can only bear the old one.
 So the same facts give either number, unless a silent depot may stop a program that streams. The row is true of both versions. A test in `VersionBoundariesTest` is marked as a known bug for it.
 
+We tried never to relabel a row. On real processes the subscriber's number then stayed, but this bug was back: `version` 2 at one node and 1 at another, for good. Two nodes that each reach only one of those depots must stream different numbers, so either one of them changes, or they never agree. We kept their agreement, since the final answers then do not depend on the order of arrival.
+
 ## Attempts to break it
 
 `UnlikeVersionsTest` replaces rules with one derivation or several by each other, and resumes each: no row was lost or came twice. Reading the answer log showed no further fault. The refusal for expired answers was not attacked.
