@@ -11,8 +11,6 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A millisecond stands for an hour. No scan ever comes, so each deadline that stands has a row. */
 class OpenDeadlinesTest {
@@ -36,9 +34,21 @@ class OpenDeadlinesTest {
   private final List<Case> versions = new ArrayList<>();
   private final List<Long> times = new ArrayList<>();
 
-  @ParameterizedTest
-  @CsvSource({"w, 'a0 a72'", "x, 'a10 a86'"})
-  void aHolidayThatMovesWithTheHourIsNoMovedDeadline(String shown, String rows) {
+  @Test
+  void aHolidayThatMovesWithTheHourIsNoMovedDeadline() {
+    moveTheHolidayAndTheHour("w");
+
+    assertThat(rows()).isEqualTo("a0 a72");
+  }
+
+  @Test
+  void norIfTheRowShowsTheHour() {
+    moveTheHolidayAndTheHour("x");
+
+    assertThat(rows()).isEqualTo("a10 a86");
+  }
+
+  private void moveTheHolidayAndTheHour(String shown) {
     String rules =
         ("o(p, %s) :- hour(p, h), workday(w), x = w + h, !holiday(p, w),"
                 + " !{ scan{parcel: p, at: u}, x - 2 < u, u <= x }.")
@@ -49,8 +59,6 @@ class OpenDeadlinesTest {
     put("hour", 14);
     put("holiday", 48);
     from(50, rules);
-
-    assertThat(rows()).isEqualTo(rows);
   }
 
   @Test
