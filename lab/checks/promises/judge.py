@@ -159,7 +159,8 @@ class Judge:
                                                      "a program gave a row that was final before its start", *where, "start", timeline.start):
             return []
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
-        if (successor := program.versions.get(number + 1)) and own and all(way.stamp is not model.STATIC and way.stamp > version.through for way in own):
+        successor = next((other for other in program.versions.values() if version.through == other.after < other.through), None)
+        if successor and own and all(way.stamp is not model.STATIC and way.stamp > version.through for way in own):
             # Both give the row alone, and the next one only from facts before its time. So the old one goes on for it.
             ways = self.history.evaluate(successor.shape, successor.k, successor.tables, program.since).get(row, [])
             if any(way.stamp is not model.STATIC and way.stamp <= version.through for way in ways):
