@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -119,10 +118,12 @@ final class Intake {
    */
   private BitSet unanswered(
       Request.Append call, FactBatch rows, BitSet held, Supplier<BitSet> telling) {
-    IntPredicate isKnown =
-        line -> held.get(line) || log.index().keptLate(call.stream(), rows.get(line));
     return call.scanner()
-        .map(name -> log.index().guesses().make(name, call.stream(), rows, telling.get(), isKnown))
+        .map(
+            name ->
+                log.index()
+                    .guesses()
+                    .make(name, call.stream(), rows, telling.get(), held, call.keepLate()))
         .orElseGet(BitSet::new);
   }
 

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two depots that differ only in a PIN must give a scanner the same replies. */
 class ScannerGuessesTest {
@@ -122,7 +123,6 @@ class ScannerGuessesTest {
   }
 
   @Test
-  @KnownBug("the retry of a fact that is held")
   void manyLateFactsThatDifferOnlyInPrivateSpoilNoRetry() {
     var site = new Site();
     var _ = site.send("gate", false, pins(0, 1));
@@ -132,6 +132,66 @@ class ScannerGuessesTest {
     assertThat(site.send("gate", false, pins(0, 1)))
         .as("the retry of a fact that is held")
         .isEqualTo(ON_TIME);
+  }
+
+  @Test
+  void norDoManyRequestsOfThem() {
+    var site = new Site();
+    var _ = site.send("gate", false, pins(0, 100));
+    site.close(99);
+    for (int from = 100; from < 2_000; from += 100) {
+      var _ = site.send("gate", true, pins(from, from + 100));
+    }
+
+    assertThat(site.send("gate", true, pins(0, 100)))
+        .isEqualTo(new Depot.Acked(100, List.of(), List.of()));
+  }
+
+  @Test
+  @KnownBug("the retry of a fact that is held")
+  void norDoSixtyFourSingleOnes() {
+    var site = new Site();
+    var _ = site.send("gate", false, pins(0, 1));
+    site.close(99);
+    for (int pin = 1; pin <= 64; pin++) {
+      var _ = site.send("gate", true, pins(pin, pin + 1));
+    }
+
+    assertThat(site.send("gate", false, pins(0, 1)))
+        .as("the retry of a fact that is held")
+        .isEqualTo(ON_TIME);
+  }
+
+  @Test
+  void guessesThatAnotherNameHasStoredAreCountedAgain() {
+    var site = new Site();
+    var _ = site.send("gate", false, pins(150, 151));
+    site.close(6);
+    var _ = site.send("first", true, pins(0, 200));
+
+    assertThat(site.send("second", true, pins(0, 200)))
+        .isEqualTo(new Depot.Acked(200, IntStream.range(0, 200).boxed().toList(), List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 33, 64, 150})
+  void noSizeOfRequestTestsMoreThan64Values(int atOnce) {
+    var replies = new ArrayList<List<Depot.Reply>>();
+    for (int pin = 0; pin <= 300; pin++) {
+      var site = new Site();
+      var _ = site.send("gate", false, pins(pin, pin + 1));
+      site.close(6);
+      replies.add(new ArrayList<>());
+      for (int from = 0; from < 300; from += atOnce) {
+        List<byte[]> guesses = pins(from, Math.min(300, from + atOnce));
+        replies.getLast().add(site.send("gate", true, guesses));
+        replies.getLast().add(site.send("gate", true, guesses));
+      }
+    }
+
+    List<Depot.Reply> ifAllAreWrong = replies.getLast();
+    assertThat(replies.stream().filter(one -> !one.equals(ifAllAreWrong)).count())
+        .isLessThanOrEqualTo(64);
   }
 
   private static List<byte[]> pins(int from, int to) {

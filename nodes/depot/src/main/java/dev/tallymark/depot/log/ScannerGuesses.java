@@ -5,12 +5,13 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -41,28 +42,40 @@ public final class ScannerGuesses {
   /**
    * Counts some lines as guesses. Returns those past the limit, whose reply must be the same
    * whether the depot has them or not.
+   *
+   * @param held the lines that it took on time. One that was kept late may be an earlier guess.
    */
   public BitSet make(
-      String scanner, int stream, List<byte[]> rows, BitSet lines, IntPredicate isKnown) {
+      String scanner, int stream, List<byte[]> rows, BitSet lines, BitSet held, boolean keepLate) {
     var unanswered = new BitSet();
     if (lines.isEmpty() || !streams.hasPrivateColumn(stream)) {
       return unanswered;
     }
     var hasher = new Hasher();
-    var read = new LinkedHashMap<Target, Set<Long>>();
-    var changed = new LinkedHashMap<Target, Set<Long>>();
+    var byTarget = new LinkedHashMap<Target, Deque<Integer>>();
     for (int line : lines.stream().toArray()) {
       byte[] row = rows.get(line);
       byte[] fact = new Out().text(scanner).raw(streams.withoutPrivate(stream, row)).toBytes();
       long name = hasher.hash(seed.getAsLong(), fact).first();
       var target = new Target(stream, streams.clock(stream, row), name);
-      Set<Long> misses = read.computeIfAbsent(target, _ -> missesAt(target.key()));
-      if (misses.size() >= MAX_MISSES) {
-        unanswered.set(line);
-      } else if (!isKnown.test(line) && misses.add(hasher.hash(seed.getAsLong(), row).first())) {
-        changed.put(target, misses);
-      }
+      byTarget.computeIfAbsent(target, _ -> new ArrayDeque<>(1)).add(line);
     }
+    var changed = new LinkedHashMap<Target, Set<Long>>();
+    byTarget.forEach(
+        (target, waiting) -> {
+          Set<Long> misses = missesAt(target.key());
+          while (!waiting.isEmpty() && misses.size() < MAX_MISSES) {
+            int line = waiting.remove();
+            if (!held.get(line)
+                && misses.add(hasher.hash(seed.getAsLong(), rows.get(line)).first())) {
+              changed.put(target, misses);
+              if (keepLate && wouldLeaveNone(misses.size(), waiting.size())) {
+                break;
+              }
+            }
+          }
+          waiting.forEach(unanswered::set);
+        });
     if (!changed.isEmpty()) {
       var batch = new Batch();
       changed.forEach(
@@ -72,6 +85,11 @@ public final class ScannerGuesses {
       disk.write(batch);
     }
     return unanswered;
+  }
+
+  /** A backlog is stored whatever its reply, so it leaves half of the guesses for retries. */
+  private static boolean wouldLeaveNone(int misses, int waiting) {
+    return misses >= MAX_MISSES / 2 && misses + waiting > MAX_MISSES;
   }
 
   void dropThrough(int stream, long time, Batch batch) {
