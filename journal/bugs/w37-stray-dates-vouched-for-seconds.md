@@ -11,7 +11,7 @@ Dates now begin in August 1999, which covers reset clocks under a manual clock t
 
 A list of each unit's "never" was weighed and left out: 1900, 2099 and a birthday would have been next.
 
-**What remains.** Under a manual clock, plain `ingest` takes seconds for milliseconds if a tenth of the clocks are outside those years, and one is not much earlier. That is just what a simulation's file looks like.
+**What remains.** Under a manual clock, plain `ingest` takes seconds for milliseconds if a tenth of the clocks are outside those years, and one is not much earlier. That was [narrowed later](w37-short-dates-and-seconds-of-other-years.md).
 
 **Tests.** `TableTimeCheckTest`, `TimeUnitCheckTest` and `IngestTest.noStrayClockVouchesForSecondsInRealTime`. One case of the first demanded the old guess. The test of damaged gzip files loads random times, and now names their unit.
 

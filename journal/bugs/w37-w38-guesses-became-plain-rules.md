@@ -15,4 +15,4 @@ The third (5f8f42ed2) refused every time that is a date in another unit, under a
 **What we left alone.** A table's round lengths still excuse each other, and the files that found a fleet may have one column and no header, since a fleet must start again with them.
 Demanding a header of every table would break each script that sends tabs. Letting `_` count would change the answers of deployed programs.
 
-**Tests.** `TablesTest#plainWordsAreNoRowUnlessTheUserSaysSo` failed before. The seconds have a case in `IngestTest` that is expected to fail.
+**Tests.** `TablesTest#plainWordsAreNoRowUnlessTheUserSaysSo` failed before. The seconds were [mended later](w37-short-dates-and-seconds-of-other-years.md).

@@ -21,7 +21,8 @@ public final class RecordTimeCheck {
   /** {@code clock} is the position of the stream's clock column. */
   public void require(Row row, Fields fields, int clock, Optional<TimeUnit> unit) throws BadInput {
     require(unit, check -> check.see(row, fields, clock));
-    if (row.value(clock) instanceof Long time) {
+    if (row.value(clock) instanceof Long time
+        && (unit.isPresent() || !TimeUnitCheck.isPastSeconds(time) || 3 * reached >= time)) {
       note(time);
     }
   }

@@ -19,7 +19,7 @@ public final class TableTimeCheck {
   }
 
   /** Tables mark "always" and "never" with numbers that say nothing of the others' unit. */
-  private static boolean standsForNoTime(long time) {
+  static boolean standsForNoTime(long time) {
     return time <= 0
         || (time >= FAR_AHEAD
             && (!TimeUnitCheck.isDateInAnotherUnit(time) || Long.toString(time).matches("10+|9+")));

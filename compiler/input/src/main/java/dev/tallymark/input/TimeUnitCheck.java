@@ -43,20 +43,26 @@ public final class TimeUnitCheck {
   private static final long FIRST_DAY = LocalDate.of(1999, 8, 1).toEpochDay();
 
   private static final long LAST_DAY = LocalDate.of(2049, 12, 31).toEpochDay();
+  private static final long DAY_OF_NEVER = LocalDate.of(9999, 12, 31).toEpochDay();
   private static final long SPREADSHEET_DAY_ZERO = LocalDate.of(1899, 12, 30).toEpochDay();
   private static final String SPELL_IT = "Write it as in 2027-01-04T09:30:00Z";
   private static final Reading SPREADSHEET =
       new Reading("a spreadsheet's date", SPELL_IT, n -> n + SPREADSHEET_DAY_ZERO);
   private static final Reading DIGITS =
-      new Reading("a date without its hyphens", SPELL_IT, TimeUnitCheck::dayOfDigits);
-  private static final List<Reading> DATES = List.of(SPREADSHEET, DIGITS);
+      new Reading("a date without its hyphens", SPELL_IT, DateDigits::dayOfFull);
+  private static final Reading SHORT_DIGITS =
+      new Reading("a year, or a date without its separators", SPELL_IT, DateDigits::dayOfShort);
+  private static final Reading SECONDS =
+      new Reading("seconds", "Give --time-unit s", n -> n / DAY_SECONDS);
+  private static final List<Reading> DATES = List.of(SPREADSHEET, DIGITS, SHORT_DIGITS);
   private static final List<Reading> READINGS =
       List.of(
-          new Reading("seconds", "Give --time-unit s", n -> n / DAY_SECONDS),
+          SECONDS,
           new Reading("microseconds", "Give --time-unit us", n -> n / 1_000_000 / DAY_SECONDS),
           new Reading("nanoseconds", "Give --time-unit ns", n -> n / 1_000_000_000 / DAY_SECONDS),
           SPREADSHEET,
-          DIGITS);
+          DIGITS,
+          SHORT_DIGITS);
 
   private static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
@@ -67,7 +73,9 @@ public final class TimeUnitCheck {
     /** It is a whole number of hours, or of seconds below an hour. */
     ROUND,
     /** It lies in the first years of a manual clock. */
-    SMALL
+    SMALL,
+    /** It lies in that clock's days 11 to 29, where it looks like seconds. */
+    FIRST_MONTH
   }
 
   private final Map<Excuse, BadInput> firstDoubts = new LinkedHashMap<>();
@@ -81,6 +89,14 @@ public final class TimeUnitCheck {
   private long plainlySmall;
 
   private long greatestPlainlySmall;
+
+  /** Whether a clock lies in the first two days of 1970, which as seconds end in 1975. */
+  private boolean beginsIn1970;
+
+  /** The greatest plainly small clock before those that look like seconds. */
+  private long ledUpTo;
+
+  private long greatestLikeSeconds;
 
   /** The units in which the round times are dates. Dates would all have the same one. */
   private final Set<Reading> readingsOfRound = new HashSet<>();
@@ -170,24 +186,53 @@ public final class TimeUnitCheck {
   public void see(Row row, Fields fields, int clock) {
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).type() == Field.Type.TIME && row.value(i) instanceof Long time) {
-        see(time, fields.get(i), row.line(), i == clock);
+        if (!row.isSpelled(i)) {
+          see(time, fields.get(i), row.line(), i == clock);
+        } else if (i == clock) {
+          seeUndoubted(time);
+        }
       }
     }
   }
 
   void see(long time, Field field, long line, boolean canVouch) {
-    if (!isOfOurTime(time / 1000 / DAY_SECONDS)
-        && !noteDoubt(time, field, line)
-        && canVouch
-        && time > 0
-        && time < SMALL_BELOW
-        && vouches.test(time)) {
-      vouchBy(time);
+    if (!isOfOurTime(time / 1000 / DAY_SECONDS) && !noteDoubt(time, field, line) && canVouch) {
+      seeUndoubted(time);
     }
   }
 
-  /** Counts a small time that is known to be milliseconds. */
+  private void seeUndoubted(long time) {
+    if (time < 0 || time >= SMALL_BELOW || !vouches.test(time) || meansNever(time)) {
+      return;
+    }
+    beginsIn1970 |= time <= 48 * HOUR;
+    if (time < FIRST_DAY * DAY_SECONDS) {
+      ledUpTo = Math.max(ledUpTo, time);
+    }
+    if (time > 0) {
+      count(time);
+    }
+  }
+
+  private boolean meansNever(long time) {
+    long written = unit.convert(time, TimeUnit.MILLISECONDS);
+    return SPREADSHEET.day.applyAsLong(written) == DAY_OF_NEVER
+        || DIGITS.day.applyAsLong(written) == DAY_OF_NEVER;
+  }
+
+  /** Whether it would be a date after our own time as seconds, such as their "never". */
+  static boolean isPastSeconds(long time) {
+    return time / DAY_SECONDS > LAST_DAY;
+  }
+
+  /** A clock that began in 1970 is known to have come this far. */
   void vouchBy(long time) {
+    beginsIn1970 = true;
+    ledUpTo = Math.max(ledUpTo, time);
+    count(time);
+  }
+
+  private void count(long time) {
     plainlySmall++;
     greatestPlainlySmall = Math.max(greatestPlainlySmall, time);
   }
@@ -215,11 +260,31 @@ public final class TimeUnitCheck {
           excusesSmall
               && 10 * plainlySmall >= doubtful
               && 3 * greatestPlainlySmall >= greatestDoubtful;
+      // The times just before and after those days may be seconds too, of other years.
+      case FIRST_MONTH -> holds(Excuse.SMALL) && beginsIn1970 && 3 * ledUpTo >= greatestLikeSeconds;
     };
   }
 
   static boolean isDateInAnotherUnit(long time) {
-    return READINGS.stream().anyMatch(reading -> isOfOurTime(reading.day.applyAsLong(time)));
+    return otherReading(time).isPresent();
+  }
+
+  /** What a number by itself looks like, if not like milliseconds or a round length of time. */
+  public static Optional<String> likelyMeaningOf(long time) {
+    return isOfOurTime(time / 1000 / DAY_SECONDS)
+            || excuseFor(time) == Excuse.ROUND
+            || TableTimeCheck.standsForNoTime(time)
+        ? Optional.empty()
+        : otherReading(time).map(Reading::name);
+  }
+
+  /** Whether a clock at this time may have been started from 0. */
+  public static boolean isSmall(long time) {
+    return time < SMALL_BELOW;
+  }
+
+  private static Optional<Reading> otherReading(long time) {
+    return READINGS.stream().filter(one -> isOfOurTime(one.day.applyAsLong(time))).findFirst();
   }
 
   private boolean noteDoubt(long time, Field field, long line) {
@@ -229,15 +294,22 @@ public final class TimeUnitCheck {
         continue;
       }
       Excuse excuse = excuseFor(time);
+      if (excuse == Excuse.SMALL && reading.equals(SECONDS)) {
+        excuse = Excuse.FIRST_MONTH;
+        greatestLikeSeconds = Math.max(greatestLikeSeconds, time);
+      }
       if (!firstDoubts.containsKey(excuse)) {
         firstDoubts.put(
             excuse, looksLike(reading.name, unit, field, line).withAdvice(advice.apply(reading)));
       }
       if (excuse == Excuse.ROUND) {
         readingsOfRound.add(reading);
-      } else if (excuse == Excuse.SMALL) {
+      } else if (excuse != Excuse.NONE) {
         doubtful++;
-        greatestDoubtful = Math.max(greatestDoubtful, time);
+        // Such dates lie all over the small numbers, so a sparse clock may leap onto one.
+        if (!reading.equals(SHORT_DIGITS)) {
+          greatestDoubtful = Math.max(greatestDoubtful, time);
+        }
       }
       return true;
     }
@@ -253,18 +325,5 @@ public final class TimeUnitCheck {
 
   private static boolean isOfOurTime(long day) {
     return FIRST_DAY <= day && day <= LAST_DAY;
-  }
-
-  /** Of 20270104, 202701040930 or 20270104093000. It is 0 for what is no such date. */
-  private static long dayOfDigits(long digits) {
-    long date = digits;
-    while (date >= 100_000_000) {
-      date /= 100;
-    }
-    int month = (int) (date / 100 % 100);
-    int day = (int) (date % 100);
-    return date < 10_000_000 || month < 1 || month > 12 || day < 1 || day > 31
-        ? 0
-        : LocalDate.of((int) (date / 10_000), month, 1).toEpochDay() + day - 1;
   }
 }

@@ -102,7 +102,7 @@ record ValueParser(
         case NUMBER -> Long.valueOf(number(text.strip(), field, line));
         case UNSIGNED -> Long.valueOf(unsigned(text.strip(), field, line));
         case FLOAT -> Double.valueOf(real(text.strip(), field, line));
-        case TIME -> Long.valueOf(time(text.strip(), field, line));
+        case TIME -> time(text.strip(), field, line);
       };
     } catch (NumberFormatException | ArithmeticException _) {
       TextInput.requireUnicode(text, line);
@@ -179,11 +179,20 @@ record ValueParser(
     return value;
   }
 
-  private long time(String text, Field field, long line) throws BadInput {
-    OptionalLong spelled = isDigits(text) ? OptionalLong.empty() : IsoTime.parse(text);
-    if (spelled.isPresent()) {
-      return spelled.getAsLong();
+  private Object time(String text, Field field, long line) throws BadInput {
+    boolean isDigits = isDigits(text);
+    if (isDigits
+        && (target == Target.FACT || tableTimes.isPresent())
+        && DateDigits.isPaddedDate(text)) {
+      throw wrongKind("a leading zero, as a date without its separators has,", field, line);
     }
+    OptionalLong spelled = isDigits ? OptionalLong.empty() : IsoTime.parse(text);
+    return spelled.isPresent()
+        ? new Row.SpelledTime(spelled.getAsLong())
+        : Long.valueOf(countedTime(text, field, line));
+  }
+
+  private long countedTime(String text, Field field, long line) throws BadInput {
     if (target == Target.TABLE && text.endsWith("ms")) {
       return number(text.substring(0, text.length() - "ms".length()), field, line);
     }

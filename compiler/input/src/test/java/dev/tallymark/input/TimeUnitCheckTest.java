@@ -53,6 +53,14 @@ class TimeUnitCheckTest {
     assertThat(verdict(0, 1000 * SECONDS)).isEmpty();
   }
 
+  @Test
+  void aRecordThatSaysNeverInSecondsVouchesForNoLaterOne() throws BadInput {
+    var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
+    var check = new RecordTimeCheck(false, 0);
+    check.require(new Row(1, new Object[] {4_294_967_295L}), fields, 0, Optional.empty());
+    assertThat(check.passes(SECONDS)).isFalse();
+  }
+
   private static String verdict(long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
     var check = TimeUnitCheck.ofStream(false, Optional.empty());

@@ -1,11 +1,15 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.input.TimeUnitCheck;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.Answers;
@@ -34,11 +38,13 @@ final class AnswerCalls {
   private static final long POLLED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   private final Map<Lane, PollRoom> pollRooms = new EnumMap<>(Lane.class);
+  private final Genesis genesis;
   private final Supplier<Schema> schema;
   private final Supervisor<Tally> supervisor;
 
-  AnswerCalls(Supplier<Schema> schema, Supervisor<Tally> supervisor) {
-    this.schema = schema;
+  AnswerCalls(Genesis genesis, Supervisor<Tally> supervisor) {
+    this.genesis = genesis;
+    schema = genesis::schema;
     this.supervisor = supervisor;
   }
 
@@ -50,7 +56,7 @@ final class AnswerCalls {
           session.requireServing(tally -> tally.health(program.priority()));
           PollRoom room =
               pollRooms.computeIfAbsent(program.priority(), _ -> new PollRoom(POLLED_BYTES));
-          new AnswerStream(session, schema, room).start(program, cursor);
+          new AnswerStream(session, schema, room).start(program, filter(session, program), cursor);
         };
     cursor.ifPresentOrElse(
         given ->
@@ -66,8 +72,28 @@ final class AnswerCalls {
         exchange.query("after").isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
-          new AnswerPage(session, schema.get(), program).read();
+          new AnswerPage(session, schema.get(), program, filter(session, program)).read();
         });
+  }
+
+  private AnswerFilter filter(Session<Tally> session, Deployment program) {
+    if (!AnswerFilter.isAskedFor(session.exchange())) {
+      return AnswerFilter.ALL;
+    }
+    var filter = AnswerFilter.of(session.exchange(), session.ask(it -> it.role().outputs(program)));
+    Optional<Problem> problem = filter.problemInRealTime();
+    if (problem.isPresent() && session.ask(machines -> runsInRealTime(machines, program))) {
+      throw problem.get();
+    }
+    return filter;
+  }
+
+  private boolean runsInRealTime(Machines<Tally> machines, Deployment program) {
+    Tally.Subscription probe = machines.role().subscribe(program, Optional.empty(), () -> {});
+    long progress = probe.progressAtEnd().orElse(program.since());
+    probe.cancel();
+    return ClosingClock.allowanceOf(machines.catalog().current(), genesis).isPresent()
+        || !(TimeUnitCheck.isSmall(progress) || progress == Time.FOR_EVER);
   }
 
   void waiting(Exchange exchange) {

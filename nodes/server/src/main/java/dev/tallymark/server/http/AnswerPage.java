@@ -40,15 +40,15 @@ final class AnswerPage {
   private long heapBytes;
   private int polls;
 
-  AnswerPage(Session<Tally> session, Schema schema, Deployment program) {
+  AnswerPage(Session<Tally> session, Schema schema, Deployment program, AnswerFilter filter) {
     this.session = session;
     this.schema = schema;
+    this.filter = filter;
     Exchange exchange = session.exchange();
     since = program.startPoint().since().orElse(0);
     limit = exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
     awaited = exchange.queries("reach");
     List<Relation> outputs = session.ask(machines -> machines.role().outputs(program));
-    filter = AnswerFilter.of(exchange, outputs);
     nameBytes = outputs.stream().mapToLong(JsonText::nameBytes).max().orElse(1);
     rest.put("origin", program.origin()).putObject("outputs");
     outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));

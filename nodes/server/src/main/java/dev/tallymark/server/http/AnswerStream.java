@@ -49,11 +49,9 @@ final class AnswerStream {
     poll = () -> exchange.step(this::pump);
   }
 
-  void start(Deployment program, Optional<String> cursor) {
+  void start(Deployment program, AnswerFilter filter, Optional<String> cursor) {
     since = program.startPoint().since().orElse(0);
-    if (AnswerFilter.isAskedFor(exchange)) {
-      filter = AnswerFilter.of(exchange, session.ask(it -> it.role().outputs(program)));
-    }
+    this.filter = filter;
     subscription =
         subscribe(
             session,

@@ -128,7 +128,7 @@ public final class Api {
     routes.serveResourcesOf(() -> supervisor.catalog().fleet().orElse(genesis.fleet()));
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
-    var answers = new AnswerCalls(genesis::schema, supervisor);
+    var answers = new AnswerCalls(genesis, supervisor);
     routes.add(
         "GET",
         "/v1/health",

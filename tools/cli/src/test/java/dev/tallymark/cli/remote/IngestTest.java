@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
-import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import dev.tallymark.cli.remote.FakeNodes.Request;
 import java.io.ByteArrayOutputStream;
@@ -258,10 +257,58 @@ class IngestTest {
   }
 
   @Test
-  @KnownBug("rows in seconds")
   void norUnderAManualClock() throws Exception {
     ingest(this::depot, "scan", write("a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n"));
     assertThat(stored).as("rows in seconds").isEmpty();
+  }
+
+  @Test
+  void norDoSecondsOfOtherYearsVouch() throws Exception {
+    for (String times :
+        List.of(
+            "900000001 1799055000",
+            "0 1799055000 4102444800",
+            "5 1799055000 9999999999",
+            "315532800 800000001 1799055000",
+            "20270104 99991231",
+            "46391 2958465")) {
+      assertThat(ingest(this::depot, "scan", clocks(times)).exits(1)).contains("looks like");
+    }
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aShortDateOrAYearIsNoCount() throws Exception {
+    for (String date :
+        "260104 04012026 31122026 12312026 311226 010126 2026 202601".split(" ", -1)) {
+      assertThat(ingest(this::depot, "scan", clocks(date)).exits(1)).contains("a.csv:2:", "date");
+      assertThat(ingest(this::depot, "scan", clocks(date), "--time-unit", "s").exits(1))
+          .contains("a.csv:2:", "date");
+    }
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aClockFrom1970MayPassThroughThemAll() throws Exception {
+    for (String times :
+        List.of("2000", "2001", "12345", "1 2026 260104 4012026", "0 700000001 1799055000")) {
+      stored.clear();
+      ingest(this::depot, "scan", clocks(times)).exits(0);
+      assertThat(stored).hasSameSizeAs(times.split(" ", -1));
+    }
+  }
+
+  @Test
+  void aTimeThatIsSpelledOutIsNeverDoubted() throws Exception {
+    ingest(this::depot, "scan", clocks("1970-01-01T12:00:00Z"), "--time-unit", "s").exits(0);
+    ingest(this::depot, "scan", clocks("1970-01-21T19:44:15Z")).exits(0);
+    assertThat(stored)
+        .containsExactly(
+            "{\"depot\":\"d0\",\"at\":43200000}", "{\"depot\":\"d0\",\"at\":1799055000}");
+  }
+
+  private Path clocks(String times) throws IOException {
+    return write("a.csv", "depot,at\nd0," + times.replace(" ", "\nd0,"));
   }
 
   /** It hears of the column {@code weight} only when it asks the catalog. */
