@@ -14,7 +14,10 @@
 | Exempt a stream that only filters another's rows | scans beside a stream of rates have the same shape |
 | Let `_` count | changes the answers of deployed programs, and differs from Soufflé |
 
-**What remains.** Schemas declare no keys. An author who names a status, uses it for nothing, and passes over the warning gets one fee for each status.
+**A later fix.** An author who named a status and left out the parcel still got one fee for each status. Now a stream's first column that is neither a time nor the owner may be left out only for a blinded one. `offsite` takes much the same columns to stand for a fact.
+Under a lateness the owner passed for a key too, since the union with late facts has no roles. The check now reads the stream's own.
+
+**What remains.** Schemas declare no keys. Rows that agree in every named column count once, as in Soufflé, with a warning. Refusing all such sums [was taken back](w37-w38-guesses-became-plain-rules.md).
 
 **Test.** `ShortSumsTest`, with eight refusals that failed before. One of them used to be demanded as accepted.
 

@@ -15,6 +15,7 @@ class ShortSumsTest {
   private static final String SCHEMA =
       """
       .stream sale(item: symbol, shop: symbol owner, at: time clock, pence: number)
+      .stream scan(shop: symbol owner, route: symbol, parcel: symbol blinded, status: symbol, at: time clock) late 1h
       .static region(shop: symbol, name: symbol)
       .static tariff(item: symbol, pence: number)
       """;
@@ -36,6 +37,9 @@ class ShortSumsTest {
         "9 < sum m : { sale{item: g, shop: d, pence: m}, region(d, n) }",
         "9 < sum m : { sale{item: i}, tariff(i, m) }",
         "9 < sum 1 : { sale{shop: d}, region(d, g) }",
+        "9 < sum 250 : { sale{shop: d, pence: _m}, region(d, g) }",
+        "9 < sum 250 : { scan{shop: d, status: _s}, region(d, g) }",
+        "9 < sum 250 : { scan{shop: _d}, region(_e, g) }",
         "tariff(g, c), 9 < sum c : { sale{shop: d}, region(d, g) }",
         "tariff(g, c), 9 < sum c : { sale{shop: d, pence: c}, region(d, g) }",
         "tariff(g, c), 9 < sum n : { sale{shop: d}, region(d, g), n = 2 * c }",
@@ -67,6 +71,7 @@ class ShortSumsTest {
   @ValueSource(
       strings = {
         "9 < sum m : { sale{pence: m} }",
+        "9 < sum 250 : { scan{shop: d, parcel: _p}, region(d, g) }",
         "9 < sum m : { sale{shop: d, pence: m}, !region(d, g) }",
         "9 < sum m : { sale{item: i, shop: d, pence: m}, region(d, g) }",
         "9 < sum m : { sale{item: i, shop: d, at: t, pence: m}, t < 1d, region(d, _) }",

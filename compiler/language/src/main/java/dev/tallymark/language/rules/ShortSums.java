@@ -103,13 +103,23 @@ public final class ShortSums {
 
   /**
    * Schemas declare no keys. But a variable with no other use is there only to tell rows apart. A
-   * time or an owner cannot do that, since a batch of facts shares them.
+   * time or an owner cannot do that, since a batch of facts shares them. Nor can a status, if the
+   * stream's first other column is left out, which usually says what a fact is about.
    */
   private boolean namesItsRows(Atom atom, Program program) {
-    List<Column> columns = program.relation(atom.relation()).columns();
-    return IntStream.range(0, columns.size())
-        .filter(
-            i -> columns.get(i).type() != Type.TIME && columns.get(i).role() != Column.Role.OWNER)
+    List<Column> columns = program.relation(LateUnions.writtenName(atom.relation())).columns();
+    int[] telling =
+        IntStream.range(0, columns.size())
+            .filter(
+                i ->
+                    columns.get(i).type() != Type.TIME
+                        && columns.get(i).role() != Column.Role.OWNER)
+            .toArray();
+    boolean leavesOutItsSubject =
+        columns.stream().anyMatch(column -> column.role() == Column.Role.OWNER)
+            && IntStream.of(telling).limit(1).anyMatch(i -> isUncounted(atom.arguments().get(i)));
+    return IntStream.of(telling)
+        .filter(i -> !leavesOutItsSubject || columns.get(i).role() == Column.Role.BLINDED)
         .mapToObj(atom.arguments()::get)
         .anyMatch(
             term ->
