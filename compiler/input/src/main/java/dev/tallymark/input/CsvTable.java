@@ -114,6 +114,9 @@ final class CsvTable implements RowReader {
       throw new BadInput(
           cells.line(), "looks like a ruler. Delete it, or move it down if it is data");
     }
+    if (header != null && isOnlyNames(row)) {
+      throw new BadInput(cells.line(), "repeats the header");
+    }
     Row read = header == null ? readByPosition(row, cells.line()) : header.read(row, cells.line());
     if (hasSecondDelimiter(row)) {
       throw new BadInput(
@@ -147,6 +150,10 @@ final class CsvTable implements RowReader {
 
   private boolean isHeader(String[] row) {
     return Arrays.stream(row).anyMatch(this::isName) && Header.lacking(row, fields).isEmpty();
+  }
+
+  private boolean isOnlyNames(String[] row) {
+    return Arrays.stream(row).allMatch(cell -> cell.isEmpty() || isName(cell)) && isHeader(row);
   }
 
   /** If a row is short, the last columns that have defaults are the ones left out. */
@@ -234,7 +241,7 @@ final class CsvTable implements RowReader {
       }
       return;
     }
-    if (rows < MAX_TITLE_ROWS && isHeader(row)) {
+    if (rows < MAX_TITLE_ROWS ? isHeader(row) : row.length > 1 && isOnlyNames(row)) {
       throw new BadInput(
           firstLine, "is above the header, which is on line " + line + ". Delete the title");
     }

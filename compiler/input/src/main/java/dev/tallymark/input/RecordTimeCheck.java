@@ -9,20 +9,20 @@ import java.util.function.Consumer;
  * other rows, the evidence of a clock that began in 1970 is how far that clock has come.
  */
 public final class RecordTimeCheck {
-  private final boolean wallClock;
+  private boolean realTime;
   private long reached;
 
   /** {@code closed} is the depot's greatest close. */
   public RecordTimeCheck(boolean wallClock, long closed) {
-    this.wallClock = wallClock;
-    note(closed);
+    realTime = wallClock;
+    noteClose(closed);
   }
 
   /** {@code clock} is the position of the stream's clock column. */
   public void require(Row row, Fields fields, int clock, Optional<TimeUnit> unit) throws BadInput {
     require(unit, check -> check.see(row, fields, clock));
     if (row.value(clock) instanceof Long time
-        && (unit.isPresent() || !TimeUnitCheck.isPastSeconds(time) || 3 * reached >= time)) {
+        && (unit.isPresent() || !TimeUnitCheck.mayBeLateSeconds(time) || 3 * reached >= time)) {
       note(time);
     }
   }
@@ -33,15 +33,20 @@ public final class RecordTimeCheck {
       require(
           Optional.empty(),
           check -> check.see(time, new Field("", Field.Type.TIME, false), 1, true));
+      return true;
     } catch (BadInput _) {
       return false;
     }
-    note(time);
-    return true;
+  }
+
+  /** After a close in our own time, a clock in 1970 is broken. */
+  public void noteClose(long through) {
+    realTime |= TimeUnitCheck.isDateInMilliseconds(through);
+    note(through);
   }
 
   private void require(Optional<TimeUnit> unit, Consumer<TimeUnitCheck> show) throws BadInput {
-    var check = TimeUnitCheck.ofStream(wallClock, unit);
+    var check = TimeUnitCheck.ofStream(realTime, unit);
     if (reached > 0) {
       check.vouchBy(reached);
     }
@@ -50,7 +55,9 @@ public final class RecordTimeCheck {
   }
 
   private void note(long time) {
-    if (!wallClock && time < TimeUnitCheck.SMALL_BELOW) {
+    if (TimeUnitCheck.isDateInMilliseconds(time)) {
+      reached = 0;
+    } else if (!realTime && TimeUnitCheck.isSmall(time)) {
       reached = Math.max(reached, time);
     }
   }

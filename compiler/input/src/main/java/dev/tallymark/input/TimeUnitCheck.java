@@ -196,7 +196,7 @@ public final class TimeUnitCheck {
   }
 
   void see(long time, Field field, long line, boolean canVouch) {
-    if (!isOfOurTime(time / 1000 / DAY_SECONDS) && !noteDoubt(time, field, line) && canVouch) {
+    if (!isDateInMilliseconds(time) && !noteDoubt(time, field, line) && canVouch) {
       seeUndoubted(time);
     }
   }
@@ -221,8 +221,8 @@ public final class TimeUnitCheck {
   }
 
   /** Whether it would be a date after our own time as seconds, such as their "never". */
-  static boolean isPastSeconds(long time) {
-    return time / DAY_SECONDS > LAST_DAY;
+  static boolean mayBeLateSeconds(long time) {
+    return isSmall(time) && time / DAY_SECONDS > LAST_DAY;
   }
 
   /** A clock that began in 1970 is known to have come this far. */
@@ -271,11 +271,15 @@ public final class TimeUnitCheck {
 
   /** What a number by itself looks like, if not like milliseconds or a round length of time. */
   public static Optional<String> likelyMeaningOf(long time) {
-    return isOfOurTime(time / 1000 / DAY_SECONDS)
+    return isDateInMilliseconds(time)
             || excuseFor(time) == Excuse.ROUND
             || TableTimeCheck.standsForNoTime(time)
         ? Optional.empty()
         : otherReading(time).map(Reading::name);
+  }
+
+  static boolean isDateInMilliseconds(long time) {
+    return isOfOurTime(time / 1000 / DAY_SECONDS);
   }
 
   /** Whether a clock at this time may have been started from 0. */

@@ -202,11 +202,10 @@ record ValueParser(
       return time;
     }
     BigDecimal count = decimal(text, field, line);
+    BigDecimal millis = count.multiply(BigDecimal.valueOf(unit.toNanos(1), 6));
+    requireEveryDigit(count, millis, field, line);
     TimeUnitCheck.requireNoOtherUnit(count.longValue(), unit, field, line);
-    return count
-        .multiply(BigDecimal.valueOf(unit.toNanos(1), 6))
-        .setScale(0, RoundingMode.FLOOR)
-        .longValueExact();
+    return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
   }
 
   private static BigInteger whole(String text, Field field, long line) throws BadInput {
@@ -227,13 +226,18 @@ record ValueParser(
     }
     requireDecimalPoint(text, field, line);
     var number = new BigDecimal(text);
-    if (number.scale() < 0 && number.abs().compareTo(ROUNDED_FROM) >= 0) {
+    requireEveryDigit(number, number, field, line);
+    return number;
+  }
+
+  private static void requireEveryDigit(
+      BigDecimal written, BigDecimal value, Field field, long line) throws BadInput {
+    if (written.scale() < 0 && value.abs().compareTo(ROUNDED_FROM) >= 0) {
       throw new BadInput(
           line,
           "has an exponent in `%s`, so a spreadsheet may have rounded it. Write every digit"
               .formatted(field.name()));
     }
-    return number;
   }
 
   private static void requireDecimalPoint(String text, Field field, long line) throws BadInput {

@@ -128,6 +128,13 @@ class TablesTest {
     refuses(header + "\nR0\td0\n", "line 1 may be a header or a row.*", ROUTE, DEPOT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"depot,route", "Route,Depot"})
+  void aSecondHeaderIsNoRowInAnyOrderOrCase(String header) {
+    refuses(
+        "route,depot\nR0,d0\n" + header + "\nd1,R1\n", "line 3 repeats the header", ROUTE, DEPOT);
+  }
+
   private static void refuses(String text, String message, Field... columns) {
     assertThatThrownBy(() -> read(text, columns)).hasMessageMatching(message);
   }

@@ -61,6 +61,14 @@ class TimeUnitCheckTest {
     assertThat(check.passes(SECONDS)).isFalse();
   }
 
+  @Test
+  void norDoesAStrayClockAfterACloseInOurTime() throws BadInput {
+    var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
+    var check = new RecordTimeCheck(false, 1000 * SECONDS);
+    check.require(new Row(1, new Object[] {8 * DAY}), fields, 0, Optional.empty());
+    assertThat(check.passes(SECONDS)).isFalse();
+  }
+
   private static String verdict(long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
     var check = TimeUnitCheck.ofStream(false, Optional.empty());

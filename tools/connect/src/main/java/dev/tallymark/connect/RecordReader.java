@@ -45,6 +45,9 @@ final class RecordReader {
   private static final long MAX_CLOCK = 1L << 53;
   private static final Duration MAX_AHEAD = Duration.ofDays(1);
 
+  /** As far as a depot's founding token may close under a manual clock. */
+  private static final Duration MAX_PLAYED_AHEAD = Duration.ofDays(20 * 365);
+
   private final DepotClient depot;
   private final String depotName;
   private final String stream;
@@ -59,6 +62,7 @@ final class RecordReader {
   private boolean askedForTime;
 
   private long latestMark = Long.MIN_VALUE;
+  private String markLimit = "";
 
   /** With no {@code unit}, numbers are milliseconds, unless they look like something else. */
   RecordReader(
@@ -130,15 +134,18 @@ final class RecordReader {
     }
     if (time.getAsLong() > latestMark && !askedForTime) {
       askedForTime = true;
+      boolean wallClock = followsTimeOfDay(DepotRetries.get(depot::schema));
+      markLimit = wallClock ? "a day" : "20 years";
       latestMark =
-          followsTimeOfDay(DepotRetries.get(depot::schema))
-              ? DepotRetries.get(depot::clock).required("now").longValue() + MAX_AHEAD.toMillis()
-              : Long.MAX_VALUE;
+          DepotRetries.get(depot::clock).required("now").longValue()
+              + (wallClock ? MAX_AHEAD : MAX_PLAYED_AHEAD).toMillis();
     }
     // Taken, it would let closes overtake this partition until that time.
-    return time.getAsLong() > latestMark
-        ? new Bad("The mark is over a day ahead of the depot's time.")
-        : new Mark(time.getAsLong());
+    if (time.getAsLong() > latestMark) {
+      return new Bad("The mark is over " + markLimit + " ahead of the depot's time.");
+    }
+    times.noteClose(time.getAsLong());
+    return new Mark(time.getAsLong());
   }
 
   private static boolean followsTimeOfDay(JsonNode schema) {

@@ -138,7 +138,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   private StaticTable.Rows rows(
       byte[] text, Relation relation, HeaderHint hint, TableTimeCheck times) {
-    if (hint != HeaderHint.ABSENT && NOTHING.matcher(new String(text, UTF_8)).matches()) {
+    if (NOTHING.matcher(new String(text, UTF_8)).matches()) {
       throw new Problem(
           400,
           "The file is empty, as after an export that failed. To give the table no rows, send its header alone. Nothing was changed.");

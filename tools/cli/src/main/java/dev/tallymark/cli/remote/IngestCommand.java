@@ -37,8 +37,6 @@ public final class IngestCommand extends RemoteCommand {
   /** A depot parses one while it syncs another, which pays for reading the files twice. */
   private static final int BATCHES_IN_FLIGHT = 3;
 
-  private static final Duration MOST_AHEAD = Duration.ofDays(1);
-
   @Parameters(index = "0", arity = "0..1", paramLabel = "STREAM", description = "Such as scan.")
   private String stream = "";
 
@@ -137,7 +135,7 @@ public final class IngestCommand extends RemoteCommand {
               + ".");
     }
     receipt = new Receipt(Optional.ofNullable(lateFile));
-    StreamFiles reader = streams.reader(stream, reading, false);
+    StreamFiles reader = streams.reader(stream, reading);
     checkFiles(fleet, reader);
     var sender = new FactSender(fleet, receipt, latePolicy());
     boolean complete = false;
@@ -197,7 +195,7 @@ public final class IngestCommand extends RemoteCommand {
               options.work(),
               streams.known(),
               reading,
-              name -> streams.reader(name, reading, true),
+              streams.readersOfHistory(reading),
               SortedHistory.Limits.USUAL);
       var load = new HistoryLoad(options, fleet, receipt, latePolicy(), this::note);
       String outcome = load.run(sorted);
@@ -232,7 +230,7 @@ public final class IngestCommand extends RemoteCommand {
   /** Reads the files through once, so that nothing is stored if any line of them is bad. */
   private void checkFiles(Fleet fleet, StreamFiles reader)
       throws IOException, InterruptedException {
-    long[] latest = {System.currentTimeMillis() + MOST_AHEAD.toMillis()};
+    long[] latest = {System.currentTimeMillis() + Streams.MOST_AHEAD.toMillis()};
     var furthestAhead = new ArrayList<FactRow>();
     try {
       for (String file : files.stream().filter(StreamFiles::canBeReadTwice).toList()) {

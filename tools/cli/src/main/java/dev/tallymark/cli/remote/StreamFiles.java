@@ -42,6 +42,7 @@ final class StreamFiles {
   private final Fields fields;
   private final int owner;
   private final int clock;
+  private final long latestClock;
   private final TimeUnitCheck units;
 
   /**
@@ -53,7 +54,9 @@ final class StreamFiles {
       Fields.Newest newest,
       Options options,
       Set<String> depots,
-      boolean realTime) {
+      boolean realTime,
+      long latestClock) {
+    this.latestClock = latestClock;
     this.options = options;
     this.depots = depots;
     List<Field> known = Field.listOf(columns);
@@ -125,6 +128,10 @@ final class StreamFiles {
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
       units.require(); // nanoseconds are the likely cause
       throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");
+    }
+    if (clockOf(row) > latestClock) {
+      units.require();
+      throw new BadInput(row.line(), "has its clock over a day ahead of the depots' time");
     }
   }
 

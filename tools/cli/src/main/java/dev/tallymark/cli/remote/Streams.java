@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.input.Field;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,6 +18,8 @@ import tools.jackson.databind.JsonNode;
  * so nothing is taken to be lacking until the catalog has confirmed that.
  */
 final class Streams {
+  static final Duration MOST_AHEAD = Duration.ofDays(1);
+
   private final Fleet fleet;
   private final JsonNode firstReply;
   private Map<String, JsonNode> columns;
@@ -68,14 +72,35 @@ final class Streams {
     return Field.listOf(requireNonNull(columns.get(stream)));
   }
 
-  StreamFiles reader(String stream, StreamFiles.Options options, boolean isHistory) {
+  StreamFiles reader(String stream, StreamFiles.Options options) {
+    return reader(stream, options, isOnWallClock(), Long.MAX_VALUE);
+  }
+
+  /** By stream. A depot would refuse a row that is far ahead only after all others were closed. */
+  Function<String, StreamFiles> readersOfHistory(StreamFiles.Options options)
+      throws IOException, InterruptedException {
+    long latest =
+        isOnWallClock()
+            ? fleet.atAnyDepot().get("/v1/clock").required("now").longValue()
+                + MOST_AHEAD.toMillis()
+            : Long.MAX_VALUE;
+    return stream -> reader(stream, options, true, latest);
+  }
+
+  private boolean isOnWallClock() {
+    return firstReply.path("fleet_clock").asString("").equals("wall");
+  }
+
+  private StreamFiles reader(
+      String stream, StreamFiles.Options options, boolean realTime, long latestClock) {
     return new StreamFiles(
         stream,
         requireNonNull(known().get(stream)),
         () -> newestColumns(stream),
         options,
         depots(),
-        isHistory || firstReply.path("fleet_clock").asString("").equals("wall"));
+        realTime,
+        latestClock);
   }
 
   private static Map<String, JsonNode> columnsIn(JsonNode schema) {

@@ -53,6 +53,7 @@ class ReplaceIT {
         tally.insist("PUT", "/v1/statics/region?from=5", "d000\tsouth\n").is(409);
         tally.insist("PUT", "/v1/statics/region", "d000\n").is(400);
         tally.insist("PUT", "/v1/statics/region", "").is(400);
+        tally.insist("PUT", "/v1/statics/region?header=absent", "").is(400);
         tally.insist("PUT", "/v1/statics/region?header=unknown", "Site\tArea\nd000\tx\n").is(400);
         Path table = Files.writeString(temp.resolve("south.facts"), "d000\tsouth\n");
         assertThat(command(cluster, "static", "region", table, "--from", "28h"))

@@ -37,9 +37,10 @@ class KafkaTimesIT {
       site.producer.send(Site.record("units", 0, scan("at " + time, "d000", time))).get();
       site.producer.send(Site.mark("units", 0, time)).get();
     }
-    read("d000", "units", 8, " --rejects rejects");
+    site.producer.send(Site.mark("units", 0, Long.MAX_VALUE)).get();
+    read("d000", "units", 9, " --rejects rejects");
     assertThat(site.parcels("d000", "scan")).containsExactly("at " + SECONDS * 1_000);
-    assertThat(site.broker.read("rejects")).hasSize(6);
+    assertThat(site.broker.read("rejects")).hasSize(7);
   }
 
   @Test

@@ -205,6 +205,26 @@ class IngestTest {
   }
 
   @Test
+  void norIsAHistoryClosedBeforeSuchARowIsRefused() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,2062-01-04\nd0,2026-01-04\n");
+    FakeNodes.Script wall =
+        request ->
+            request.target().equals("/v1/schema")
+                ? Reply.ok(SCHEMA.formatted("'fleet_clock': 'wall',", ""))
+                : depot(request);
+    assertThat(loadHistory(wall).exits(1)).contains("a.csv:2:", "ahead");
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void secondsThatWereRoundedAreRefused() throws Exception {
+    assertThat(ingest(this::depot, "scan", clocks("1.79906e+09"), "--time-unit", "s").exits(1))
+        .contains("every digit");
+    ingest(this::depot, "scan", clocks("1.799055001e+09 1e3"), "--time-unit", "s").exits(0);
+    assertThat(stored).hasSize(2);
+  }
+
+  @Test
   void secondsAreNotTakenForMilliseconds() throws Exception {
     long seconds = System.currentTimeMillis() / 1000 - 30 * 86_400;
     Path file = write("archive/scan/a.csv", "depot,at\nd0," + seconds);
@@ -320,7 +340,7 @@ class IngestTest {
         request.body().lines().forEach(stored::add);
         yield Reply.ok("{}");
       }
-      default -> Reply.ok("{'mode': 'manual', 'role': 'admin'}");
+      default -> Reply.ok("{'mode': 'manual', 'role': 'admin', 'now': 1799055000000}");
     };
   }
 

@@ -127,7 +127,8 @@ class SortedHistoryTest {
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
         options,
-        stream -> new StreamFiles(stream, COLUMNS, () -> newest, options, fleet, true),
+        stream ->
+            new StreamFiles(stream, COLUMNS, () -> newest, options, fleet, true, Long.MAX_VALUE),
         new SortedHistory.Limits(600, 3));
   }
 
