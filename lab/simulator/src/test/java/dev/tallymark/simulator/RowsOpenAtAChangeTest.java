@@ -340,7 +340,6 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  @KnownBug("the rows that both tables give")
   void aTableThatSwapsTwoShownNumbersKeepsBothRows() {
     deploy(
         """
@@ -354,6 +353,82 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", 3 * DAY, "evening");
     close(10 * DAY);
     assertThat(rows()).as("the rows that both tables give").hasSize(2);
+  }
+
+  @Test
+  void anEditOfAGraceWarnsOfParcelsWithTwoPickups() {
+    assertThat(lengthenTheGraceBetweenTwoPickups().toString()).contains("Done", "other values");
+  }
+
+  @Test
+  @KnownBug("the row that both texts give")
+  void andLosesNoRowOfThem() {
+    var _ = lengthenTheGraceBetweenTwoPickups();
+    assertThat(rows()).as("the row that both texts give").contains(List.of("P1", 7 * DAY));
+  }
+
+  private ReplaceOutcome lengthenTheGraceBetweenTwoPickups() {
+    String text =
+        """
+        .decl out(parcel: symbol, by: time) .output out
+        out(p, y) :- scan{parcel: p, status: "pickup", due: x}, y = x + 1d,
+            !{ scan{parcel: p, status: "delivered", at: u}, u <= y }.
+        """;
+    deploy(text);
+    scanDueOnDay5("P1", DAY, "pickup");
+    close(2 * DAY);
+    ReplaceOutcome outcome = offer(text.replace("1d", "2d"));
+    fleet.play(
+        new Fact("scan", "d000", 3 * DAY, List.of("P1", "d000", 3 * DAY, "pickup", 6 * DAY)));
+    close(10 * DAY);
+    return outcome;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k = d, n = count : { scan{depot: d, status: s, due: y, at: u}, cut_off(s, 9), %s }",
+        "k = r, cut_off(r, h), n = count : { scan{status: r, due: y, at: u}, %s + h * 1h }",
+        "k = \"all\", cut_off(\"early\", h), n = count : { scan{due: y, at: u}, %s + h * 1h }"
+      })
+  void aTableThatWouldGiveADueDayTwoTotalsIsRefused(String count) {
+    deploy(
+        """
+        .decl out(name: symbol, day: time, scans: number) .output out
+        out(k, w, n) :- scan{depot: d, status: r, due: x}, w = bucket(x, 1d), %s.
+        """
+            .formatted(count.formatted("bucket(y, 1d) = w, u < w")));
+    close(2 * DAY);
+    assertThat(offer("cut_off", List.of(List.of("early", 12L))).toString())
+        .contains("a total from each version", "handover=false");
+  }
+
+  @Test
+  void aCountForEachParcelBarsNoTable() {
+    assertThat(countMoreBetweenTwoScans().toString()).contains("Done", "a total from each version");
+  }
+
+  @Test
+  @KnownBug("one total")
+  void andGetsOneTotal() {
+    var _ = countMoreBetweenTwoScans();
+    assertThat(rows()).as("one total").hasSize(1);
+  }
+
+  private ReplaceOutcome countMoreBetweenTwoScans() {
+    deploy(
+        """
+        .decl out(parcel: symbol, due: time, scans: number) .output out
+        out(p, x, n) :- scan{parcel: p, due: x},
+            n = count : { scan{parcel: p, status: s, at: u}, cut_off(s, 9), u <= x }.
+        """);
+    scanDueOnDay5("P1", DAY, "early");
+    close(2 * DAY);
+    ReplaceOutcome outcome =
+        offer("cut_off", List.of(List.of("early", 9L), List.of("evening", 9L)));
+    scanDueOnDay5("P1", 3 * DAY, "evening");
+    close(10 * DAY);
+    return outcome;
   }
 
   @Test

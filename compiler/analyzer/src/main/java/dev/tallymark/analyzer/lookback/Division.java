@@ -51,6 +51,7 @@ public record Division(
    * @param before the division with which the old version began
    * @param firstFact the program sees no fact with an earlier clock
    * @param doubts is told each reason why a row could still fall between the two
+   * @param warnings is told of what takes facts about one thing on both sides of the clock
    */
   public static Division between(
       ClockBounds old,
@@ -59,7 +60,8 @@ public record Division(
       TableChange tables,
       long at,
       long firstFact,
-      Consumer<String> doubts) {
+      Consumer<String> doubts,
+      Consumer<String> warnings) {
     var passedOver = new TreeMap<String, PassedOver>();
     var clocks = new TreeMap<String, Long>();
     long until = at;
@@ -71,7 +73,7 @@ public record Division(
       long earliest = latest == Time.NEVER ? at : Math.max(after, latest);
       OutputCut.Outcome cut =
           new OutputCut(old, next, tables, output, at, earliest)
-              .find(before, own != Time.NEVER, doubts);
+              .find(before, own != Time.NEVER, doubts, warnings);
       long clock = cut.clock();
       if (cut.hasClock()) {
         clocks.put(output, clock);
@@ -95,6 +97,18 @@ public record Division(
         until,
         Time.FOR_EVER,
         Collections.unmodifiableSortedMap(passedOver));
+  }
+
+  /** For a caller that has nobody to warn. */
+  public static Division between(
+      ClockBounds old,
+      Division before,
+      ClockBounds next,
+      TableChange tables,
+      long at,
+      long firstFact,
+      Consumer<String> doubts) {
+    return between(old, before, next, tables, at, firstFact, doubts, _ -> {});
   }
 
   /** The same clocks and edges, with the earlier versions ended as by {@link #givingUp}. */

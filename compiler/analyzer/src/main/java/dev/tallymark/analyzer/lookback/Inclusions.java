@@ -25,14 +25,11 @@ final class Inclusions {
   private final FixedRules given;
   private final FixedRules wanted;
   private final Predicate<String> isUnchanged;
-  private final boolean eitherWay;
   private final Map<List<Object>, Boolean> known = new HashMap<>();
   private final Map<String, Long> givenLateness;
   private final Map<String, Long> wantedLateness;
 
-  Inclusions(
-      FixedRules given, FixedRules wanted, Predicate<String> isUnchanged, boolean eitherWay) {
-    this.eitherWay = eitherWay;
+  Inclusions(FixedRules given, FixedRules wanted, Predicate<String> isUnchanged) {
     this.given = given;
     this.wanted = wanted;
     this.isUnchanged = isUnchanged;
@@ -101,10 +98,7 @@ final class Inclusions {
       return false;
     }
     Set<List<Term>> listed =
-        has.stream()
-            .filter(one -> !(eitherWay && had.contains(one)))
-            .map(one -> one.subList(0, keys.size()))
-            .collect(Collectors.toSet());
+        has.stream().map(one -> one.subList(0, keys.size())).collect(Collectors.toSet());
     ToLongFunction<List<Term>> reach =
         one ->
             isUp ? ((Term.Numeric) one.getLast()).bits() : ~((Term.Numeric) one.getLast()).bits();

@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.lookback.SharedFacts.Verdict;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Divides one output between two versions: by its windows if it reports on some, and otherwise by a
@@ -34,7 +35,8 @@ record OutputCut(
    * @param earlier the division with which the old version began
    * @param oldHasFacts whether any derivation of the old version has a positive fact or a tick
    */
-  Outcome find(Division earlier, boolean oldHasFacts, Consumer<String> doubts) {
+  Outcome find(
+      Division earlier, boolean oldHasFacts, Consumer<String> doubts, Consumer<String> warnings) {
     boolean isChanged = !tables.leavesAlone(output, old.analysis(), next.analysis());
     var windows =
         new WindowCut(
@@ -51,7 +53,7 @@ record OutputCut(
     if (!isChanged) {
       return new Outcome(PassedOver.NONE.widening(earlier.widens(output)), clock, true);
     }
-    var facts = new SharedFacts(asWritten(old), asWritten(next), tables, output, clock, false);
+    var facts = new SharedFacts(asWritten(old), asWritten(next), tables, output, clock);
     if (verdict.isSettled()) {
       MovedDeadlines.Found found = deadlines(facts, oldHasFacts, doubts);
       return new Outcome(found.kept(), clock, !found.needsEarlierFacts());
@@ -59,23 +61,66 @@ record OutputCut(
     boolean joinsLaterFacts = old.hasBoundedSpan(output, clock);
     // Rows that show no aggregate need no edge, since one that both versions give comes once.
     verdict.doubt().filter(_ -> facts.showAnAggregate() || !joinsLaterFacts).ifPresent(doubts);
-    // A count for one parcel looks like one for a route, and must not bar a table.
-    if (facts.mayAnswerAGroupTwice() && (isAnEdit() || !facts.showANameFromAFact())) {
-      doubts.accept(
-          ("the change alters an aggregate of `%s`, and nothing keeps the facts of one group on one side of it, so a group could get a total from each version")
-              .formatted(output));
+    if (facts.mayAnswerAGroupTwice()) {
+      (isAnEdit() || facts.areAReport() ? doubts : warnings)
+          .accept(
+              ("the change alters an aggregate of `%s`, and nothing keeps the facts of one group on one side of it, so a group could get a total from each version")
+                  .formatted(output));
     }
-    SharedFacts.Verdict proved = facts.verdict(earlier.widens(output), joinsLaterFacts);
-    if (proved == SharedFacts.Verdict.MOVED && !(joinsLaterFacts && onlyRevalues(facts))) {
+    boolean wasWidened = earlier.widens(output);
+    Verdict ofRules = facts.verdict(wasWidened, joinsLaterFacts);
+    Verdict proved = joinsLaterFacts ? withValues(ofRules, facts, wasWidened) : ofRules;
+    if (proved == Verdict.MOVED) {
       return overlapping(facts, oldHasFacts, doubts);
     }
-    Outcome divided = bridged(deadlines(facts, oldHasFacts, doubts), Time.NEVER, clock, doubts);
-    boolean isWider = proved == SharedFacts.Verdict.WIDER;
+    var shared = new SharedWindow(Time.NEVER, clock);
+    if (joinsLaterFacts) {
+      var values = new Revaluation(facts);
+      if (values.movesATime()
+          && sharedWindow(facts, doubts).orElse(null) instanceof SharedWindow found) {
+        shared = found;
+      } else if (values.movesATimeOfMany()) {
+        return givingOpenRows(facts, oldHasFacts, doubts);
+      } else if (values.mayLoseARow()) {
+        warnings.accept(
+            ("the change gives rows of `%s` other values. Each fact is decided once, so a row does not come if the old version derives it only from a fact after %d, and the new one only from an earlier fact")
+                .formatted(output, clock));
+      }
+    }
+    Outcome divided =
+        bridged(deadlines(facts, oldHasFacts, doubts), shared.first(), shared.last(), doubts);
     return divided.with(
         divided
             .kept
-            .widening(proved != SharedFacts.Verdict.NO_WIDER || earlier.widens(output))
-            .readingBack(divided.kept.readsBack() || (isWider && facts.keepsEveryRow())));
+            .widening(proved != Verdict.NO_WIDER || wasWidened)
+            .readingBack(
+                divided.kept.readsBack() || (ofRules == Verdict.WIDER && facts.keepsEveryRow())));
+  }
+
+  /**
+   * An overlap would answer each open fact twice, if the change gives it other values. So such a
+   * change is left to the clock, provided that it lets no facts take the place of others.
+   */
+  private Verdict withValues(Verdict ofRules, SharedFacts facts, boolean wasWidened) {
+    if (!rulesOnFacts(old.analysis()).equals(rulesOnFacts(next.analysis()))) {
+      return ofRules == Verdict.MOVED && onlyRevalues(facts) ? Verdict.WIDER : ofRules;
+    }
+    boolean dependsOnValues =
+        ofRules == Verdict.MOVED
+            ? facts.takeValuesFromChangedTables() || facts.mayAnswerAFactTwice()
+            : facts.computeFromChangedTables();
+    return dependsOnValues ? new TableMoves(facts).verdict(ofRules, wasWidened) : ofRules;
+  }
+
+  /**
+   * The clocks of the facts from which both versions may derive a row, if a bridge can span them.
+   */
+  private Optional<SharedWindow> sharedWindow(SharedFacts facts, Consumer<String> doubts) {
+    long last = lastFactOfASharedRow(doubts);
+    return (last == Time.FOR_EVER
+            ? SharedWindow.around(clock, facts.old(), facts.next())
+            : Optional.of(new SharedWindow(Time.NEVER, Math.max(last, clock))))
+        .filter(window -> window.last() == clock || !isTooLargeToBridge());
   }
 
   /**
@@ -95,30 +140,40 @@ record OutputCut(
    */
   private Outcome overlapping(SharedFacts facts, boolean oldHasFacts, Consumer<String> doubts) {
     long last = lastFactOfASharedRow(doubts);
-    boolean isTooLarge = hasALargeRecursion(old) || hasALargeRecursion(next);
-    if (last <= clock || (last != Time.FOR_EVER && !isTooLarge)) {
+    if (last <= clock || (last != Time.FOR_EVER && !isTooLargeToBridge())) {
       return bridged(
           deadlines(facts, oldHasFacts, doubts), Time.NEVER, Math.max(last, clock), doubts);
     }
-    long later = Math.max(at, clock);
-    SharedFacts.Clocks open =
-        isTooLarge ? new SharedFacts.Clocks(later, later) : facts.windowsAround(later);
     // A join that spans the change may get a row from each version in any case.
-    if (facts.mayAnswerAFactTwice()
+    if (isAnEdit()
+        && facts.mayAnswerAFactTwice()
         && !onlyRevalues(facts)
-        && next.lastStamp(output, later, PassedOver.NONE) > at) {
+        && next.lastStamp(output, Math.max(at, clock), PassedOver.NONE) > at) {
       doubts.accept(
           ("the change alters both which facts give the rows of `%s` and what those rows show, so an open one would be lost or come twice. Make those two changes one after the other")
               .formatted(output));
     }
-    var cut = new OutputCut(old, next, tables, output, at, later);
+    return givingOpenRows(facts, oldHasFacts, doubts);
+  }
 
+  private Outcome givingOpenRows(SharedFacts facts, boolean oldHasFacts, Consumer<String> doubts) {
+    long later = Math.max(at, clock);
+    var none = new SharedWindow(later, later);
+    SharedWindow open =
+        isTooLargeToBridge()
+            ? none
+            : SharedWindow.around(later, facts.old(), facts.next()).orElse(none);
+    var cut = new OutputCut(old, next, tables, output, at, later);
     Outcome divided =
         cut.bridged(cut.deadlines(facts, oldHasFacts, doubts), open.first(), open.last(), doubts);
     return divided.with(divided.kept.readingBack(true));
   }
 
-  /** Two of those in one run are too costly to plan. */
+  /** Two large recursions in one run are too costly to plan. */
+  private boolean isTooLargeToBridge() {
+    return hasALargeRecursion(old) || hasALargeRecursion(next);
+  }
+
   private boolean hasALargeRecursion(ClockBounds version) {
     Dependencies order = version.analysis().needs().dependencies();
     return order.beneath(List.of(output), order::timeless).stream()
@@ -131,27 +186,28 @@ record OutputCut(
   }
 
   private boolean isAnEdit() {
-    return tables.changed().isEmpty();
+    return !TableChange.textOf(output, old.analysis())
+        .equals(TableChange.textOf(output, next.analysis()));
   }
 
-  /**
-   * Whether the change gives the same candidates other values, so that an overlap would answer each
-   * open one twice. The clock then has each fact decided once. That is less than a proof: a row
-   * that the versions derive from two different facts can be lost.
-   */
-  private boolean onlyRevalues(SharedFacts facts) {
-    boolean swapsNothing = facts.verdict(false, true) != SharedFacts.Verdict.MOVED;
-    if (facts.mayAnswerAFactTwice()) {
-      return swapsNothing || !isAnEdit() || (facts.showAnAggregate() && facts.swapNoCandidates());
-    }
-    Set<Type> fromTables = facts.valuesFromChangedTables();
-    return !fromTables.isEmpty()
-        && (swapsNothing
-            || (fromTables.equals(Set.of(Type.SYMBOL))
-                ? new SharedFacts(asWritten(old), asWritten(next), tables, output, clock, true)
-                        .verdict(false, true)
-                    != SharedFacts.Verdict.MOVED
-                : facts.swapNoCandidates()));
+  /** A relation that reads no fact is a table that the text gives, so only its columns count. */
+  private List<String> rulesOnFacts(Analysis version) {
+    Dependencies order = version.needs().dependencies();
+    return order.beneath(List.of(output), _ -> false).stream()
+        .flatMap(
+            name ->
+                order.timeless(name)
+                    ? Stream.of(name + version.program().relation(name).columns())
+                    : order.rules(name).stream().map(Printer::print))
+        .sorted()
+        .toList();
+  }
+
+  /** Whether an edit gives the same candidates other values. */
+  private static boolean onlyRevalues(SharedFacts facts) {
+    return (facts.mayAnswerAFactTwice() || facts.takeValuesFromChangedTables())
+        && (facts.verdict(false, true) != Verdict.MOVED
+            || (facts.showAnAggregate() && facts.swapNoCandidates()));
   }
 
   /** The old version's last fact for a row that the next derives from facts up to the clock. */

@@ -105,7 +105,7 @@ record Picking(List<Literal> picks, List<List<Literal>> ofTheRow) {
     return taken;
   }
 
-  private static Literal replaced(Literal literal, Map<Term, Term> shown) {
+  static Literal replaced(Literal literal, Map<Term, Term> shown) {
     UnaryOperator<Term> by = term -> replaced(term, shown);
     return switch (literal) {
       case Literal.Atom(var relation, var arguments, var span) ->

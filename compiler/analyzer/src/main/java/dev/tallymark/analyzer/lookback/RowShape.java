@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -39,6 +40,7 @@ final class RowShape {
   private final Analysis version;
   private final Set<Variable> ofEvents;
   private final Set<Variable> clocks = new LinkedHashSet<>();
+  private final Map<Variable, Set<String>> tablesOf = new HashMap<>();
   private final List<String> formulas;
   private final Map<List<Term>, Boolean> ends = new HashMap<>();
 
@@ -47,6 +49,14 @@ final class RowShape {
     this.version = version;
     ofEvents = Variables.of(way.events());
     ofEvents.stream().filter(one -> isClock(one, way, new HashMap<>())).forEach(clocks::add);
+    for (Literal test : way.tests().stream().filter(version.needs()::timeless).toList()) {
+      for (Literal.Atom table : Literals.atoms(List.of(test))) {
+        Variables.of(test)
+            .forEach(
+                one -> tablesOf.computeIfAbsent(one, _ -> new HashSet<>()).add(table.relation()));
+      }
+    }
+    tablesOf.keySet().removeAll(ofEvents);
     formulas = formulas(LateUnions::writtenName);
   }
 
@@ -104,14 +114,142 @@ final class RowShape {
                 used.addAll(Variables.ofTerms(group));
               }
             });
-    used.removeAll(ofEvents);
+    return fromTables(tables).filter(used::contains);
+  }
+
+  /** The columns that it computes from a value of these tables, and do not just show one. */
+  Set<Integer> computedColumns(Predicate<String> tables) {
+    Set<Variable> values = fromTables(tables).collect(Collectors.toSet());
+    return columnsWhere(
+        one ->
+            !Collections.disjoint(Variables.of(one), values)
+                && (one instanceof Term.Call || way.groups().containsKey(one)));
+  }
+
+  /** Those of them that also take something from a fact. */
+  Set<Integer> mixedColumns(Predicate<String> tables) {
+    Set<Integer> columns = computedColumns(tables);
+    columns.removeIf(i -> tablesOf.keySet().containsAll(Variables.of(way.row().get(i))));
+    return columns;
+  }
+
+  private Stream<Variable> fromTables(Predicate<String> tables) {
+    return tablesOf.entrySet().stream()
+        .filter(one -> one.getValue().stream().anyMatch(tables))
+        .map(Map.Entry::getKey);
+  }
+
+  /** The largest parts of its columns that have only these variables, by place and formula. */
+  Map<String, Term> partsMadeOf(Set<Variable> variables) {
+    var found = new TreeMap<String, Term>();
+    for (int i = 0; i < way.row().size(); i++) {
+      Term whole = way.row().get(i);
+      for (Term part : partsMadeOf(variables, whole).toList()) {
+        found.put(i + (part.equals(whole) ? "" : " " + spelled(part)), part);
+      }
+    }
+    return found;
+  }
+
+  private static Stream<Term> partsMadeOf(Set<Variable> variables, Term term) {
+    Set<Variable> used = Variables.of(term);
+    if (variables.containsAll(used)) {
+      return used.isEmpty() ? Stream.empty() : Stream.of(term);
+    }
+    return term instanceof Term.Call call
+        ? call.arguments().stream().flatMap(one -> partsMadeOf(variables, one))
+        : Stream.empty();
+  }
+
+  /** Whether it computes or tests an aggregate over facts that the row shows. */
+  boolean isAboutAShownFold(Literal subgoal) {
+    return shownFolds()
+        .map(Literal.Aggregate::result)
+        .anyMatch(one -> !ofEvents.contains(one) && Variables.of(subgoal).contains(one));
+  }
+
+  /** What the totals of its groups take from tables, although the row does not show it. */
+  Set<Variable> hiddenTermsOfGroups() {
+    Set<Variable> used =
+        Variables.ofTerms(
+            shownFolds()
+                .filter(fold -> !isOfOneFact(fold))
+                .flatMap(fold -> way.groups().getOrDefault(fold.result(), List.of()).stream())
+                .filter(one -> !way.row().contains(one))
+                .toList());
+    used.removeIf(one -> !tablesOf.containsKey(one) || way.row().contains(one));
+    return used;
+  }
+
+  private Stream<Literal.Aggregate> shownFolds() {
+    Set<Variable> shown = Variables.ofTerms(way.row());
     return way.tests().stream()
-        .filter(version.needs()::timeless)
+        .flatMap(test -> test instanceof Literal.Aggregate fold ? Stream.of(fold) : Stream.empty())
+        .filter(fold -> shown.contains(fold.result()) && !version.needs().timeless(fold));
+  }
+
+  /**
+   * Whether it shows a name from a fact, and each that its waits are about. Depots do not count.
+   */
+  boolean showsItsSubject() {
+    var names = new HashSet<>(ofEvents);
+    names.removeIf(one -> one.type() != Type.SYMBOL || isAnOwner(one));
+    return way.row().stream().anyMatch(one -> !Collections.disjoint(Variables.of(one), names))
+        && way.tests().stream()
+            .filter(test -> !version.needs().timeless(test))
+            .flatMap(test -> Variables.of(test).stream())
+            .filter(names::contains)
+            .allMatch(Variables.ofTerms(way.row())::contains);
+  }
+
+  /** Whether it is about one step of one thing, such as a parcel's pickup. */
+  boolean standsForOneStep() {
+    return showsItsSubject()
+        && way.events().stream()
+            .allMatch(one -> one.arguments().stream().anyMatch(Term.Symbol.class::isInstance));
+  }
+
+  private boolean isAnOwner(Variable name) {
+    return way.events().stream()
+        .filter(event -> event.arguments().contains(name))
+        .map(
+            event ->
+                version
+                    .program()
+                    .relation(event.relation())
+                    .columns()
+                    .get(event.arguments().indexOf(name)))
+        .anyMatch(column -> column.role() == Column.Role.OWNER);
+  }
+
+  /** Whether a column is computed from some time of a fact. */
+  boolean showsATime(int column) {
+    return Variables.of(way.row().get(column)).stream()
+        .anyMatch(one -> one.type() == Type.TIME && ofEvents.contains(one));
+  }
+
+  /** Whether it shows totals for a time that is no clock, and that many things have in common. */
+  boolean reportsByAField() {
+    boolean isOfMany = !showsItsSubject();
+    Set<Variable> shown = Variables.ofTerms(way.row());
+    return shownFolds()
+        .flatMap(fold -> way.groups().getOrDefault(fold.result(), List.of()).stream())
         .filter(
-            test ->
-                Literals.atoms(List.of(test)).stream().map(Literal.Atom::relation).anyMatch(tables))
-        .flatMap(test -> Variables.of(test).stream())
-        .filter(used::contains);
+            one ->
+                isOfMany
+                    || rounds(one)
+                    || way.row().stream()
+                        .anyMatch(column -> rounds(column) && Variables.of(column).contains(one)))
+        .flatMap(one -> Variables.of(one).stream())
+        .filter(one -> one.type() == Type.TIME && shown.contains(one))
+        .anyMatch(one -> ofEvents.contains(one) && !clocks.contains(one));
+  }
+
+  private static boolean rounds(Term term) {
+    return term instanceof Term.Call call
+        && (ROUNDING.contains(call.functor())
+            || call.functor() == Functor.MODULO
+            || call.arguments().stream().anyMatch(RowShape::rounds));
   }
 
   /** The columns that show a name from a fact, such as its parcel. */
@@ -119,15 +257,11 @@ final class RowShape {
     return columnsWhere(one -> one.type() == Type.SYMBOL && ofEvents.contains(one));
   }
 
-  /** The rounded clocks in its columns that begin a new window just after this time. */
-  Set<String> windowsEndingAt(long clock, FixedRules fixed) {
-    return IntStream.range(0, way.row().size())
-        .boxed()
-        .flatMap(
-            i ->
-                roundedClocks(way.row().get(i))
-                    .filter(window -> endsAt(clock, window, fixed))
-                    .map(window -> i + spelled(window)))
+  /** The rounded clocks in a column that begin a new window just after this time. */
+  Set<String> windowsEndingAt(int column, long clock, FixedRules fixed) {
+    return roundedClocks(way.row().get(column))
+        .filter(window -> endsAt(clock, window, fixed))
+        .map(this::spelled)
         .collect(Collectors.toSet());
   }
 
@@ -153,18 +287,14 @@ final class RowShape {
     return spelling(name -> name, new HashMap<>()).of(term);
   }
 
-  /** The values of the columns that follow from one clock alone, by column and formula. */
-  Map<String, Term> ofAClockAlone() {
-    var found = new TreeMap<String, Term>();
-    for (int i :
-        columnsWhere(
-            one -> Variables.of(one).size() == 1 && clocks.containsAll(Variables.of(one)))) {
-      found.put(i + formulas.get(i), way.row().get(i));
-    }
-    return found;
+  /** The clock from which a column is computed, if it takes nothing else from a fact. */
+  Optional<Variable> soleClockOf(int column) {
+    Set<Variable> used = Variables.of(way.row().get(column));
+    used.retainAll(ofEvents);
+    return used.stream().filter(one -> used.size() == 1 && clocks.contains(one)).findFirst();
   }
 
-  static Term at(long clock, Term ofAClock) {
+  private static Term at(long clock, Term ofAClock) {
     return Substitution.by(_ -> new Term.Numeric(clock, Type.TIME)).apply(ofAClock);
   }
 

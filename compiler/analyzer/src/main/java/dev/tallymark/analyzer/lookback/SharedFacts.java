@@ -10,7 +10,6 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,11 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,14 +42,13 @@ final class SharedFacts {
     MOVED
   }
 
-  private record Way(Selection selection, RowShape shape, Picking picking, boolean hasFacts) {}
+  record Way(Selection selection, RowShape shape, Picking picking, boolean hasFacts) {}
 
   /**
    * @param fromOther proves its bodies from the other version's
    * @param fromOwn and from its own
    */
-  private record Version(
-      FixedRules fixed, List<Way> ways, Implication fromOther, Implication fromOwn) {
+  record Version(FixedRules fixed, List<Way> ways, Implication fromOther, Implication fromOwn) {
     boolean computes(Way other) {
       return ways.stream().anyMatch(way -> way.shape.formulas().equals(other.shape.formulas()));
     }
@@ -62,30 +58,15 @@ final class SharedFacts {
     }
   }
 
-  /** The clocks from one to another. */
-  record Clocks(long first, long last) {}
-
-  /** Over a year, in milliseconds. */
-  private static final int LONGEST_WINDOW_BITS = 35;
-
   private final Version old;
   private final Version next;
   private final Predicate<String> isUnchanged;
   private final Map<List<Object>, Boolean> picked = new HashMap<>();
-  private final Map<RowShape, Set<String>> endingWindows = new HashMap<>();
+  private final Map<List<Object>, Set<String>> endingWindows = new HashMap<>();
+  private final Map<RowShape, List<String>> markedFormulas = new HashMap<>();
   private final long clock;
 
-  /**
-   * @param eitherWay whether a table may widen the rows of one name, such as a region, and narrow
-   *     another's
-   */
-  SharedFacts(
-      Analysis old,
-      Analysis next,
-      TableChange tables,
-      String output,
-      long clock,
-      boolean eitherWay) {
+  SharedFacts(Analysis old, Analysis next, TableChange tables, String output, long clock) {
     this.clock = clock;
     var unchanged = new HashMap<String, Boolean>();
     isUnchanged =
@@ -98,8 +79,8 @@ final class SharedFacts {
                         && tables.leavesAlone(name, old, next));
     var before = new FixedRules(old, tables.before());
     var after = new FixedRules(next, tables.after());
-    var kept = new Inclusions(before, after, isUnchanged, eitherWay);
-    var had = new Inclusions(after, before, isUnchanged, eitherWay);
+    var kept = new Inclusions(before, after, isUnchanged);
+    var had = new Inclusions(after, before, isUnchanged);
     List<Optional<List<Selection>>> ways =
         List.of(Selection.allOf(output, old), Selection.allOf(output, next));
     boolean areListed = ways.stream().allMatch(Optional::isPresent);
@@ -125,33 +106,51 @@ final class SharedFacts {
         ways.add(new Way(way, shape, Picking.of(way, shape), hasFacts));
       }
     }
-    var same = new Inclusions(fixed, fixed, _ -> true, false);
+    var same = new Inclusions(fixed, fixed, _ -> true);
     return new Version(fixed, ways, fromOther, new Implication(same, same));
+  }
+
+  Version old() {
+    return old;
+  }
+
+  Version next() {
+    return next;
+  }
+
+  boolean isChanged(String relation) {
+    return !isUnchanged.test(relation);
   }
 
   /** Whether some fact may be a candidate for the old version alone. */
   boolean mayLoseFacts() {
-    return hasOwnCandidates(old, next, true);
+    return hasOwnCandidates(old, next, way -> beforeItsWaits(way, next));
   }
 
   boolean mayGainFacts() {
-    return hasOwnCandidates(next, old, true);
+    return hasOwnCandidates(next, old, way -> beforeItsWaits(way, old));
   }
 
-  /** Whether one version has all the other's candidates, whatever values its tables give them. */
+  /** Whether one version picks all the other's facts, whatever the aggregates that they show. */
   boolean swapNoCandidates() {
-    return !hasOwnCandidates(old, next, false) || !hasOwnCandidates(next, old, false);
+    return !hasOwnCandidates(old, next, way -> beforeItsTotals(way, next))
+        || !hasOwnCandidates(next, old, way -> beforeItsTotals(way, old));
   }
 
-  Set<Type> valuesFromChangedTables() {
+  boolean takeValuesFromChangedTables() {
     return next.ways.stream()
-        .flatMap(way -> way.shape.valuesFrom(isUnchanged.negate()))
-        .map(Variable::type)
-        .collect(Collectors.toSet());
+        .anyMatch(way -> way.shape.valuesFrom(this::isChanged).findAny().isPresent());
   }
 
-  boolean showANameFromAFact() {
-    return next.ways.stream().anyMatch(way -> !way.shape.nameColumns().isEmpty());
+  boolean computeFromChangedTables() {
+    return next.ways.stream()
+        .anyMatch(way -> !way.shape.computedColumns(this::isChanged).isEmpty());
+  }
+
+  /** A count for one parcel is none, but looks like one for a route. */
+  boolean areAReport() {
+    return next.ways.stream().allMatch(way -> way.shape.nameColumns().isEmpty())
+        || next.ways.stream().anyMatch(way -> way.shape.reportsByAField());
   }
 
   /**
@@ -178,37 +177,6 @@ final class SharedFacts {
       }
     }
     return isWider ? Verdict.WIDER : Verdict.NO_WIDER;
-  }
-
-  /**
-   * Covers the windows about a time that both versions show in a form that bounds no clock, such as
-   * the text of a date. Their values are sampled, so it may be up to twice as wide.
-   */
-  Clocks windowsAround(long time) {
-    var shown = new TreeMap<String, Term>();
-    old.ways.forEach(way -> shown.putAll(way.shape.ofAClockAlone()));
-    shown
-        .keySet()
-        .removeIf(
-            key -> next.ways.stream().noneMatch(way -> way.shape.ofAClockAlone().containsKey(key)));
-    return new Clocks(
-        time - reach(shown.values(), time, -1), time + reach(shown.values(), time, 1));
-  }
-
-  private long reach(Collection<Term> windows, long time, long direction) {
-    long reach = 0;
-    for (Term window : windows) {
-      var samples = new ArrayList<Term>();
-      for (int bits = 0; bits <= LONGEST_WINDOW_BITS; bits++) {
-        samples.add(RowShape.at(time + (direction << bits), window));
-      }
-      samples.add(RowShape.at(time, window));
-      for (List<Term> values : old.fixed.rows(samples, List.of()).orElse(Set.of())) {
-        long same = values.stream().takeWhile(values.getLast()::equals).count();
-        reach = Math.max(reach, same == values.size() ? 0 : (1L << same) - 1);
-      }
-    }
-    return reach;
   }
 
   /** Whether the next version picks each fact that the old one does, and shows it alike. */
@@ -245,16 +213,51 @@ final class SharedFacts {
         (from, to) ->
             from.hasFacts
                 && to.hasFacts
-                && foldOtherwise(from, to, RowShape::groupColumns)
                 && !tellTheirSide(from, to)
-                && groupAcrossTheClock(from, to));
+                && groupAcrossTheClock(from, to)
+                && (foldOtherwise(from, to, RowShape::groupColumns)
+                    || (differingColumns(from, to).findAny().isEmpty()
+                        && foldsWithOtherValues(from, to))));
+  }
+
+  /** Whether a table changes, for some fact, a value that a total takes from its rule. */
+  private boolean foldsWithOtherValues(Way from, Way to) {
+    Map<List<Object>, Set<Term>> has = hiddenTermsOfGroups(to, next);
+    return hiddenTermsOfGroups(from, old).entrySet().stream()
+        .anyMatch(had -> !has.getOrDefault(had.getKey(), had.getValue()).equals(had.getValue()));
+  }
+
+  /** By the place of each among them, and what it is looked up by. */
+  private Map<List<Object>, Set<Term>> hiddenTermsOfGroups(Way way, Version version) {
+    var values = new HashMap<List<Object>, Set<Term>>();
+    List<Variable> hidden = List.copyOf(way.shape.hiddenTermsOfGroups());
+    for (Variable value : hidden) {
+      for (Lookup lookup : Lookup.allOf(way.selection, version.fixed.analysis())) {
+        if (lookup.reads(this::isChanged) && Variables.of(lookup.body()).contains(value)) {
+          List<Term> row = Stream.<Term>concat(Stream.of(value), lookup.keys().stream()).toList();
+          for (List<Term> one : version.fixed.rows(row, lookup.body()).orElse(Set.of())) {
+            values
+                .computeIfAbsent(
+                    List.of(hidden.indexOf(value), one.subList(1, one.size())),
+                    _ -> new HashSet<>())
+                .add(one.getFirst());
+          }
+        }
+      }
+    }
+    return values;
+  }
+
+  private boolean groupAcrossTheClock(Way from, Way to) {
+    return !from.shape.groupingWindows(clock, old.fixed).containsValue(true)
+        && groupAlike(from, to);
   }
 
   /** Windows of another length are other groups. */
-  private boolean groupAcrossTheClock(Way from, Way to) {
-    Map<String, Boolean> windows = from.shape.groupingWindows(clock, old.fixed);
-    return !windows.containsValue(true)
-        && windows.equals(to.shape.groupingWindows(clock, next.fixed));
+  boolean groupAlike(Way from, Way to) {
+    return from.shape
+        .groupingWindows(clock, old.fixed)
+        .equals(to.shape.groupingWindows(clock, next.fixed));
   }
 
   private boolean anyPair(BiPredicate<Way, Way> test) {
@@ -275,20 +278,27 @@ final class SharedFacts {
                             || to.shape.timedColumns().contains(i)))) {
       return false;
     }
-    Function<Way, List<String>> had =
-        way -> way.shape.formulas(name -> isUnchanged.test(name) ? name : "old " + name);
-    Function<Way, List<String>> has = way -> way.shape.formulas(name -> name);
-    return next.ways.stream().map(has).noneMatch(had.apply(from)::equals)
-        && old.ways.stream().map(had).noneMatch(has.apply(to)::equals);
+    return next.ways.stream().map(this::formulasAfter).noneMatch(formulasBefore(from)::equals)
+        && old.ways.stream().map(this::formulasBefore).noneMatch(formulasAfter(to)::equals);
   }
 
-  private static IntStream differingColumns(Way from, Way to) {
+  /** Those of an old way, in which an aggregate of a changed relation is like no later one. */
+  List<String> formulasBefore(Way way) {
+    return markedFormulas.computeIfAbsent(
+        way.shape, shape -> shape.formulas(name -> isChanged(name) ? "old " + name : name));
+  }
+
+  List<String> formulasAfter(Way way) {
+    return markedFormulas.computeIfAbsent(way.shape, shape -> shape.formulas(name -> name));
+  }
+
+  static IntStream differingColumns(Way from, Way to) {
     return IntStream.range(0, from.shape.formulas().size())
         .filter(i -> !from.shape.formulas().get(i).equals(to.shape.formulas().get(i)));
   }
 
   /** Ticks alone are divided as deadlines are. A label that both versions use tells rows apart. */
-  private boolean mayShareARow(Way from, Way to) {
+  boolean mayShareARow(Way from, Way to) {
     return (from.hasFacts || to.hasFacts)
         && differingColumns(from, to)
             .noneMatch(
@@ -299,14 +309,23 @@ final class SharedFacts {
                 });
   }
 
-  private boolean tellTheirSide(Way from, Way to) {
-    return !Collections.disjoint(from.shape.clockColumns(), to.shape.clockColumns())
-        || !Collections.disjoint(endingWindows(from, old), endingWindows(to, next));
+  boolean tellTheirSide(Way from, Way to) {
+    return tellTheirSide(from, to, Set.of());
   }
 
-  private Set<String> endingWindows(Way way, Version version) {
+  boolean tellTheirSide(Way from, Way to, Set<Integer> leftOut) {
+    Set<Integer> clocks = from.shape.clockColumns();
+    clocks.retainAll(to.shape.clockColumns());
+    clocks.removeAll(leftOut);
+    return !clocks.isEmpty()
+        || IntStream.range(0, from.selection.row().size())
+            .filter(i -> !leftOut.contains(i))
+            .anyMatch(i -> !Collections.disjoint(endingWindows(from, i), endingWindows(to, i)));
+  }
+
+  private Set<String> endingWindows(Way way, int column) {
     return endingWindows.computeIfAbsent(
-        way.shape, shape -> shape.windowsEndingAt(clock, version.fixed));
+        List.of(way.shape, column), _ -> way.shape.windowsEndingAt(column, clock, old.fixed));
   }
 
   /** Whether a version that has a row by one way also derives it from the other version's facts. */
@@ -327,7 +346,7 @@ final class SharedFacts {
   }
 
   /** Whether a way picks all the facts that one of the other version does, for the same row. */
-  private boolean picks(Version version, Way way, Way other, boolean hasTheRow) {
+  boolean picks(Version version, Way way, Way other, boolean hasTheRow) {
     return picked.computeIfAbsent(
         List.of(way.shape, other.shape, hasTheRow),
         _ -> {
@@ -363,7 +382,7 @@ final class SharedFacts {
   }
 
   /** As when one shows an item, and the other its container. */
-  private static boolean nameOtherThings(Way from, Way to) {
+  static boolean nameOtherThings(Way from, Way to) {
     Set<Integer> names = new HashSet<>(from.shape.nameColumns());
     names.retainAll(to.shape.nameColumns());
     return !names.isEmpty() && differingColumns(from, to).boxed().toList().containsAll(names);
@@ -387,7 +406,7 @@ final class SharedFacts {
             .noneMatch(i -> areOtherConstants(had.arguments().get(i), has.arguments().get(i)));
   }
 
-  private static boolean areOtherConstants(Term one, Term other) {
+  static boolean areOtherConstants(Term one, Term other) {
     return (one instanceof Term.Symbol && other instanceof Term.Symbol && !one.equals(other))
         || (one instanceof Term.Numeric a
             && other instanceof Term.Numeric b
@@ -398,7 +417,8 @@ final class SharedFacts {
     return version.analysis().program().relation(LateUnions.writtenName(atom.relation())).kind();
   }
 
-  private static boolean hasOwnCandidates(Version version, Version other, boolean testsValues) {
+  private static boolean hasOwnCandidates(
+      Version version, Version other, Function<Way, List<Literal>> asks) {
     return version.ways.stream()
         .filter(Way::hasFacts)
         .anyMatch(
@@ -407,18 +427,26 @@ final class SharedFacts {
                     .noneMatch(
                         one ->
                             other.fromOther.holds(
-                                way.selection.body(),
-                                beforeItsWaits(one, other, testsValues),
-                                List.of())));
+                                way.selection.body(), asks.apply(one), List.of())));
   }
 
-  private static List<Literal> beforeItsWaits(Way way, Version version, boolean testsValues) {
+  private static List<Literal> beforeItsWaits(Way way, Version version) {
+    return subgoals(way, version.fixed.analysis().needs()::timeless);
+  }
+
+  /** A wait that depends on the row alone picks no fact. */
+  private static List<Literal> beforeItsTotals(Way way, Version version) {
+    return subgoals(
+        way,
+        test ->
+            version.fixed.analysis().needs().timeless(test)
+                || (way.picking.picks().contains(test) && !way.shape.isAboutAShownFold(test)));
+  }
+
+  private static List<Literal> subgoals(Way way, Predicate<Literal> tests) {
     var body = new ArrayList<Literal>(way.selection.events());
-    way.selection.tests().stream()
-        .filter(version.fixed.analysis().needs()::timeless)
-        .forEach(body::add);
-    Set<Variable> bound =
-        testsValues ? Variables.bound(body, Set.of()) : Variables.of(way.selection.events());
+    way.selection.tests().stream().filter(tests).forEach(body::add);
+    Set<Variable> bound = Variables.bound(body, Set.of());
     body.removeIf(
         test -> !(test instanceof Literal.Atom) && !bound.containsAll(Variables.of(test)));
     return body;

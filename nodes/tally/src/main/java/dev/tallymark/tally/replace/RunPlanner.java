@@ -265,6 +265,9 @@ final class RunPlanner {
       if (!isNew.test(next)) {
         continue;
       }
+      divider
+          .warningsAbout(next)
+          .forEach(one -> warnings.add("`%s`: %s".formatted(program.name(), one)));
       var overlapping = new ArrayList<>(next.division().overlapping());
       for (String output : divider.unboundedJoins(old)) {
         overlapping.remove(output);

@@ -54,6 +54,7 @@ public final class VersionDivider {
   private final long programStart;
   private final Map<Text, Result<Analysis>> analyses = new HashMap<>();
   private final Map<Long, List<String>> doubts = new HashMap<>();
+  private final Map<Long, List<String>> warnings = new HashMap<>();
 
   /** The program sees no fact before {@code firstFact}. */
   public VersionDivider(Genesis genesis, Revisions revisions, long firstFact) {
@@ -176,6 +177,11 @@ public final class VersionDivider {
     return doubts.getOrDefault(version.from(), List.of());
   }
 
+  /** What its caller should know of that division, and need not accept. */
+  List<String> warningsAbout(ProgramVersion version) {
+    return warnings.getOrDefault(version.from(), List.of());
+  }
+
   /** The outputs for which the version can use no fact after its stretch. */
   List<String> unboundedJoins(Timeline.Period period) {
     return period.end().clocks().isEmpty()
@@ -205,11 +211,20 @@ public final class VersionDivider {
             new Sequel(next.source(), List.copyOf(next.tables().values()), start));
     var found = new ArrayList<String>();
     doubts.put(next.from(), found);
+    var noted = new ArrayList<String>();
+    warnings.put(next.from(), noted);
     return ask(
         old,
         bounds ->
             Division.between(
-                bounds, old.division(), later, tables, next.from(), firstFact, found::add));
+                bounds,
+                old.division(),
+                later,
+                tables,
+                next.from(),
+                firstFact,
+                found::add,
+                noted::add));
   }
 
   private TableProbe probeOf(ProgramVersion version) {
