@@ -202,6 +202,11 @@ final class NewVersions {
         || reason.contains("a wait whose end the tables do not tell")) {
       return shapesOf(name).anyMatch(RuleShapes::mayAnswerWithNoFact);
     }
+    if (reason.contains("which `local_work=depots` forbids")) {
+      return cluster.fleets().values().stream()
+          .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+          .anyMatch(program -> program.options().localWork() == LocalWork.AT_DEPOTS);
+    }
     Matcher altered = ALTERED.matcher(reason);
     if (altered.find()) {
       return shapesOf(name)

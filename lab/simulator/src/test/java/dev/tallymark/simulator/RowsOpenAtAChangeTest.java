@@ -615,6 +615,69 @@ class RowsOpenAtAChangeTest {
     close(2 * DAY);
     fleet.deploy("p", old, StartPoint.at(2 * DAY));
     close(4 * DAY);
+    StringBuilder sent = sentFromNowOn();
+    edit(old.replace("arrive", "pickup"));
+    close(10 * DAY);
+    return dues.keySet().stream().filter(parcel -> sent.indexOf(parcel) >= 0).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"to_string(t / 1d)", "format_time(t, \"%F\")"})
+  void rowsThatMustStayAtTheirDepotAreNotCompared(String day) {
+    String old =
+        ".decl seen(parcel: symbol, day: symbol) .output seen seen(p, %s) :- scan{parcel: p, status: \"depart\", at: t}."
+            .formatted(day);
+    deploy(old);
+    close(DAY + 2 * HOUR);
+
+    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS).toString())
+        .contains("would leave the depots", "handover=false");
+  }
+
+  @Test
+  void rowsThatShowTheirDepotAreComparedThere() {
+    String old =
+        """
+        .decl seen(parcel: symbol, depot: symbol, day: time) .output seen
+        seen(p, d, bucket(t, 1d)) :- scan{parcel: p, depot: d, status: "depart", at: t}.
+        """;
+    deploy(old);
+    scanDueOnDay5("parcel-both", DAY + HOUR, "arrive");
+    scanDueOnDay5("parcel-new", DAY + HOUR, "arrive");
+    close(DAY + 2 * HOUR);
+    StringBuilder sent = sentFromNowOn();
+
+    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    scanDueOnDay5("parcel-both", DAY + 3 * HOUR, "depart");
+    scanDueOnDay5("parcel-old", DAY + 3 * HOUR, "depart");
+    close(3 * DAY);
+
+    assertThat(rows()).containsExactly(List.of("parcel-both", "d000", DAY));
+    assertThat(sent).contains("parcel-both").doesNotContain("parcel-new", "parcel-old");
+  }
+
+  @Test
+  @KnownBug("a row that is no answer stays at its depot")
+  void otherRowsOfTheWindowStayAtTheirDepotUnasked() {
+    String old =
+        """
+        .decl seen(parcel: symbol, day: time) .output seen
+        seen(p, bucket(t, 1d)) :- scan{parcel: p, status: "depart", at: t}.
+        """;
+    deploy(old);
+    scanDueOnDay5("parcel-new", DAY + HOUR, "arrive");
+    close(DAY + 2 * HOUR);
+    StringBuilder sent = sentFromNowOn();
+    edit(old.replace("depart", "arrive"));
+    close(3 * DAY);
+
+    assertThat(sent.indexOf("parcel-new"))
+        .as("a row that is no answer stays at its depot")
+        .isNegative();
+  }
+
+  private StringBuilder sentFromNowOn() {
     var sent = new StringBuilder();
     fleet
         .world
@@ -625,9 +688,7 @@ class RowsOpenAtAChangeTest {
                 sent.append(new String(message.body(), ISO_8859_1));
               }
             });
-    edit(old.replace("arrive", "pickup"));
-    close(10 * DAY);
-    return dues.keySet().stream().filter(parcel -> sent.indexOf(parcel) >= 0).toList();
+    return sent;
   }
 
   private static List<List<Object>> threeDaysFrom(long first) {
@@ -657,16 +718,12 @@ class RowsOpenAtAChangeTest {
   }
 
   private ReplaceOutcome offer(String source) {
+    return offer(source, LocalWork.LEFT_AT_DEPOTS);
+  }
+
+  private ReplaceOutcome offer(String source, LocalWork where) {
     var next =
-        new NewSource(
-            "p",
-            program().origin(),
-            source,
-            0,
-            LocalWork.AT_DEPOTS,
-            OptionalLong.empty(),
-            "ann",
-            0);
+        new NewSource("p", program().origin(), source, 0, where, OptionalLong.empty(), "ann", 0);
     return fleet.await(
         (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
   }

@@ -29,6 +29,16 @@ public record Division(
     long previousUntil,
     long olderUntil,
     SortedMap<String, PassedOver> passedOver) {
+  /**
+   * Whoever asks for a change.
+   *
+   * @param doubts is told each reason why a row could still fall between two versions
+   * @param warnings is told those that take facts about one thing on both sides of the clock
+   * @param keepsWorkAtDepots whether rows that one depot decides may leave it only as answers
+   */
+  public record Asker(
+      Consumer<String> doubts, Consumer<String> warnings, boolean keepsWorkAtDepots) {}
+
   /** Before a first version, and after the last. Between two, it is yet to be worked out. */
   public static final Division NONE =
       new Division(Collections.emptySortedMap(), Time.NEVER, Time.NEVER, Time.FOR_EVER);
@@ -50,8 +60,6 @@ public record Division(
    *
    * @param before the division with which the old version began
    * @param firstFact the program sees no fact with an earlier clock
-   * @param doubts is told each reason why a row could still fall between the two
-   * @param warnings is told of what takes facts about one thing on both sides of the clock
    */
   public static Division between(
       ClockBounds old,
@@ -60,8 +68,7 @@ public record Division(
       TableChange tables,
       long at,
       long firstFact,
-      Consumer<String> doubts,
-      Consumer<String> warnings) {
+      Asker asker) {
     var passedOver = new TreeMap<String, PassedOver>();
     var clocks = new TreeMap<String, Long>();
     long until = at;
@@ -73,7 +80,7 @@ public record Division(
       long earliest = latest == Time.NEVER ? at : Math.max(after, latest);
       OutputCut.Outcome cut =
           new OutputCut(old, next, tables, output, at, earliest)
-              .find(before, own != Time.NEVER, doubts, warnings);
+              .find(before, own != Time.NEVER, asker);
       long clock = cut.clock();
       if (cut.hasClock()) {
         clocks.put(output, clock);
@@ -108,7 +115,7 @@ public record Division(
       long at,
       long firstFact,
       Consumer<String> doubts) {
-    return between(old, before, next, tables, at, firstFact, doubts, _ -> {});
+    return between(old, before, next, tables, at, firstFact, new Asker(doubts, _ -> {}, false));
   }
 
   /** The same clocks and edges, with the earlier versions ended as by {@link #givingUp}. */

@@ -35,8 +35,8 @@ record OutputCut(
    * @param earlier the division with which the old version began
    * @param oldHasFacts whether any derivation of the old version has a positive fact or a tick
    */
-  Outcome find(
-      Division earlier, boolean oldHasFacts, Consumer<String> doubts, Consumer<String> warnings) {
+  Outcome find(Division earlier, boolean oldHasFacts, Division.Asker asker) {
+    Consumer<String> doubts = asker.doubts();
     boolean isChanged = !tables.leavesAlone(output, old.analysis(), next.analysis());
     var windows =
         new WindowCut(
@@ -62,7 +62,7 @@ record OutputCut(
     // Rows that show no aggregate need no edge, since one that both versions give comes once.
     verdict.doubt().filter(_ -> facts.showAnAggregate() || !joinsLaterFacts).ifPresent(doubts);
     if (facts.mayAnswerAGroupTwice()) {
-      (isAnEdit() || facts.areAReport() ? doubts : warnings)
+      (isAnEdit() || facts.areAReport() ? doubts : asker.warnings())
           .accept(
               ("the change alters an aggregate of `%s`, and nothing keeps the facts of one group on one side of it, so a group could get a total from each version")
                   .formatted(output));
@@ -71,20 +71,24 @@ record OutputCut(
     Verdict ofRules = facts.verdict(wasWidened, joinsLaterFacts);
     Verdict proved = joinsLaterFacts ? withValues(ofRules, facts, wasWidened) : ofRules;
     if (proved == Verdict.MOVED) {
-      return overlapping(facts, oldHasFacts, doubts);
+      return overlapping(facts, oldHasFacts, asker);
     }
     var shared = new SharedWindow(Time.NEVER, clock);
     if (joinsLaterFacts) {
       var values = new Revaluation(facts);
+      // An ordinary edit of a parcel's deadline is not refused for where its rows are decided.
       if (values.movesATime()
+          && (mayCompare(facts, asker) || !values.takesARepeatedStep())
           && sharedWindow(facts, doubts).orElse(null) instanceof SharedWindow found) {
-        shared = found;
+        shared = permitted(found, clock, facts, asker);
       } else if (values.movesATimeOfMany()) {
-        return givingOpenRows(facts, oldHasFacts, doubts);
+        return givingOpenRows(facts, oldHasFacts, asker);
       } else if (values.mayLoseARow()) {
-        warnings.accept(
-            ("the change gives rows of `%s` other values. Each fact is decided once, so a row does not come if the old version derives it only from a fact after %d, and the new one only from an earlier fact")
-                .formatted(output, clock));
+        asker
+            .warnings()
+            .accept(
+                ("the change gives rows of `%s` other values. Each fact is decided once, so a row does not come if the old version derives it only from a fact after %d, and the new one only from an earlier fact")
+                    .formatted(output, clock));
       }
     }
     Outcome divided =
@@ -138,11 +142,15 @@ record OutputCut(
    * If a row bounds the clocks of its facts, a bridge finds all that both versions derive. If not,
    * it would never end, and so each version gives the rows that it has open at the change.
    */
-  private Outcome overlapping(SharedFacts facts, boolean oldHasFacts, Consumer<String> doubts) {
+  private Outcome overlapping(SharedFacts facts, boolean oldHasFacts, Division.Asker asker) {
+    Consumer<String> doubts = asker.doubts();
     long last = lastFactOfASharedRow(doubts);
     if (last <= clock || (last != Time.FOR_EVER && !isTooLargeToBridge())) {
-      return bridged(
-          deadlines(facts, oldHasFacts, doubts), Time.NEVER, Math.max(last, clock), doubts);
+      var shared = new SharedWindow(Time.NEVER, Math.max(last, clock));
+      if (permitted(shared, clock, facts, asker).equals(shared)) {
+        return bridged(
+            deadlines(facts, oldHasFacts, doubts), shared.first(), shared.last(), doubts);
+      }
     }
     // A join that spans the change may get a row from each version in any case.
     if (isAnEdit()
@@ -153,20 +161,46 @@ record OutputCut(
           ("the change alters both which facts give the rows of `%s` and what those rows show, so an open one would be lost or come twice. Make those two changes one after the other")
               .formatted(output));
     }
-    return givingOpenRows(facts, oldHasFacts, doubts);
+    return givingOpenRows(facts, oldHasFacts, asker);
   }
 
-  private Outcome givingOpenRows(SharedFacts facts, boolean oldHasFacts, Consumer<String> doubts) {
+  private Outcome givingOpenRows(SharedFacts facts, boolean oldHasFacts, Division.Asker asker) {
+    Consumer<String> doubts = asker.doubts();
     long later = Math.max(at, clock);
     var none = new SharedWindow(later, later);
     SharedWindow open =
         isTooLargeToBridge()
             ? none
-            : SharedWindow.around(later, facts.old(), facts.next()).orElse(none);
+            : permitted(
+                SharedWindow.around(later, facts.old(), facts.next()).orElse(none),
+                later,
+                facts,
+                asker);
     var cut = new OutputCut(old, next, tables, output, at, later);
     Outcome divided =
         cut.bridged(cut.deadlines(facts, oldHasFacts, doubts), open.first(), open.last(), doubts);
     return divided.with(divided.kept.readingBack(true));
+  }
+
+  /**
+   * The window, or none after a time, if rows would leave their depots against the author's word.
+   */
+  private SharedWindow permitted(
+      SharedWindow window, long time, SharedFacts facts, Division.Asker asker) {
+    if (window.last() <= time || mayCompare(facts, asker)) {
+      return window;
+    }
+    asker
+        .doubts()
+        .accept(
+            ("the versions may derive a row of `%s` from different facts. To be compared, rows that are no answers would leave the depots, which `local_work=depots` forbids. Its author can name `shards`")
+                .formatted(output));
+    return new SharedWindow(time, time);
+  }
+
+  /** Rows that show their depot are compared there. Those that need other depots leave anyway. */
+  private static boolean mayCompare(SharedFacts facts, Division.Asker asker) {
+    return !asker.keepsWorkAtDepots() || facts.showTheirDepot() || !facts.mayBeDecidedAtOneDepot();
   }
 
   /** Two large recursions in one run are too costly to plan. */

@@ -49,6 +49,11 @@ final class Revaluation {
     return pairs.stream().anyMatch(one -> movesATime(one) && !one.to.shape().showsItsSubject());
   }
 
+  /** Whether each such row would take two facts for one step, such as two pickups of a parcel. */
+  boolean takesARepeatedStep() {
+    return pairs.stream().allMatch(one -> one.to.shape().standsForOneStep());
+  }
+
   private static boolean movesATime(Pair pair) {
     return pair.columns.stream()
         .anyMatch(i -> pair.from.shape().showsATime(i) && pair.to.shape().showsATime(i));

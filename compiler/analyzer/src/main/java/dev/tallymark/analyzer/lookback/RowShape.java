@@ -168,13 +168,14 @@ final class RowShape {
         .anyMatch(one -> !ofEvents.contains(one) && Variables.of(subgoal).contains(one));
   }
 
-  /** What the totals of its groups take from tables, although the row does not show it. */
+  /** What totals that follow no clock take from tables, although the row does not show it. */
   Set<Variable> hiddenTermsOfGroups() {
     Set<Variable> used =
         Variables.ofTerms(
             shownFolds()
-                .filter(fold -> !isOfOneFact(fold))
-                .flatMap(fold -> way.groups().getOrDefault(fold.result(), List.of()).stream())
+                .map(fold -> way.groups().getOrDefault(fold.result(), List.of()))
+                .filter(group -> Collections.disjoint(Variables.ofTerms(group), clocks))
+                .flatMap(List::stream)
                 .filter(one -> !way.row().contains(one))
                 .toList());
     used.removeIf(one -> !tablesOf.containsKey(one) || way.row().contains(one));
@@ -193,7 +194,7 @@ final class RowShape {
    */
   boolean showsItsSubject() {
     var names = new HashSet<>(ofEvents);
-    names.removeIf(one -> one.type() != Type.SYMBOL || isAnOwner(one));
+    names.removeIf(one -> one.type() != Type.SYMBOL || owners().contains(one));
     return way.row().stream().anyMatch(one -> !Collections.disjoint(Variables.of(one), names))
         && way.tests().stream()
             .filter(test -> !version.needs().timeless(test))
@@ -209,17 +210,32 @@ final class RowShape {
             .allMatch(one -> one.arguments().stream().anyMatch(Term.Symbol.class::isInstance));
   }
 
-  private boolean isAnOwner(Variable name) {
-    return way.events().stream()
-        .filter(event -> event.arguments().contains(name))
-        .map(
-            event ->
-                version
-                    .program()
-                    .relation(event.relation())
-                    .columns()
-                    .get(event.arguments().indexOf(name)))
-        .anyMatch(column -> column.role() == Column.Role.OWNER);
+  Set<Integer> ownerColumns() {
+    return columnsWhere(owners()::contains);
+  }
+
+  boolean readsOneDepot() {
+    List<Literal.Atom> facts =
+        Literals.atoms(way.body()).stream()
+            .filter(atom -> !version.needs().timeless(atom))
+            .filter(
+                atom ->
+                    !(version.program().relation(atom.relation()).kind() instanceof Relation.Tick))
+            .toList();
+    return owners().stream()
+        .anyMatch(depot -> facts.stream().allMatch(atom -> atom.arguments().contains(depot)));
+  }
+
+  private Set<Term> owners() {
+    var owners = new HashSet<Term>();
+    for (Literal.Atom event : way.events()) {
+      List<Column> columns =
+          version.program().relation(LateUnions.writtenName(event.relation())).columns();
+      IntStream.range(0, columns.size())
+          .filter(i -> columns.get(i).role() == Column.Role.OWNER)
+          .forEach(i -> owners.add(event.arguments().get(i)));
+    }
+    return owners;
   }
 
   /** Whether a column is computed from some time of a fact. */

@@ -193,8 +193,21 @@ final class SharedFacts {
   }
 
   boolean showAnAggregate() {
-    return Stream.concat(old.ways.stream(), next.ways.stream())
-        .anyMatch(way -> !way.shape.foldColumns().isEmpty());
+    return shapes().anyMatch(shape -> !shape.foldColumns().isEmpty());
+  }
+
+  boolean showTheirDepot() {
+    return shapes()
+        .flatMap(shape -> shape.ownerColumns().stream())
+        .anyMatch(column -> shapes().allMatch(shape -> shape.ownerColumns().contains(column)));
+  }
+
+  boolean mayBeDecidedAtOneDepot() {
+    return shapes().anyMatch(RowShape::readsOneDepot);
+  }
+
+  private Stream<RowShape> shapes() {
+    return Stream.concat(old.ways.stream(), next.ways.stream()).map(Way::shape);
   }
 
   /** Whether a fact that both versions decide may get a different row from each. */

@@ -304,7 +304,8 @@ final class RunPlanner {
 
   private VersionDivider dividerOf(Deployment program, Revisions revisions) {
     StartPoint asked = program.requestedStart();
-    return new VersionDivider(genesis, tableBounds, revisions, asked.firstFact(), asked.start());
+    return new VersionDivider(
+        genesis, tableBounds, revisions, asked.firstFact(), asked.start(), true);
   }
 
   private static String wayOut(Deployment program) {

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.Sequel;
 import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -52,13 +53,14 @@ public final class VersionDivider {
   private final Revisions revisions;
   private final long firstFact;
   private final long programStart;
+  private final boolean isOfAProgram;
   private final Map<Text, Result<Analysis>> analyses = new HashMap<>();
   private final Map<Long, List<String>> doubts = new HashMap<>();
   private final Map<Long, List<String>> warnings = new HashMap<>();
 
   /** The program sees no fact before {@code firstFact}. */
   public VersionDivider(Genesis genesis, Revisions revisions, long firstFact) {
-    this(genesis, new TableBounds(genesis), revisions, firstFact, Time.NEVER);
+    this(genesis, new TableBounds(genesis), revisions, firstFact, Time.NEVER, false);
   }
 
   VersionDivider(
@@ -66,7 +68,9 @@ public final class VersionDivider {
       TableBounds tableBounds,
       Revisions revisions,
       long firstFact,
-      long programStart) {
+      long programStart,
+      boolean isOfAProgram) {
+    this.isOfAProgram = isOfAProgram;
     this.genesis = genesis;
     this.tableBounds = tableBounds;
     this.revisions = revisions;
@@ -213,18 +217,13 @@ public final class VersionDivider {
     doubts.put(next.from(), found);
     var noted = new ArrayList<String>();
     warnings.put(next.from(), noted);
+    boolean keepsWorkAtDepots =
+        isOfAProgram && next.localWork() == LocalWork.AT_DEPOTS && !old.localWork().offloads();
+    var asker = new Division.Asker(found::add, noted::add, keepsWorkAtDepots);
     return ask(
         old,
         bounds ->
-            Division.between(
-                bounds,
-                old.division(),
-                later,
-                tables,
-                next.from(),
-                firstFact,
-                found::add,
-                noted::add));
+            Division.between(bounds, old.division(), later, tables, next.from(), firstFact, asker));
   }
 
   private TableProbe probeOf(ProgramVersion version) {
