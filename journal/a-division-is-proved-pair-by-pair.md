@@ -25,6 +25,6 @@ Anything else overlaps. If an overlap could give one fact two different rows, or
 
 **What is still taken on trust.** A column that the two versions compute differently is left out of the proof, and so is a value that is computed from a changed table. Two such rows from different facts are equal only by chance, and that row is not owed. Rows of ticks and tables alone are still paired by `MovedDeadlines`.
 
-**Taken back.** An independent, model-written test found that the first build answered each open parcel twice after a table of window lengths, and refused the undoing of an edit, and a second table of regions. Where a change gives the same candidates other values, `OutputCut.onlyRevalues` therefore leaves it to the clock again. Each fact is then decided once, but a row that the versions derive from two different facts can be lost, which `aTableThatSwapsTwoShownNumbersKeepsBothRows` pins as a known bug. Nor does a count by `due` bar a table if its row shows a name from a fact, so it can get two totals. Only comparing the versions' rows could have both, and that sends them off site.
+**Taken back.** An independent, model-written test found that the first build answered each open parcel twice after a table of window lengths, and refused the undoing of an edit, and a second table of regions. Where a change gives the same candidates other values, `OutputCut.onlyRevalues` therefore leaves it to the clock again. Each fact is then decided once, but a row that the versions derive from two different facts can be lost, which `aTableThatSwapsTwoShownNumbersKeepsBothRows` pins as a known bug. Nor does a count by `due` bar a table if its row shows a name from a fact, so it can get two totals. Only comparing the versions' rows could have both, and that sends them off site. [Changes of values have since got proofs of their own](bugs/a-change-of-values-lost-open-rows.md).
 
 **Wrong at first.** The planner's rewrite of bounded minima made a change of their bound look like a swap, so the proof reads them as written. The first scan by `t = min u` was taken for a total. A table that only shortened a wait overlapped, and a later question repeated rows from before its start. A bridge between two recursions took seed 335 of the simulator past its time, so large ones overlap only by clocks, and can lose a row of the open window that was final for the new rules. And every edit of an unbounded join with a computed column was refused, although such joins may already get a row from each version.
