@@ -70,27 +70,22 @@ record Reviser(ScriptedFleet fleet, String node) {
 
   /** Gives up the rows that the earlier versions are waiting on. */
   ReplaceOutcome replaceWithoutHandover(Deployment program, String source, OptionalLong at) {
-    return finish(begin(program, source, at, false));
+    return finish(begin(program, source, at, false, LocalWork.AT_DEPOTS));
+  }
+
+  ReplaceOutcome replaceNamingNoPlace(Deployment program, String source, long at) {
+    return finish(begin(program, source, OptionalLong.of(at), true, LocalWork.LEFT_AT_DEPOTS));
   }
 
   List<ReplaceOutcome> begin(Deployment program, String source, OptionalLong at) {
-    return begin(program, source, at, true);
+    return begin(program, source, at, true, LocalWork.AT_DEPOTS);
   }
 
   private List<ReplaceOutcome> begin(
-      Deployment program, String source, OptionalLong at, boolean handover) {
+      Deployment program, String source, OptionalLong at, boolean handover, LocalWork where) {
     var outcome = new ArrayList<ReplaceOutcome>();
     var request =
-        new NewSource(
-            program.name(),
-            program.origin(),
-            source,
-            0,
-            LocalWork.AT_DEPOTS,
-            at,
-            "ann",
-            0,
-            handover);
+        new NewSource(program.name(), program.origin(), source, 0, where, at, "ann", 0, handover);
     fleet
         .tally(node)
         .call(tally -> tally.replacements().replace(fleet.catalogOf(node), request, outcome::add));

@@ -77,7 +77,8 @@ class SlidingWindowStampsTest {
   void norOneThatStillHoldsThoseWindowsAfterItIsReplaced() {
     Deployment old = waitingOldProgram(BUSY);
 
-    assertThat(ann.replace(old, PLAIN, BETWEEN)).isEqualTo(Reviser.done(BETWEEN, "busy"));
+    assertThat(ann.replaceNamingNoPlace(old, PLAIN, BETWEEN))
+        .isEqualTo(Reviser.done(BETWEEN, "busy"));
     fleet.close(BETWEEN + 5, "d000", "d001");
     fleet.world.run(60_000);
     resume(ann.now("busy"));
