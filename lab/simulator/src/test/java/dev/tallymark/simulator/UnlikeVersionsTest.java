@@ -62,7 +62,8 @@ class UnlikeVersionsTest {
     scanAndClose(0, 20);
     for (int pair = 0; pair < replaced.size(); pair++) {
       ReplaceOutcome outcome =
-          ann.replace(replaced.get(pair), source(pair % BODIES.size()) + "// next", CHANGE);
+          ann.replaceNamingNoPlace(
+              replaced.get(pair), source(pair % BODIES.size()) + "// next", CHANGE);
       assertThat(((ReplaceOutcome.Done) outcome).warnings()).isEmpty();
     }
     scanAndClose(20, 22);

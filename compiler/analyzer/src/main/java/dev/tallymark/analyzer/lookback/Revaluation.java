@@ -51,7 +51,9 @@ final class Revaluation {
 
   /** Whether each such row would take two facts for one step, such as two pickups of a parcel. */
   boolean takesARepeatedStep() {
-    return pairs.stream().allMatch(one -> one.to.shape().standsForOneStep());
+    return pairs.stream()
+        .allMatch(
+            one -> one.to.shape().standsForOneStep() && facts.mayShareAFact(one.from, one.to));
   }
 
   private static boolean movesATime(Pair pair) {

@@ -401,7 +401,7 @@ final class SharedFacts {
     return !names.isEmpty() && differingColumns(from, to).boxed().toList().containsAll(names);
   }
 
-  private boolean mayShareAFact(Way from, Way to) {
+  boolean mayShareAFact(Way from, Way to) {
     return from.selection.events().stream()
         .anyMatch(
             had ->
