@@ -158,7 +158,7 @@ record OutputCut(
         && !onlyRevalues(facts)
         && next.lastStamp(output, Math.max(at, clock), PassedOver.NONE) > at) {
       doubts.accept(
-          ("the change alters both which facts give the rows of `%s` and what those rows show, so an open one would be lost or come twice. Make those two changes one after the other")
+          ("the change alters both which facts give the rows of `%s` and what those rows show, so an open one would be lost or come twice. A new lateness can do both. Otherwise make those two changes one after the other")
               .formatted(output));
     }
     return givingOpenRows(facts, oldHasFacts, asker);
