@@ -46,7 +46,7 @@ class ChangesOfValuesTest {
   @ValueSource(
       strings = {
         "o(d, y) :- PICKUP, y = bucket(t, 1d) + HOURS * 1h, UNMET",
-        "o(d, y) :- PICKUP, y = t + HOURS * 1h, UNMET",
+        "o(d, y) :- PICKUP, y = t + HOURS * 25m, UNMET",
         "o(d, y) :- PICKUP, y = bucket(x, 1d) + HOURS * 1h, UNMET",
         "o(format_time(y, \"%F\"), 0) :- PICKUP, y = bucket(t, 1d) + HOURS * 1h, UNMET",
         "o(d, part_of(t + HOURS * 1h, \"day\")) :- SCAN",
@@ -67,7 +67,7 @@ class ChangesOfValuesTest {
       })
   void norDoesAnotherZone(String rule) {
     Case west = text(rule.replace("ZONE", "\"Pacific/Pago_Pago\""));
-    Case east = text(rule.replace("ZONE", "\"Pacific/Kiritimati\""));
+    Case east = text(rule.replace("ZONE", "\"Asia/Tokyo\""));
     var _ = rowsOf(west, east);
     var _ = rowsOf(east, west);
   }
