@@ -28,3 +28,6 @@ A bound such as the 180 days only chooses which of the two is failed. Asking for
 `WrongTimeTest.aWrongCloseThatEveryDepotGetsAgesNoHistory` and the test after it are the expected failures.
 
 For the same reason, a lone depot's traffic that begins at the present and outruns the clock ages only by the time of day. It equals real traffic that a wrong scanner has followed, and there we choose to keep the facts.
+
+If every fact and the closes too have a wrong year, the calls are those of played traffic. The facts then expire, and a program that starts today is refused. We kept the fix all the same: such a depot is closed until that year, so it takes no fact of today either way, while without the fix played traffic fills the disk with no mistake at all.
+`WrongTimeTest.aWrongYearInEveryFactAndCloseOfTheOnlyDepotBarsNoProgramOfToday` is the expected failure.

@@ -154,6 +154,20 @@ class WrongTimeTest {
     closeAMonthTooFar(1);
   }
 
+  @Test
+  @KnownBug("what has expired")
+  void aWrongYearInEveryFactAndCloseOfTheOnlyDepotBarsNoProgramOfToday() {
+    fleet = new ScriptedFleet(1, 2, 1);
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.scan("misdated", "d000", 51 * YEAR, "arrive");
+    fleet.close(51 * YEAR + 10 * DAY, "d000");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough())
+        .as("what has expired")
+        .isLessThan(50 * YEAR);
+  }
+
   private void closeAMonthTooFar(int depots) {
     fleet = new ScriptedFleet(depots, 2, 1);
     fleet.world.setWallMillis(50 * YEAR);
