@@ -71,6 +71,8 @@ final class HistoryLoad {
   /** Scanners that are live already may still be sending facts of the last day. */
   private static final long UNCLOSED_MILLIS = TimeUnit.DAYS.toMillis(1);
 
+  private static final String CLAIM = "history";
+
   private final Options options;
   private final Fleet fleet;
   private final Receipt receipt;
@@ -100,7 +102,10 @@ final class HistoryLoad {
     history.sort(this::tell);
     SortedHistory.Progress begun = history.progress();
     checkDepots(begun.depots(), begun.sentBefore() == Long.MAX_VALUE);
+    // If it is killed or cut off, the claim stays for the next run.
+    setClaim(Optional.of("*"));
     send(history);
+    setClaim(Optional.empty());
     String clock =
         Json.object()
             .put("mode", "wall")
@@ -123,6 +128,16 @@ final class HistoryLoad {
         + (begun.depots().containsAll(fleet.depots())
             ? ""
             : " The others are as they were: see `tallymark depot clock`.");
+  }
+
+  /** No Kafka source closes past a claim. Rows that may be late need hold no source back. */
+  private void setClaim(Optional<String> stream) throws IOException, InterruptedException {
+    if (options.keepOpen || (keepLate && stream.isPresent())) {
+      return;
+    }
+    String claims =
+        Json.object().set("claims", Json.object().put(CLAIM, stream.orElse(null))).toString();
+    Together.each(manual, depot -> sender.site(depot).call("PUT", "/v1/sources", claims));
   }
 
   /** Returns the depot if it stays manual, because its clients close it. */
@@ -213,6 +228,7 @@ final class HistoryLoad {
     Together.each(byDepot.values(), this::sendStreams);
     // A row that has expired is counted, and no option could store it.
     if (receipt.count(Late.REFUSED) > 0) {
+      setClaim(Optional.empty());
       throw new Failure(
           Exit.IN_PART,
           receipt.firstRefused()
@@ -223,7 +239,7 @@ final class HistoryLoad {
       String close =
           Json.object()
               .put("through", Math.min(through, lastClose))
-              .set("claims", Json.tree(List.of("history")))
+              .set("claims", Json.tree(List.of(CLAIM)))
               .toString();
       Together.each(
           byDepot.keySet().stream().filter(manual::contains).toList(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,7 +93,9 @@ class IngestTest {
     assertThat(
             loadHistory(
                     request ->
-                        request.method().equals("PUT") ? new Reply(409, "{}") : depot(request))
+                        request.method().equals("PUT") && request.target().equals("/v1/clock")
+                            ? new Reply(409, "{}")
+                            : depot(request))
                 .exits(0))
         .contains("manual-depots.txt: d0");
   }
@@ -214,6 +217,27 @@ class IngestTest {
                 : depot(request);
     assertThat(loadHistory(wall).exits(1)).contains("a.csv:2:", "ahead");
     assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aHistoryHoldsOtherSourcesBackUntilItIsSentOrFoundLate() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,2026-01-04\n");
+    for (Reply toFacts : List.of(new Reply(409, "{'late': [0]}"), Reply.ok("{}"))) {
+      var calls = new CopyOnWriteArrayList<String>();
+      loadHistory(
+          request -> {
+            if (request.target().equals("/v1/facts/scan")) {
+              calls.add("facts");
+              return toFacts;
+            }
+            if (request.method().equals("PUT") && request.target().equals("/v1/sources")) {
+              calls.add(request.body().replace('"', '\''));
+            }
+            return depot(request);
+          });
+      assertThat(calls)
+          .containsExactly("{'claims':{'history':'*'}}", "facts", "{'claims':{'history':null}}");
+    }
   }
 
   @Test
