@@ -114,7 +114,7 @@ class ChangesAgainstEachAloneTest {
   void andThoseThatTenThousandChangesFound() {
     LongStream.of(740, 860, 1316, 1388).forEach(seed -> check(seed, ChangeFamilies.COMPOSED));
     check(1105);
-    check(741, SwapFamilies.ALL);
+    LongStream.of(741, 858, 1368).forEach(seed -> check(seed, SwapFamilies.ALL));
 
     assertThat(failures).isEmpty();
   }

@@ -48,6 +48,23 @@ class EmbeddedVersionsTest {
   }
 
   @Test
+  void soDoesTheLossOfAllItsAnswers() {
+    Deployment program = storedInMidHandover();
+    fleet.scan("open", "d000", 15 * HOUR, "arrive");
+    fleet.close(100 * HOUR, "d000");
+    fleet.world.run(60_000);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+
+    List<String> tallies = List.of("t0", "t1");
+    tallies.forEach(node -> fleet.tally(node).wipe());
+    tallies.forEach(node -> fleet.tally(node).start());
+    fleet.world.run(120_000);
+
+    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("open v1");
+  }
+
+  @Test
   void aResumeKeepsThatPlanUntilTheyHaveAllCome() {
     Deployment run = storedInMidHandover();
     var stored = new Out();

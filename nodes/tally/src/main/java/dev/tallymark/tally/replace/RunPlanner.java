@@ -324,12 +324,9 @@ final class RunPlanner {
 
   private Verdict planLostVersions(
       Deployment program, VersionDivider divider, long progress, int batch, Fleet fleet) {
-    Set<Integer> stored =
-        program.history().stream().map(ProgramVersion::number).collect(Collectors.toSet());
+    // A version of store format 3 has no division either: the next one's plan gave its open rows.
     Timeline timeline =
-        divider.divided(
-            new Timeline(program.fullHistory(fleet.revisions())),
-            version -> !stored.contains(version.number()));
+        divider.divided(new Timeline(program.fullHistory(fleet.revisions())), _ -> true);
     List<Deployment> running = program.versionRuns();
     Set<Integer> haveRuns =
         running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
