@@ -561,6 +561,72 @@ class RowsOpenAtAChangeTest {
     assertThat(rows()).containsExactly(List.of(9 * HOUR, 7L, 1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"3h 6h", "6h 3h", "2h 3h"})
+  void aSlidingWindowGetsOneTotalAfterEditsOfItsStepAndItsFilter(String steps) {
+    String text =
+        """
+        .decl out(start: time, scans: number) .output out
+        out(w, n) :- scan{at: t}, w = hop(t, 12h, %s),
+            n = count : { scan{at: u, status: "%s"}, w <= u, u < w + 12h }.
+        """;
+    deploy(text.formatted(steps.substring(0, 2), "arrive"));
+    scanDueOnDay5("A", DAY + 7 * HOUR, "arrive");
+    scanDueOnDay5("B", DAY + 8 * HOUR, "depart");
+    scanDueOnDay5("C", DAY + 13 * HOUR, "depart");
+    close(DAY + 14 * HOUR);
+    edit(text.formatted(steps.substring(3), "arrive"));
+    close(DAY + 14 * HOUR + 600_000);
+    edit(text.formatted(steps.substring(3), "depart"));
+    close(4 * DAY);
+    assertThat(rows().stream().map(List::getFirst))
+        .doesNotHaveDuplicates()
+        .contains(DAY, DAY + 6 * HOUR, DAY + 12 * HOUR);
+  }
+
+  @Test
+  void aParcelHasOneFirstScanOfTheDayOnWhichATableComes() {
+    deploy(
+        """
+        .decl out(parcel: symbol, day: time, first: time) .output out
+        out(p, w, m) :- scan{parcel: p, at: t}, w = bucket(t, 1d),
+            m = min u : { scan{parcel: p, at: u, status: s}, cut_off(s, 9), w <= u, u < w + 1d }.
+        """);
+    countEveningsFromHour6();
+    assertThat(rows()).containsExactly(List.of("A", 0L, 2 * HOUR), List.of("A", DAY, DAY + HOUR));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWindowBesideAnAlertGetsOneTotal(int hours) {
+    deploy(
+        """
+        .decl out(kind: symbol, at: time, scans: number) .output out
+        out("total", w, n) :- scan{at: t}, w = bucket(t, 12h),
+            n = count : { scan{at: u, status: s}, cut_off(s, 9), w <= u, u < w + 12h }.
+        out("lost", %s, 1) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 3h }.
+        """
+            .formatted(hours == 0 ? "t" : "t + " + hours + "h"));
+    countEveningsFromHour6();
+    assertThat(rows())
+        .containsExactlyInAnyOrder(
+            List.of("total", 0L, 1L),
+            List.of("total", DAY, 1L),
+            List.of("lost", (2 + hours) * HOUR, 1L),
+            List.of("lost", (8 + hours) * HOUR, 1L),
+            List.of("lost", (25 + hours) * HOUR, 1L));
+  }
+
+  private void countEveningsFromHour6() {
+    scanDueOnDay5("A", HOUR, "evening");
+    scanDueOnDay5("A", 2 * HOUR, "early");
+    close(6 * HOUR);
+    put("cut_off", List.of(List.of("early", 9L), List.of("evening", 9L)));
+    scanDueOnDay5("A", 8 * HOUR, "out");
+    scanDueOnDay5("A", DAY + HOUR, "evening");
+    close(4 * DAY);
+  }
+
   @Test
   void aTimetableThatMayHaveMovedEitherWayIsRefused() {
     deploy(

@@ -48,6 +48,11 @@ record ListedWindows(int column, long at, long lastShared, List<Pair> pairs) {
               .equals(next.subMap(first, true, last, true).keySet());
     }
 
+    boolean shareOneThatEndsAfter(long time) {
+      return old.entrySet().stream()
+          .anyMatch(one -> time < one.getValue() && one.getValue().equals(next.get(one.getKey())));
+    }
+
     boolean skipsNoTime(long edge) {
       return showTheSame() || (edge < old.lastKey() && endBy(edge, next) <= endBy(edge, old));
     }
@@ -199,6 +204,11 @@ record ListedWindows(int column, long at, long lastShared, List<Pair> pairs) {
       }
     }
     return false;
+  }
+
+  /** Whether each series has an open window that is the same in both, as after a change of step. */
+  boolean allShareAnOpenOne() {
+    return !pairs.isEmpty() && pairs.stream().allMatch(pair -> pair.shareOneThatEndsAfter(at));
   }
 
   OptionalLong firstEdgeThatSkipsNoTime(long least) {

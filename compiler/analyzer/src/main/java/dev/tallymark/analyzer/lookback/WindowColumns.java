@@ -12,7 +12,6 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -75,16 +75,35 @@ final class WindowColumns {
    * row shows the very clock of a fact, since it then stands for that fact.
    */
   SortedMap<Integer, Set<String>> formulas() {
+    return formulas((rule, formula) -> formula.contains(ROUNDED) && !showsAClock(rule));
+  }
+
+  /** Those that show a rounded clock in some rules, and may move with a clock in the others. */
+  SortedMap<Integer, Set<String>> formulasBesideAlerts() {
+    SortedMap<Integer, Set<String>> found =
+        formulas(
+            (rule, formula) ->
+                formula.contains(CLOCK) && !(formula.contains(ROUNDED) && showsAClock(rule)));
+    found
+        .values()
+        .removeIf(each -> each.stream().noneMatch(one -> one.contains(ROUNDED) && isAwaited(one)));
+    return found;
+  }
+
+  private boolean showsAClock(Rule rule) {
+    return IntStream.range(0, rule.head().arguments().size())
+        .anyMatch(column -> formula(timeOf(rule, column), rule).equals(CLOCK));
+  }
+
+  private SortedMap<Integer, Set<String>> formulas(BiPredicate<Rule, String> divides) {
     var found = new TreeMap<Integer, Set<String>>();
     List<Rule> rules = analysis.needs().dependencies().rules(output);
     for (int i = 0; i < analysis.program().relation(output).columns().size(); i++) {
       int column = i;
       List<String> each = rules.stream().map(rule -> formula(timeOf(rule, column), rule)).toList();
-      if (each.contains(CLOCK)) {
-        return Collections.emptySortedMap();
-      }
       if (!each.isEmpty()
-          && each.stream().allMatch(one -> one.contains(ROUNDED) && !one.contains(UNKNOWN))
+          && each.stream().noneMatch(one -> one.contains(UNKNOWN))
+          && IntStream.range(0, each.size()).allMatch(n -> divides.test(rules.get(n), each.get(n)))
           && rules.stream().allMatch(rule -> Linear.isInteger(timeOf(rule, column).type()))) {
         found.put(
             column,

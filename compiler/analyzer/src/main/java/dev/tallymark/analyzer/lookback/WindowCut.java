@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.lookback.Candidates.Basis;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,7 +46,7 @@ record WindowCut(
           && !(isReport && mayCountTwice())) {
         return Verdict.NO_SHARED_WINDOWS;
       }
-      return byFormula(before, after, earlier)
+      return byFormula(before, after, WindowColumns::formulas, earlier)
           .or(
               () ->
                   isReport
@@ -52,6 +54,7 @@ record WindowCut(
                           && !tables.leavesAlone(output, old.analysis(), next.analysis())
                       ? byListing(foldAlike(before, after), earlier, doubts)
                       : Optional.empty())
+          .or(() -> despiteShownClocks(earlier))
           .map(edge -> new Verdict(true, unlessTheClockWillDo(edge), Optional.empty()))
           .orElse(Verdict.NO_SHARED_WINDOWS);
     } catch (Unproved unproved) {
@@ -89,10 +92,15 @@ record WindowCut(
   private Optional<WindowEdge> byListing(
       boolean foldAlike, Division earlier, Consumer<String> doubts) {
     if (!(ListedWindows.around(at, clock, output, old.analysis(), next.analysis(), tables)
-                .orElse(null)
-            instanceof ListedWindows windows)
-        || !(earlier.windowOf(output).isPresent() && windows.areTheSame())
-            && !windows.mayGetTwoRows(foldAlike, isEdited())) {
+            .orElse(null)
+        instanceof ListedWindows windows)) {
+      return Optional.empty();
+    }
+    boolean needsAnEdge =
+        (earlier.windowOf(output).isPresent() && windows.areTheSame())
+            || windows.mayGetTwoRows(foldAlike, isEdited());
+    // Under a clock the old version would keep the shared ones, unknown to the change after this.
+    if (!needsAnEdge && !(windows.allShareAnOpenOne() && (isEdited() || !windows.areTheSame()))) {
       return Optional.empty();
     }
     int column = windows.column();
@@ -103,6 +111,9 @@ record WindowCut(
                 old.lastWindowFinalBy(output, column, at),
                 next.lastWindowFinalBy(output, column, at)));
     OptionalLong last = windows.firstEdgeThatSkipsNoTime(least);
+    if (!needsAnEdge && (last.isEmpty() || isEndless(new WindowEdge(column, last.getAsLong())))) {
+      return Optional.empty();
+    }
     if (last.isEmpty() && least != Time.FOR_EVER) {
       doubts.accept(
           ("the change alters the windows of `%s`, and no old one ends soon where a new one begins, so some facts would be in neither")
@@ -111,10 +122,37 @@ record WindowCut(
     return Optional.of(new WindowEdge(column, last.orElse(least)));
   }
 
+  /**
+   * A report is still one beside an alert's rule, or if its minimum runs as a join. Its edge must
+   * not keep the old version for longer than the facts up to the change would.
+   */
+  private Optional<WindowEdge> despiteShownClocks(Division earlier) {
+    WindowColumns before = asWritten(old.analysis());
+    WindowColumns after = asWritten(next.analysis());
+    if (!before.foldsFacts() || !after.foldsFacts()) {
+      return Optional.empty();
+    }
+    return byFormula(before, after, WindowColumns::formulasBesideAlerts, earlier)
+        .filter(edge -> edge.last() != Time.FOR_EVER)
+        .filter(
+            edge -> {
+              long latest = old.lastStamp(output, at, PassedOver.NONE);
+              return latest != Time.FOR_EVER
+                  && old.lastStamp(output, clock, PassedOver.windowsUpTo(edge)) <= latest;
+            });
+  }
+
+  private WindowColumns asWritten(Analysis version) {
+    return new WindowColumns(version.withBoundsAwaited().orElse(version), output, this::isAlike);
+  }
+
   private Optional<WindowEdge> byFormula(
-      WindowColumns before, WindowColumns after, Division earlier) {
-    Map<Integer, Set<String>> later = after.formulas();
-    for (var window : before.formulas().entrySet()) {
+      WindowColumns before,
+      WindowColumns after,
+      Function<WindowColumns, Map<Integer, Set<String>>> formulas,
+      Division earlier) {
+    Map<Integer, Set<String>> later = formulas.apply(after);
+    for (var window : formulas.apply(before).entrySet()) {
       int column = window.getKey();
       Set<String> had = window.getValue();
       Set<String> has = later.getOrDefault(column, Set.of());
@@ -169,8 +207,7 @@ record WindowCut(
                     <= edge.last())) {
       return Optional.empty();
     }
-    if (edge.last() == Time.FOR_EVER
-        || old.lastStamp(output, clock, PassedOver.windowsUpTo(edge)) == Time.FOR_EVER) {
+    if (isEndless(edge)) {
       if (windowsFeedEachOther(edge)) {
         return Optional.empty();
       }
@@ -179,6 +216,11 @@ record WindowCut(
               .formatted(output));
     }
     return Optional.of(edge);
+  }
+
+  private boolean isEndless(WindowEdge edge) {
+    return edge.last() == Time.FOR_EVER
+        || old.lastStamp(output, clock, PassedOver.windowsUpTo(edge)) == Time.FOR_EVER;
   }
 
   /** A recursion through rows of any time is an unbounded join, and is divided as those are. */
