@@ -8,7 +8,7 @@
 
 **A first fix was undone** (91203c375). An independent, model-written test found two faults in it. A route's next scan was suspended, at 204 MiB for 23,760 scans, since the rewrite pairs each row with each member. And a new table lost the open rows of a minimum up to `due`, since the join that the rewrite makes has no constant span.
 
-**Fix.** The rewrite takes more minima about one parcel, and none by route or depot. A named parcel counts only if the rule's own rows are that parcel's too. A window that ends at its row's clock is left alone, since it is final with the row. If the program is then refused, the minima are added one at a time.
+**Fix.** The rewrite takes more minima about one parcel. A named parcel counts only if the rule's own rows are that parcel's too. A window that ends at its row's clock is left alone, since it is final with the row. If the program is then refused, the minima are added one at a time.
 
 **Why no answer comes early.** The needs are derived from the rewritten rules, as for any negation, so no new proof is involved.
 
@@ -18,9 +18,25 @@ A further minimum is rewritten only if constants bound the time between its row 
 **Tests.** Five more rules in `BoundedMinTest`, and three that must not be paired; `PlanConventionsTest.norOneThatWaitedBesideAnotherThatDidNot`, and a mutant.
 Two assertions of `BoundedMinTest` read a flag that its plans never had. They now read the analysis, each beside a case that has the flag. One then failed: its `max` was a threshold that streams, so the rewrite was right, and the case now has one that waits.
 
-**Left.** These still wait for their bound:
+## The next scan of a route or a depot
 
-- A minimum by route or depot (`NeedlessWaitsTest`). We worked out two ways without pairs, on paper only. One gives each member the gap since the one before, and joins a row to the gap that it lies in. But then every scan of every route is a candidate, where the fold has only the few rows that ask. The other folds over windows that double in length, which takes some 16 rules for 30 days and still waits up to twice too long.
+**Fix.** The engine [no longer forms the pairs](n35-sound-programs-were-suspended.md#pairs-of-rows), so the rewrite now takes the plain "next scan" of any key (`NextOfAKey`), with a constant span as above.
+That is a fourth way in `MinWaits`. It is stored as the one pair of the two flags that no plan had, so the formats stay. An earlier build runs such a plan, and plans its next run with longer waits. Deployed programs keep their waits.
+
+Members that come latest first are each, for a moment, the next of every earlier row. So such a join reads no arrangement by a route, whose rows would cancel nothing (`FirstMembers`), and the engine does not keep its cancelled candidates.
+
+**What failed first.** Each new scan walked over all pending candidates of its route, to find those that it cancels. On real processes, six such programs took 182 s for 24,000 scans. That walk now ends at the witness before it, and they took 6 s. Both runs were on a busy machine.
+
+**Tests.** `NeedlessWaitsTest.soDoesOneOverAWholeRoute`, `PlanConventionsTest.norOneOfARoute` with a mutant, `SoundProgramsTest`, `BoundedMinTest` and `BusyKeysTest`.
+
+**Cost.** Members that come latest first still take work for each pair, and more than the fold took.
+
+## What is left
+
+These still wait for their bound:
+
+- A route's or a depot's first scan of a day (`NeedlessWaitsTest`). Each depot can fold that one and send a row a day. As a join, the time of every scan would leave.
+- A minimum by route or depot with further ties to its row, beside another point, or under a lateness. Its pairs would be formed.
 - One up to `due`, unless the rule also bounds `due` by a constant after the scan. We rewrote it again, and a real fleet again lost its five open rows at a new table.
 - The minimum of a rule that must wait for its tick, and one in a recursive rule.
 - A computed target under a computed bound. We first rewrote that too, and a small program of `LookBackTest` passed the compiler's budget.

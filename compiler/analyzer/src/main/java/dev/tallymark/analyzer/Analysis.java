@@ -16,8 +16,7 @@ import java.util.stream.Stream;
  * @param points in the order of the rules. A point inside a waiting point is part of that one.
  * @param withBoundsAwaited present if some minimum waits for less than its bound, as {@link
  *     MinWaits} says. It is of the same rules, in which each waits for its bound.
- * @param moreEarlyMinima whether one does that would not under {@link
- *     MinWaits#FOR_PLAIN_FIRST_FACT}
+ * @param minWaits the first way that gives these rules
  */
 public record Analysis(
     Program program,
@@ -25,9 +24,9 @@ public record Analysis(
     Strata strata,
     List<Verdict> points,
     Optional<Analysis> withBoundsAwaited,
-    boolean moreEarlyMinima) {
-  Analysis withEarlyMinima(Analysis plain, boolean more) {
-    return new Analysis(program, needs, strata, points, Optional.of(plain), more);
+    MinWaits minWaits) {
+  Analysis withEarlyMinima(Analysis plain, MinWaits way) {
+    return new Analysis(program, needs, strata, points, Optional.of(plain), way);
   }
 
   public boolean earlyMinima() {

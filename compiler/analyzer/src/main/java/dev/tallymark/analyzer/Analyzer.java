@@ -155,7 +155,12 @@ public final class Analyzer {
             order ->
                 Result.of(
                     new Analysis(
-                        program, needs, order, List.copyOf(verdicts), Optional.empty(), false),
+                        program,
+                        needs,
+                        order,
+                        List.copyOf(verdicts),
+                        Optional.empty(),
+                        MinWaits.FOR_BOUND),
                     diagnostics))
         .orElseGet(() -> Result.refused(diagnostics));
   }

@@ -18,6 +18,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,9 @@ final class BoundedMinima {
   /** Those of {@link MinWaits#FOR_PLAIN_FIRST_FACT}. */
   private final Set<Aggregate> plain = new HashSet<>();
 
+  /** Those that only {@link MinWaits#FOR_FIRST_FACT} takes. They are not among the candidates. */
+  private final Set<Aggregate> ofBusyKeys = new HashSet<>();
+
   private final Map<Aggregate, Rule> ruleOf = new HashMap<>();
 
   private BoundedMinima(Analysis analysis, Predicate<String> feedsAnOutput) {
@@ -76,6 +80,10 @@ final class BoundedMinima {
             plain.add(least);
           }
           ruleOf.put(least, rule);
+        } else if (isNextOfAnyKey(rule, least)
+            && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
+            && settlesSooner(least)) {
+          ofBusyKeys.add(least);
         }
       }
     }
@@ -108,12 +116,25 @@ final class BoundedMinima {
                 : chosen;
       }
     }
-    boolean isMore = !chosen.equals(plain);
-    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(analysis, isMore));
+    var all = new HashSet<>(chosen);
+    if (all.addAll(ofBusyKeys) && with.apply(all).orElse(null) instanceof Analysis soonest) {
+      return Optional.of(soonest.withEarlyMinima(analysis, MinWaits.FOR_FIRST_FACT));
+    }
+    MinWaits way =
+        chosen.equals(plain) ? MinWaits.FOR_PLAIN_FIRST_FACT : MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT;
+    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(analysis, way));
   }
 
   private static boolean takesMore() {
-    return MinWaits.current() == MinWaits.FOR_FIRST_FACT;
+    return MinWaits.current().compareTo(MinWaits.FOR_PLAIN_FIRST_FACT) > 0;
+  }
+
+  /** A lateness splits the negation in two, and candidates would pile up before the first. */
+  private boolean isNextOfAnyKey(Rule rule, Aggregate least) {
+    return MinWaits.current() == MinWaits.FOR_FIRST_FACT
+        && NextOfAKey.of(rule, least, analysis.needs()).isPresent()
+        && !LateUnions.areIn(program)
+        && hasConstantSpan(rule, least);
   }
 
   private boolean isPlain(Aggregate least) {
@@ -126,7 +147,7 @@ final class BoundedMinima {
     List<Rule> rules =
         program.rules().stream()
             .map(rule -> withRefutations(rule, chosen))
-            .map(rule -> EarliestByNegation.rewrite(rule, chosen))
+            .map(rule -> EarliestByNegation.rewrite(rule, chosen, ofBusyKeys))
             .toList();
     return new Program(
         program.schema(), program.relations(), rules, program.outputs(), program.directives());
@@ -188,7 +209,9 @@ final class BoundedMinima {
         rule.body().stream().filter(Literal.Comparison.class::isInstance).toList();
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
-      if (literal instanceof Aggregate least && chosen.contains(least)) {
+      if (literal instanceof Aggregate least
+          && chosen.contains(least)
+          && !ofBusyKeys.contains(least)) {
         analysis
             .needs()
             .upperBounds(tests, Set.copyOf(least.outer()), negated(least.result()))

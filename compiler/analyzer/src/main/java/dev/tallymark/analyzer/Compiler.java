@@ -134,8 +134,8 @@ public final class Compiler {
                         made.analysis,
                         made.plan.stating(
                             RangeEnds.mustBeStated(run.analysis.program()),
-                            run.own.earlyMinima(),
-                            run.own.moreEarlyMinima()),
+                            run.own.minWaits().flags().early(),
+                            run.own.minWaits().flags().more()),
                         made.lookBack,
                         made.mayWaitLonger),
                     List.of()));

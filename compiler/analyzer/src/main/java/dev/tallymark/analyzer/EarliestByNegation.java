@@ -46,11 +46,25 @@ final class EarliestByNegation {
   }
 
   static Rule rewrite(Rule rule, Set<? extends Literal> unsettled) {
+    return rewrite(rule, unsettled, Set.of());
+  }
+
+  /**
+   * Those {@code byMember} compare a plain target with the member's own variable. A result of
+   * another type would be a further column, by which the engine could not skip pairs.
+   */
+  static Rule rewrite(
+      Rule rule, Set<? extends Literal> unsettled, Set<? extends Literal> byMember) {
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Aggregate least && unsettled.contains(least)) {
         body.addAll(oneMember(least));
-        body.add(noneBelow(least, least.result()));
+        body.add(
+            noneBelow(
+                least,
+                byMember.contains(least) && least.target().orElseThrow() instanceof Variable time
+                    ? found(time)
+                    : least.result()));
       } else {
         body.add(literal);
       }
@@ -61,14 +75,14 @@ final class EarliestByNegation {
   private static List<Literal> oneMember(Literal.Aggregate least) {
     Term target = least.target().orElseThrow();
     Substitution copy =
-        Substitution.by(
-            variable ->
-                least.outer().contains(variable)
-                    ? variable
-                    : new Variable(variable.name() + "#found", variable.type()));
+        Substitution.by(variable -> least.outer().contains(variable) ? variable : found(variable));
     var member = new ArrayList<>(copy.body(least.body()));
     member.add(Literals.equal(least.result(), copy.apply(target)));
     return member;
+  }
+
+  private static Variable found(Variable own) {
+    return new Variable(own.name() + "#found", own.type());
   }
 
   static Literal.Negation noneBelow(Literal.Aggregate least, Term limit) {

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /**
@@ -16,13 +17,46 @@ public enum MinWaits {
    */
   FOR_PLAIN_FIRST_FACT,
 
+  /** As in earlier plans of format 9, which wait for the bound if the key is a route or a depot. */
+  FOR_FIRST_FACT_OF_A_SUBJECT,
+
   /** Until the depots have closed up to the fact that it found. */
   FOR_FIRST_FACT;
+
+  /** How a plan states its way. */
+  public record Flags(boolean early, boolean more) {}
 
   private static final ScopedValue<MinWaits> CURRENT = ScopedValue.newInstance();
 
   public static MinWaits current() {
     return CURRENT.orElse(FOR_FIRST_FACT);
+  }
+
+  /** A build that does not know the last pair plans the next run with longer waits. */
+  public Flags flags() {
+    return switch (this) {
+      case FOR_BOUND -> new Flags(false, false);
+      case FOR_PLAIN_FIRST_FACT -> new Flags(true, false);
+      case FOR_FIRST_FACT_OF_A_SUBJECT -> new Flags(true, true);
+      case FOR_FIRST_FACT -> new Flags(false, true);
+    };
+  }
+
+  public static MinWaits of(Flags flags) {
+    return Arrays.stream(values())
+        .filter(way -> way.flags().equals(flags))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The way before this one. {@link #FOR_BOUND} has none. */
+  public MinWaits longer() {
+    return switch (this) {
+      case FOR_FIRST_FACT -> FOR_FIRST_FACT_OF_A_SUBJECT;
+      case FOR_FIRST_FACT_OF_A_SUBJECT -> FOR_PLAIN_FIRST_FACT;
+      case FOR_PLAIN_FIRST_FACT -> FOR_BOUND;
+      case FOR_BOUND -> throw new IllegalStateException("no minimum waits beyond its bound");
+    };
   }
 
   /** Runs passes of the compiler in this way. */

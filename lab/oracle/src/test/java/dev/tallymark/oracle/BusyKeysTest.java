@@ -18,6 +18,9 @@ class BusyKeysTest {
   private static final List<String> MINIMA =
       List.of(
           "o(t, m) :- $A, m = min u : { $B, $L, $U }.",
+          "o(t, m) :- $A, m = min u : { $B, t < u, $U }.",
+          "o(t, m) :- $A, m = min u : { $B, t <= u, u < t + 120 }.",
+          "o(x, m - t) :- $A, m = min u : { move{at: u}, u >= t, $U }, m - t < $N.",
           "o(t, m) :- $A, m = min u : { $B, $L }.",
           "o(t, t + g) :- $A, scan{parcel: p, at: m}, t < m, g = m - t, !{ $B, $L, u - t < g }.",
           "o(t, m) :- $A, m = min bucket(u, $N) : { $B, $L, $U }.",

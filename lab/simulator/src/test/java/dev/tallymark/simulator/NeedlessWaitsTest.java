@@ -62,7 +62,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("before the route's bound is closed")
   void soDoesOneOverAWholeRoute() {
     Deployment program =
         fleet.deploy(

@@ -79,7 +79,7 @@ class PlanConventionsTest {
               switch (before) {
                 case FOR_BOUND -> 0;
                 case FOR_PLAIN_FIRST_FACT -> 1;
-                case FOR_FIRST_FACT -> 2;
+                case FOR_FIRST_FACT_OF_A_SUBJECT, FOR_FIRST_FACT -> 2;
               });
 
       var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
@@ -88,6 +88,28 @@ class PlanConventionsTest {
 
       assertThat(fleet.answers("t0", program))
           .containsExactlyInAnyOrder(List.of("P", HOUR), List.of("named", HOUR));
+      assertIsPlannedAlike(program, fleet.genesis());
+    }
+  }
+
+  @Test
+  void norOneOfARoute() {
+    String ofRoute =
+        "next(r, m) :- scan{route: r, at: t}, m = min u : { scan{route: r, at: u}, t < u, u <= t + 10h }.";
+    for (MinWaits before : MinWaits.values()) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN + ofRoute));
+      fleet.scan("P", "d000", 1, "arrive");
+      fleet.scan("Q", "d001", HOUR, "arrive");
+      fleet.close(2 * HOUR, "d000", "d001");
+      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 1 : 0);
+
+      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
+      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
+      fleet.close(20 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program)).containsExactly(List.of("r", HOUR));
       assertIsPlannedAlike(program, fleet.genesis());
     }
   }

@@ -145,6 +145,30 @@ class SoundProgramsTest {
     for (int at = 1; at <= 600; at++) {
       fleet.scan("NOREAD", "d000", at, "arrive");
     }
+    assertKeepsLittle(program);
+  }
+
+  /** Each arrival is for a moment the next one of every departure. */
+  @Test
+  void soDoesTheNextScanOfARouteIfTheLatestComesFirst() {
+    Deployment program =
+        fleet.deploy(
+            "busy",
+            """
+            .decl o(t: time, m: time) .output o
+            o(t, m) :- scan{route: r, at: t, status: "depart"},
+                       m = min u : { scan{route: r, at: u, status: "arrive"}, t < u, u <= t + 24h }.""");
+    for (int at = 1; at <= 600; at++) {
+      fleet.scan("P" + at, "d000", at <= 300 ? at : 1_000 - at, at <= 300 ? "depart" : "arrive");
+    }
+    assertKeepsLittle(program);
+    fleet.close(399, "d000");
+    assertThat(fleet.answers("t0", program))
+        .hasSize(300)
+        .allMatch(row -> row.getLast().equals(400L));
+  }
+
+  private void assertKeepsLittle(Deployment program) {
     fleet.settle();
     var usage = new ArrayList<Tally.Usage>();
     fleet.tally("t0").call(node -> node.usage(program, usage::add));

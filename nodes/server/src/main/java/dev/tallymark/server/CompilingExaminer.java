@@ -392,11 +392,10 @@ public final class CompilingExaminer implements Examiner {
     Result<Analysis> analysis =
         new CompileBudget(CompileBudget.STEPS, poll)
             .limit(source, () -> Language.check(schema, source).then(Analyzer::analyze));
-    if (MinWaits.current() == MinWaits.FOR_FIRST_FACT
-        && analysis.value().map(Analysis::moreEarlyMinima).orElse(isTooLarge(analysis))) {
-      return Optional.of(MinWaits.FOR_PLAIN_FIRST_FACT);
+    if (isTooLarge(analysis) && MinWaits.current().compareTo(MinWaits.FOR_PLAIN_FIRST_FACT) > 0) {
+      return Optional.of(MinWaits.current().longer());
     }
-    return analysis.value().filter(Analysis::earlyMinima).map(_ -> MinWaits.FOR_BOUND);
+    return analysis.value().filter(Analysis::earlyMinima).map(early -> early.minWaits().longer());
   }
 
   private static boolean isTooLarge(Result<?> result) {

@@ -22,6 +22,8 @@ class BoundedMinTest {
         "out(m) :- scan(p, _, t), t < 2, m = min u : { scan(p, _, u), t < u, u <= t + 30d }, m - t > 48.",
         "out(m) :- scan(\"P\", _, t), t < 2, m = min u : { scan(\"P\", _, u), t < u, u <= t + 30d }.",
         "out(m) :- scan(p, _, t), t < 2, m = min bucket(u, 25) : { scan(p, _, u), t < u, u <= t + 30d }.",
+        "out(m) :- scan(_, d, t), t < 2, m = min u : { scan(_, d, u), t < u, u <= t + 30d }.",
+        "out(t + g) :- scan(_, _, t), t < 2, g = min u - t : { scan(_, _, u), u > t, u - t < 30d }.",
         "out(m) :- m = min u : { scan(\"P\", _, u), 1 < u, u < 30d }.",
         """
         .decl due(p: symbol, t: time, e: time)
@@ -60,8 +62,8 @@ class BoundedMinTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "out(t + m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }.",
-        "out(t + m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }.",
+        "out(t + m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d, u != t + 5 }.",
+        "out(t + m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d, u != t + 5 }.",
         "out(t + m) :- scan(p, _, t), m = min u : { scan(p, _, u), t - 1d < u, u <= t }."
       })
   void manyMembersAreNotPaired(String rule) {
@@ -71,6 +73,26 @@ class BoundedMinTest {
     }
 
     assertThat(rig.finish(1_000)).as("steps a scan").isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }.",
+        "out(t + m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }.",
+        "out(t + m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }.",
+        "out(t) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }, m - t > 0.",
+        "out(t + g) :- scan(_, d, t), g = min u - t : { scan(_, d, u), t < u, u <= t + 1d }.",
+        "out(m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }."
+      })
+  void norAreThoseOfOneThatIsGivenEarly(String rule) {
+    var rig = new Rig(OUT + rule);
+    for (int at = 1; at <= 4_000; at++) {
+      rig.scan("P", "d0", at);
+    }
+    assertThat(rig.finish(4_000)).as("steps a scan").isLessThan(1_000);
+    assertThat(rig.engine.pendingCandidates()).isEqualTo(3_999);
+    assertThat(rig.engine.stateBytes()).isLessThan(4_000 * 512);
   }
 
   @Test

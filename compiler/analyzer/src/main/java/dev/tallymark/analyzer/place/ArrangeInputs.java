@@ -156,7 +156,13 @@ final class ArrangeInputs {
                     .filter(key -> isAlwaysKnown(send, key))
                     .findFirst()
                     .map(key -> new Input(send, selection, key)))
-        .filter(input -> input.selection.worksOnTokens(input.spec()));
+        .filter(input -> input.selection.worksOnTokens(input.spec()))
+        .filter(input -> input.selection.isUsualKey(input.key) || !isSearchedForAFirst(send));
+  }
+
+  private boolean isSearchedForAFirst(Send.ByKey send) {
+    return FirstMembers.stepsIn(outlines.get(send.stage()).steps).stream()
+        .anyMatch(step -> searches(step, send.relation()));
   }
 
   /** Beside a narrow selection there are few pairs. */

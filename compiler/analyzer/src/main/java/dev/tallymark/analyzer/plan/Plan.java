@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
  * @param lastValues whether its program's waits go by the last value of each range with a step.
  *     Earlier builds do not run such a plan either, since their next run would have later stamps.
- * @param earlyMinima whether a bounded minimum of its rules waits only for the fact that it found
- * @param moreEarlyMinima whether one does that would not in a plan of format 7
+ * @param earlyMinima and {@code moreEarlyMinima} are the flags of {@code MinWaits}, which say how
+ *     long its bounded minima wait
  */
 public record Plan(
     Schema schema,

@@ -162,6 +162,12 @@ public final class Query {
     return levels.length == 1 && levels[0] instanceof Probe probe && probe.descendBy(column);
   }
 
+  void seeOnlyPublishedRows() {
+    for (Level level : levels) {
+      level.stopsEarly = false;
+    }
+  }
+
   /** Whether two bindings can agree on all the variables of the result terms. */
   boolean mayRepeat() {
     return mayRepeat;

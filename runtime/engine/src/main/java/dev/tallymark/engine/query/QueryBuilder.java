@@ -88,7 +88,9 @@ public final class QueryBuilder {
     this.scope = scope;
     this.results = results;
     remaining = new ArrayList<>(body);
-    refutations.forEach(refutation -> remaining.add(refutation.negation()));
+    refutations.stream()
+        .filter(one -> !one.isApplied())
+        .forEach(one -> remaining.add(one.negation()));
     wanted = Variables.of(results).collect(Collectors.toSet());
     for (Literal literal : remaining) {
       List<String> names = Variables.of(literal).toList();
@@ -291,6 +293,9 @@ public final class QueryBuilder {
         Scope inner = scope.inner(known);
         int tried = inner.bind(ranged.name(), inner.fresh());
         Query witness = whole(sources, inner, refutation.negation().body(), List.of());
+        if (refutation.isApplied()) {
+          witness.seeOnlyPublishedRows();
+        }
         return new Narrowing(loop, witness, tried, refutation.upwards().contains(ranged));
       }
     }

@@ -105,6 +105,9 @@ final class Circuit implements QueryBuilder.Sources {
   /** The tables whose rows a running aggregate must see once only. */
   private final Set<String> counted = new HashSet<>();
 
+  /** The candidates of joins that have {@linkplain EarlierWitness refuted} most of their pairs. */
+  private final Set<String> sifted = new HashSet<>();
+
   private Store pending = new Store(List.of());
 
   Circuit(Schema schema, Stage stage, Engine.InPlace inPlace, Machine machine) {
@@ -214,6 +217,20 @@ final class Circuit implements QueryBuilder.Sources {
     }
     List<Refutation> refutations = EarlierWitness.against(join, shape);
     react(head, join.body(), join.head().arguments(), refutations, table(head)::derive);
+    if (!refutations.isEmpty() && findsOnlyNewCandidates(join)) {
+      table(head).keepNoMore();
+      sifted.add(head);
+    }
+  }
+
+  /**
+   * A join of the engine's own sets derives only from new rows. So a candidate comes again only
+   * while it could be new, and its witnesses are still there to refute it again.
+   */
+  private boolean findsOnlyNewCandidates(Step.Join join) {
+    return shape.hasOneSource(join.head().relation())
+        && !shape.isRecursive(join)
+        && shape.joinsOwnSets(join, inPlace.tables().keySet());
   }
 
   /** Its table stays, for the members in a state that was saved with them. */
@@ -314,7 +331,16 @@ final class Circuit implements QueryBuilder.Sources {
     hold(head, decision);
     if (atOnce) {
       react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
-      onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
+      List<Refutation> applied =
+          sifted.contains(step.candidate().relation())
+              ? EarlierWitness.appliedTo(candidate, step.point(), shape)
+              : List.of();
+      onChange(
+          head,
+          concat(List.of(candidate), step.point().body()),
+          columns,
+          applied,
+          decision::cancel);
       pending.makeSet();
       table(step.candidate().relation()).copiedTo(pending);
     } else if (step.cancelsAtOnce()) {
@@ -322,7 +348,12 @@ final class Circuit implements QueryBuilder.Sources {
       decision.recheckWith(delta(List.of(candidate, step.point()), 0, List.of()));
       if (Literals.atoms(step.point().body()).stream()
           .anyMatch(atom -> inPlace.cancelling().contains(atom.relation()))) {
-        onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
+        onChange(
+            head,
+            concat(List.of(candidate), step.point().body()),
+            columns,
+            List.of(),
+            decision::cancel);
         pending.makeSet();
         watchedCandidates.put(step.candidate().relation(), pending);
       }
@@ -390,17 +421,29 @@ final class Circuit implements QueryBuilder.Sources {
       List<Term> results,
       List<Refutation> refutations,
       Consumer<Query> action) {
-    IntFunction<Query> from =
-        at -> QueryBuilder.delta(this, new Scope(machine), body, at, results, refutations);
-    if (!onChange(head, body, at -> new Trigger(from.apply(at), action))) {
+    if (!onChange(head, body, triggers(body, results, refutations, action))) {
       Query query = QueryBuilder.whole(this, new Scope(machine), body, results);
       seeds.add(new Seed(head, new Trigger(query, action)));
     }
   }
 
   private void onChange(
-      String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
-    var _ = onChange(head, body, at -> new Trigger(delta(body, at, results), action));
+      String head,
+      List<Literal> body,
+      List<Term> results,
+      List<Refutation> refutations,
+      Consumer<Query> action) {
+    var _ = onChange(head, body, triggers(body, results, refutations, action));
+  }
+
+  private IntFunction<Trigger> triggers(
+      List<Literal> body,
+      List<Term> results,
+      List<Refutation> refutations,
+      Consumer<Query> action) {
+    return at ->
+        new Trigger(
+            QueryBuilder.delta(this, new Scope(machine), body, at, results, refutations), action);
   }
 
   /** Gives each atom that can grow the trigger for its position, and says whether there was one. */

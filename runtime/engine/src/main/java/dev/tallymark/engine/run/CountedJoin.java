@@ -24,12 +24,10 @@ final class CountedJoin {
   static Optional<Step.Rank> rankOf(Step.Join join, Shape shape, Set<String> inPlace) {
     String members = join.head().relation();
     List<String> read = shape.changingAtoms(join).stream().map(Atom::relation).toList();
-    return read.size() > 1
+    return shape.joinsOwnSets(join, inPlace)
             && shape.soleReader(members).orElse(null) instanceof Step.Rank rank
             && shape.hasOneSource(members)
             && Set.copyOf(read).size() == read.size()
-            && read.stream()
-                .allMatch(one -> shape.tier(one) == Shape.Tier.TIMED && !inPlace.contains(one))
             && showsItsBindings(join)
             && rank.members().arguments().size() == Variables.of(rank.members()).size()
         ? Optional.of(rank)

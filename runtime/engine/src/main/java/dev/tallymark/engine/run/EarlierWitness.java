@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,38 @@ final class EarlierWitness {
     return found;
   }
 
+  /**
+   * For the join of a new witness with the pending candidates that it cancels. Those that an
+   * earlier published witness refutes are gone already, so it need not look back beyond that one.
+   */
+  static List<Refutation> appliedTo(Atom pending, Literal.Point point, Shape shape) {
+    List<Atom> witnesses = shape.changingAtoms(new Step.Join(pending, point.body()));
+    if (witnesses.size() != 1) {
+      return List.of();
+    }
+    var cancelling = new ArrayList<>(point.body());
+    cancelling.addFirst(pending);
+    Substitution other =
+        Substitution.by(
+            one ->
+                point.outer().contains(one)
+                    ? one
+                    : new Variable(one.name() + " before", one.type()));
+    var found = new ArrayList<Refutation>();
+    for (Variable time : Variables.of(witnesses)) {
+      if (time.type() == Type.TIME && !point.outer().contains(time)) {
+        var earlier = new ArrayList<>(other.body(point.body()));
+        var test = new Comparison(Operator.LESS, other.apply(time), time, Span.NOWHERE);
+        earlier.add(test);
+        Refutation one =
+            new EarlierWitness(new Step.Join(pending, cancelling), earlier)
+                .refutation(test, (Variable) test.left(), time);
+        found.add(new Refutation(one.negation(), one.upwards(), one.downwards(), true));
+      }
+    }
+    return found;
+  }
+
   private static Substitution inTermsOf(Atom derived, Atom candidate, int depth) {
     return Substitution.by(
         variable ->
@@ -114,7 +147,8 @@ final class EarlierWitness {
     return new Refutation(
         new Literal.Negation(outer, List.copyOf(needed), Span.NOWHERE),
         outer.stream().filter(one -> onlyBounds(one, needed, true)).toList(),
-        outer.stream().filter(one -> onlyBounds(one, needed, false)).toList());
+        outer.stream().filter(one -> onlyBounds(one, needed, false)).toList(),
+        false);
   }
 
   /**

@@ -47,6 +47,7 @@ final class LiveTable implements Agenda.Task, Holder {
   private @Nullable Expiry expiry;
   private @Nullable Predicate<long[]> ignored;
   private boolean kept;
+  private boolean takesNoMore;
   private final IntArrayFIFOQueue recent = new IntArrayFIFOQueue();
   private int mostRecent;
   private int task;
@@ -89,6 +90,11 @@ final class LiveTable implements Agenda.Task, Holder {
     kept = true;
     expiry = until;
     store.makeSet();
+  }
+
+  /** It lets new tuples go, and holds only those of a saved state, until they expire. */
+  void keepNoMore() {
+    takesNoMore = true;
   }
 
   /** Makes this a set of its latest rows alone. An older tuple that comes again passes for new. */
@@ -156,7 +162,7 @@ final class LiveTable implements Agenda.Task, Holder {
   }
 
   private void enqueue(int added) {
-    if (expiry == null || expiry.admit(added)) {
+    if (expiry == null || takesNoMore || expiry.admit(added)) {
       fresh.add(added);
     }
   }
@@ -187,7 +193,7 @@ final class LiveTable implements Agenda.Task, Holder {
           return false;
         }
       }
-      if (kept) {
+      if (kept && !takesNoMore) {
         noteRecent(row);
       } else {
         store.remove(row);

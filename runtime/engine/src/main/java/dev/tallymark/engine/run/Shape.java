@@ -119,7 +119,7 @@ final class Shape {
 
     for (Step step : steps) {
       String head = step.head().relation();
-      if (atoms(body(step)).anyMatch(atom -> stratum(atom.relation()) >= stratum(head))) {
+      if (isRecursive(step)) {
         sets.add(head);
       }
       switch (step) {
@@ -169,6 +169,19 @@ final class Shape {
     return steps.stream().filter(step -> step.head().relation().equals(relation)).count() == 1
         && stage.tables().stream()
             .noneMatch(table -> table.received() && table.relation().name().equals(relation));
+  }
+
+  /** Whether it joins several growing tables, each of which the engine then keeps as a set. */
+  boolean joinsOwnSets(Step.Join join, Set<String> inPlace) {
+    return changingAtoms(join).size() > 1
+        && changingAtoms(join).stream()
+            .map(Atom::relation)
+            .allMatch(one -> tier(one) == Tier.TIMED && !inPlace.contains(one));
+  }
+
+  boolean isRecursive(Step step) {
+    int own = stratum(step.head().relation());
+    return atoms(body(step)).anyMatch(atom -> stratum(atom.relation()) >= own);
   }
 
   List<Atom> changingAtoms(Step.Join join) {

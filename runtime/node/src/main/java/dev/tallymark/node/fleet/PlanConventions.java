@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.need.RangeEnds;
@@ -12,7 +11,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,13 +33,13 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
     for (Deployment run : program.runs().filter(one -> one.outline().isPresent()).toList()) {
       Schema schema = genesis.atRevision(run.schemaRevision()).schema();
       Optional<StoredPlan> stored = run.options().plan();
-      if (stored.filter(StoredPlan::hasEarlyMinima).isEmpty()
-          && mayHave(Analysis::earlyMinima, MinWaits.FOR_PLAIN_FIRST_FACT, run, schema)) {
-        minima = MinWaits.FOR_BOUND;
-      } else if (minima == MinWaits.FOR_FIRST_FACT
-          && stored.filter(StoredPlan::hasMoreEarlyMinima).isEmpty()
-          && mayHave(Analysis::moreEarlyMinima, minima, run, schema)) {
-        minima = MinWaits.FOR_PLAIN_FIRST_FACT;
+      MinWaits stated = stored.map(StoredPlan::minWaits).orElse(MinWaits.FOR_BOUND);
+      for (MinWaits way : MinWaits.values()) {
+        if (way.compareTo(stated) > 0
+            && way.compareTo(minima) <= 0
+            && mayShorten(way, run, schema)) {
+          minima = way.longer();
+        }
       }
       if (run.schemaRevision() < firstNumbered && run.options().localWork().offloads()) {
         // A catalog that was salvaged from the depots has only digests.
@@ -68,8 +66,8 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
         () -> minima.during(() -> NumberFacts.fromRevision(firstNumberedRevision, passes)));
   }
 
-  private static boolean mayHave(
-      Predicate<Analysis> early, MinWaits way, Deployment run, Schema schema) {
+  /** Whether some minimum of the run may wait for less in this way than in the one before. */
+  private static boolean mayShorten(MinWaits way, Deployment run, Schema schema) {
     var source = new Source("program", run.source());
     return run.source().contains("min")
         && new CompileBudget()
@@ -77,7 +75,7 @@ public record PlanConventions(RangeEnds ends, MinWaits minima, int firstNumbered
                 source,
                 () -> way.during(() -> Language.check(schema, source).then(Analyzer::analyze)))
             .value()
-            .map(early::test)
+            .map(analysis -> analysis.minWaits() == way)
             .orElse(true);
   }
 

@@ -91,21 +91,10 @@ public final class StoredPlan {
     return new StoredPlan(digest, schemaRevision, flags, new byte[0]);
   }
 
-  /** As its plan says. It is kept with the digest, so a salvaged catalog has it too. */
-  boolean hasEarlyMinima() {
-    return (flags & HAS_EARLY_MINIMA) != 0;
-  }
-
-  boolean hasMoreEarlyMinima() {
-    return (flags & HAS_MORE_EARLY_MINIMA) != 0;
-  }
-
-  /** The way in which this very plan is made again. */
+  /** The way in which this very plan is made again. A salvaged catalog has it with the digest. */
   MinWaits minWaits() {
-    if (hasMoreEarlyMinima()) {
-      return MinWaits.FOR_FIRST_FACT;
-    }
-    return hasEarlyMinima() ? MinWaits.FOR_PLAIN_FIRST_FACT : MinWaits.FOR_BOUND;
+    return MinWaits.of(
+        new MinWaits.Flags((flags & HAS_EARLY_MINIMA) != 0, (flags & HAS_MORE_EARLY_MINIMA) != 0));
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */
