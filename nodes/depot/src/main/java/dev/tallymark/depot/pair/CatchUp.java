@@ -8,7 +8,12 @@ import dev.tallymark.seal.Invariant;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Brings this node's log to a point of the peer's, one bounded chunk at a time. */
+/**
+ * Brings this node's log to a point of the peer's, one bounded chunk at a time.
+ *
+ * <p>A chunk that is overdue may still be on a slow line, which its copies would fill. So this asks
+ * for an empty one, and for the chunk again only if the empty one comes first.
+ */
 final class CatchUp {
   private static final long MAX_RESEND_MILLIS = 1600;
   private static final int STRIDE_GROWTH = 16;
@@ -28,6 +33,7 @@ final class CatchUp {
   private long stride = STRIDE_GROWTH;
   private long step;
   private boolean finished;
+  private boolean isInDoubt;
 
   CatchUp(Session session, Point target, LongConsumer blocked, Runnable done) {
     this.blocked = blocked;
@@ -57,7 +63,8 @@ final class CatchUp {
     } else if (finished) {
       done.run();
     } else {
-      ask(step, Session.RESEND_MILLIS);
+      fetch();
+      doubtLater(step, Session.RESEND_MILLIS);
     }
   }
 
@@ -65,7 +72,12 @@ final class CatchUp {
     if (finished || chunk.from().position() != position) {
       return;
     }
-    if (!log.passesThrough(chunk.from())) {
+    if (chunk.entries().isEmpty() && position < target.position()) {
+      // It says nothing of the target's history, since even an emptied disk can give it.
+      if (isInDoubt) {
+        fetch();
+      }
+    } else if (!log.passesThrough(chunk.from())) {
       Invariant.check(position > 0, "copies of one log start alike");
       if (position == log.start()) {
         blockAt(position - 1);
@@ -106,10 +118,20 @@ final class CatchUp {
     blocked.accept(partsAt);
   }
 
-  private void ask(long askingStep, long patience) {
-    if (step == askingStep) {
-      session.send(new Message.Fetch(session.name, position, target.position()));
-      session.after(patience, () -> ask(askingStep, Math.min(2 * patience, MAX_RESEND_MILLIS)));
-    }
+  private void fetch() {
+    isInDoubt = false;
+    session.send(new Message.Fetch(session.name, position, target.position()));
+  }
+
+  private void doubtLater(long askingStep, long patience) {
+    session.after(
+        patience,
+        () -> {
+          if (step == askingStep) {
+            isInDoubt = true;
+            session.send(new Message.Fetch(session.name, position, position));
+            doubtLater(askingStep, Math.min(2 * patience, MAX_RESEND_MILLIS));
+          }
+        });
   }
 }

@@ -26,6 +26,12 @@ public final class Lead extends Session {
   /** The replica needs time for what it has been sent, before silence means that it was lost. */
   private static final long WEIGHT_PER_MILLI = 10_000;
 
+  /** More than this is sent again only if it was lost, or its copies could fill a slow line. */
+  private static final long LIGHT_WEIGHT = 8 << 10;
+
+  /** An answer to this probe shows whether the entries before {@code end} have come. */
+  private record Doubt(long probe, long end) {}
+
   private record Flight(long end, long weight, long since) {}
 
   private record Waiter(long until, Runnable task) {}
@@ -58,6 +64,7 @@ public final class Lead extends Session {
   private boolean flushDue;
   private boolean syncing;
   private @Nullable Awaited awaited;
+  private @Nullable Doubt doubt;
   private boolean spoke;
 
   Lead(Reconcile opening, long outageMillis, LongConsumer onCommit, Runnable onQuestion) {
@@ -195,6 +202,7 @@ public final class Lead extends Session {
       replicaHeld = Math.max(replicaHeld, ack.held());
       replicaDurable = Math.max(replicaDurable, ack.durable());
       probeAnswered = Math.max(probeAnswered, ack.probe());
+      resendIfLost();
       commit();
       release(probeWaiters, probeAnswered);
       if (isAnswered(sent, probe)) {
@@ -280,10 +288,31 @@ public final class Lead extends Session {
     if (!ended() && awaited instanceof Awaited before) {
       boolean overdue = !isAnswered(before.end, before.probe);
       if (overdue) {
-        transmit(replicaHeld, log.chunk(replicaHeld, before.end));
+        repeatOrAsk(before.end);
       }
       boolean stuck = overdue && replicaHeld == before.held;
       watch(stuck ? Math.min(2 * before.patience, MAX_RESEND_MILLIS) : MIN_RESEND_MILLIS);
+    }
+  }
+
+  private void repeatOrAsk(long end) {
+    if (doubt == null) {
+      List<Entry> entries = log.chunk(replicaHeld, end);
+      if (entries.stream().mapToLong(Entries::weight).sum() <= LIGHT_WEIGHT) {
+        transmit(replicaHeld, entries);
+        return;
+      }
+      doubt = new Doubt(probe + 1, end);
+    }
+    probe();
+  }
+
+  private void resendIfLost() {
+    if (doubt instanceof Doubt(long asked, long end) && probeAnswered >= asked) {
+      doubt = null;
+      if (replicaHeld < end) {
+        transmit(replicaHeld, log.chunk(replicaHeld, end));
+      }
     }
   }
 

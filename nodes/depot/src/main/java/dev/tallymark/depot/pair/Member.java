@@ -337,7 +337,8 @@ public final class Member {
     if (self.fitness.isLongCutOff()) {
       return warning();
     }
-    boolean behind = session instanceof Warm warm && warm.ageMillis() >= IN_STEP_MILLIS;
+    boolean behind =
+        session instanceof Warm warm && !warm.isStale() && warm.ageMillis() >= IN_STEP_MILLIS;
     return behind
         ? Optional.of("a spare that is too far behind %s to step in at once".formatted(owner()))
         : Optional.empty();
@@ -522,7 +523,9 @@ public final class Member {
 
   /** A spare copies what a serving owner has committed. */
   private void warm(String owner, Message.Beat beat) {
-    boolean busy = session instanceof Warm || adoptingFrom(self.pair().replica());
+    boolean busy =
+        (session instanceof Warm earlier && !earlier.isStale())
+            || adoptingFrom(self.pair().replica());
     if (busy && session instanceof Follow recruited) {
       recruited.probe(); // the replica may have gone back to its owner without a word
     }
@@ -644,7 +647,7 @@ public final class Member {
       self.oldCopies.clear();
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
-      enter(null);
+      warm.ownerFellSilent();
     }
     if (!isRetired()) {
       mending.tick(lost != null);

@@ -15,6 +15,7 @@ final class Warm extends Session {
 
   private final CatchUp catchUp;
   private final long began = self.host.clock().steadyMillis();
+  private boolean isStale;
 
   Warm(Self self, String owner, Message.Beat beat, Consumer<Outcome> done) {
     super(self, owner, Message.NO_SESSION);
@@ -38,6 +39,16 @@ final class Warm extends Session {
     return self.host.clock().steadyMillis() - began;
   }
 
+  /** It is not ended for that, since a long chunk may be what keeps the line busy. */
+  void ownerFellSilent() {
+    isStale = true;
+  }
+
+  /** Whether the owner may have another log by now, so that its next beat is to go by. */
+  boolean isStale() {
+    return isStale;
+  }
+
   void start() {
     catchUp.proceed();
   }
@@ -45,7 +56,9 @@ final class Warm extends Session {
   @Override
   void receive(Message.InSession message) {
     if (message instanceof Message.Chunk chunk) {
+      long before = self.log.length();
       catchUp.receive(chunk);
+      isStale &= self.log.length() == before;
     } else if (message instanceof Message.Rebase rebase) {
       catchUp.receive(rebase.base());
     }

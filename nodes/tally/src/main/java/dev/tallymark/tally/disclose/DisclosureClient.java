@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 /**
  * Asks depots for the values behind tokens, on one thread. Any depot can say, so it asks two and
  * takes the first reply. While none comes it asks others, until the request is cancelled.
+ *
+ * <p>Copies of a long request or its reply would fill a slow line. So a node that has been sent one
+ * is next asked for no tokens, and gets it again only if that reply comes first.
  */
 final class DisclosureClient {
   private static final long LEAST_PATIENCE_MILLIS = 250;
@@ -36,6 +39,8 @@ final class DisclosureClient {
 
   /** More than a usual batch has. The tokens of one long row are asked for a piece at a time. */
   private static final long PIECE_BYTES = 2 * DisclosureQueue.BATCH_BYTES;
+
+  private static final long SHORT_BYTES = 4 << 10;
 
   /** What one caller has asked for. Its id is that of its first request. */
   private record Job(
@@ -54,6 +59,13 @@ final class DisclosureClient {
     final Set<String> avoided = new HashSet<>();
     final Set<String> deferred = new HashSet<>();
     final Map<String, String> refusals = new TreeMap<>();
+
+    /** The nodes that have not replied since they were last sent the request. */
+    final Set<String> underWay = new HashSet<>();
+
+    /** For some of those, the id of a request for no tokens that was sent after it. */
+    final Map<String, Long> doubts = new HashMap<>();
+
     List<String> asked = List.of();
     long askedAt;
     int tries;
@@ -112,11 +124,8 @@ final class DisclosureClient {
     }
     List<Token> piece = job.tokens.subList(job.values.size(), end);
     DisclosureAccount account = job.account;
-    var request =
-        new DisclosureRequests.Request(
-            id, account.program(), account.origin(), account.version(), account.author(), piece);
     int place = account.author().hashCode() + DepotRing.DEPOTS_ASKED * account.lane().ordinal();
-    var one = new Open(request, job, place);
+    var one = new Open(request(id, account, piece), job, place);
     open.put(id, one);
     byJob.put(job.id, one);
     ask(one);
@@ -151,6 +160,8 @@ final class DisclosureClient {
     }
     for (DisclosureReplies.Reply reply : message.replies()) {
       if (open.get(reply.request()) instanceof Open one && one.everAsked.contains(from)) {
+        one.underWay.remove(from);
+        one.doubts.remove(from);
         switch (reply) {
           case DisclosureReplies.Values disclosed -> fill(one, disclosed.values());
           case DisclosureReplies.Deferral _ -> one.deferred.add(from);
@@ -161,6 +172,17 @@ final class DisclosureClient {
             }
           }
         }
+      } else {
+        repeatIfLost(from, reply.request());
+      }
+    }
+  }
+
+  private void repeatIfLost(String node, long answered) {
+    for (Open one : open.values()) {
+      if (one.doubts.remove(node, answered)) {
+        unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(one.request);
+        flush();
       }
     }
   }
@@ -212,9 +234,25 @@ final class DisclosureClient {
     one.everAsked.addAll(one.asked);
     for (String node : one.asked) {
       ring.asked(node);
-      unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(one.request);
+      unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(nextRequest(one, node));
     }
     retry.within(patienceMillis());
+  }
+
+  private DisclosureRequests.Request nextRequest(Open one, String node) {
+    if (one.underWay.add(node)
+        || !one.refusals.isEmpty()
+        || one.request.tokens().stream().mapToLong(token -> token.bytes().length).sum()
+            <= SHORT_BYTES) {
+      return one.request;
+    }
+    return request(one.doubts.computeIfAbsent(node, _ -> nextId()), one.job.account, List.of());
+  }
+
+  private static DisclosureRequests.Request request(
+      long id, DisclosureAccount account, List<Token> tokens) {
+    return new DisclosureRequests.Request(
+        id, account.program(), account.origin(), account.version(), account.author(), tokens);
   }
 
   private void askAgain() {
