@@ -126,8 +126,13 @@ def append():
     if reply.status == 409 and "expired_through" in reply.json:
         forgotten[s] = reply.json["expired_through"]
         done["expired"] += 1
-        if forgotten[s] > closed[s] or reply.json["late"] != [i for i, x in enumerate(facts) if x[1] <= forgotten[s]]:
-            fail(f"a wrong expiry: {reply}")
+        # A fact that was kept as late is known until the time at which it counts has expired, in a stream of its own.
+        old = {i for i, x in enumerate(facts) if x[1] <= forgotten[s]}
+        listed = set(reply.json["late"])
+        wrong = (listed - old) | {i for i in old - listed if not (keep and facts[i] in kept[s])}
+        wrong |= {i for i in listed if keep and kept[s].get(facts[i], NEVER) > closed[s + "_late"]}
+        if forgotten[s] > closed[s] or wrong:
+            fail(f"a wrong expiry of {s} through {forgotten[s]}, closed through {closed[s]}: lines {sorted(wrong)} of {reply}")
         return
     late = [i for i, x in enumerate(facts) if x[1] <= closed[s] and x not in held[s]]
     if (reply.status, reply.json.get("late", [])) != (409 if late and not keep else 200, late):

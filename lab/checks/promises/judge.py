@@ -161,8 +161,8 @@ class Judge:
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
         successor = next((other for other in program.versions.values() if version.through == other.after < other.through), None)
         goes_on = all(piece.given_up == inf for piece in timeline.pieces if piece.through == version.through)
-        if successor and goes_on and own and all(way.stamp is not model.STATIC and way.stamp > version.through for way in own):
-            # Both give the row alone, and the next one only from facts before its time. So the old one goes on for it.
+        if successor and goes_on and own and all(way.stamp is not model.STATIC and way.stamp > version.through and not way.needs for way in own):
+            # Both stream the row alone, and the next one only from facts before its time. So the old one goes on for it.
             ways = self.history.evaluate(successor.shape, successor.k, successor.tables, program.since).get(row, [])
             if any(way.stamp is not model.STATIC and way.stamp <= version.through for way in ways):
                 return own
