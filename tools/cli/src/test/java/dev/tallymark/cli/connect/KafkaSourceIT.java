@@ -57,7 +57,7 @@ class KafkaSourceIT {
     }
     Connector source =
         site.start(
-            "kafka-source --depot d000 --topic old=scan --closes clock --allowance 4s --grace 0s");
+            "kafka-source --depot d000 --topic old=scan --closes clock --allowance 4s --grace 0s --time-unit ms");
     Site.eventually(source, "a close", () -> site.closed("d000") > 0);
     assertThat(site.parcels("d000", "scan")).hasSize(backlog);
 
