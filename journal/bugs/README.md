@@ -348,3 +348,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X20: a scanner guessed at private values without limit](x20-a-scanner-guessed-without-limit.md)
 - [N46: the complete alert stalls at full hours](n46-the-complete-alert-stalls-at-full-hours.md)
 - [A test waited for a process id that had been reused](a-test-waited-for-a-reused-process-id.md)
+- [A change of values lost open rows](a-change-of-values-lost-open-rows.md)
+- [A clock cut a window of a report](a-clock-cut-a-window-of-a-report.md)
+- [A far mark stopped the Kafka source at every start](a-far-mark-stopped-the-kafka-source.md)
+- [A history was closed before one of its rows was refused](a-history-was-closed-before-a-row-was-refused.md)
+- [A Kafka source closed over a history that was being loaded](a-kafka-source-closed-over-a-history.md)
+- [A lagging voter let the last two stores go](a-lagging-voter-let-the-last-stores-go.md)
+- [A new program took old modules](a-new-program-took-old-modules.md)
+- [A rebuild lost the open rows of a version of format 3](a-rebuild-lost-the-open-rows-of-a-format-3-version.md)
+- [A second header became a row](a-second-header-became-a-row.md)
+- [A `since` did not accept a write-off once a table had changed](a-since-did-not-accept-a-write-off-after-a-table.md)
+- [A stray clock vouched for seconds in Kafka](a-stray-clock-vouched-for-kafkas-seconds.md)
+- [An empty file wiped a table, with `--no-header`](an-empty-file-wiped-a-table-with-no-header.md)
+- [An overlap sent rows off site against `local_work=depots`](an-overlap-sent-rows-against-local-work.md)
+- [Copies of long messages filled a slow line](copies-filled-a-slow-line.md)
+- [Open deadlines were paired wrongly at a change](deadlines-that-were-open-at-a-change.md)
+- [Rounded seconds were stored](rounded-seconds-were-stored.md)
+- [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)

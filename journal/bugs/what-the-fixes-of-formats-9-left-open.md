@@ -1,6 +1,7 @@
 # What the fixes of formats 9 left open
 
 **Found by** independent, model-written attempts to break those fixes on real processes. The causes were only read.
+This is the state at 2e87376c. [Changes of values](a-change-of-values-lost-open-rows.md), [counts by `due`](a-count-by-due-got-two-totals.md), [times](w37-short-dates-and-seconds-of-other-years.md) and [guesses](x20-a-scanner-guessed-without-limit.md) have since been fixed in part.
 
 | how it shows | cause | new? |
 | --- | --- | --- |
@@ -12,11 +13,11 @@
 | A wrong year in every fact of the only depot bars programs that start today | Such traffic looks like [a played one](d27-the-only-depots-played-traffic-was-kept.md) | yes |
 | `ingest` takes `260104` for milliseconds, and `where` takes seconds for them | No check knows those forms | no |
 
-Two leads that nobody followed: a voter that lags may still say `whole`, and so let two unreadable stores be set aside. And `Member.warmed` may use up a spare's consent before a member asks for it.
+Two leads: a voter that lags may still say `whole`, and so let two unreadable stores be set aside. And `Member.warmed` may use up a spare's consent before a member asks for it. [The first was real](a-lagging-voter-let-the-last-stores-go.md), and the second was not.
 
 ## Ten thousand random changes
 
-At 493a56178, `ChangesAgainstEachAloneTest` with `-Dtallymark.cases=1750` counted 10,297 changes and 332 refusals. Eight chains failed, and none has been traced.
+At 493a56178, `ChangesAgainstEachAloneTest` with `-Dtallymark.cases=1750` counted 10,297 changes and 332 refusals. Eight chains failed. Six were [open deadlines and a needless refusal](deadlines-that-were-open-at-a-change.md), which are fixed. The edits of 858 and 1368 are now refused.
 
 | seeds | family | failure |
 | --- | --- | --- |
