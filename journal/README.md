@@ -305,3 +305,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [What the fixes of formats 8 cost](what-the-fixes-of-formats-8-cost.md)
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
 - [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)
+- [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)

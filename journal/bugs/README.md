@@ -365,3 +365,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Open deadlines were paired wrongly at a change](deadlines-that-were-open-at-a-change.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
+- [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
