@@ -20,9 +20,10 @@ Not reached are the lesser refusals of M14, the inexact reports of M15, and the 
 
 | check | result |
 | --- | --- |
-| `.ci/run` in a fresh clone | 31 minutes. One test failed, whose backlog from 1970 now needs `--time-unit ms` |
-| the promise check, seed 42 | `unusual` had three kinds of finding, which we have not traced. The other 29 scenarios that we saw end held |
-| 1,200 simulator seeds, from 420,000 in each range | Three failed, and are not traced: 20420012 (the catalog's programs), 20420158 (a move left no two good copies) and 60420080 (the new refusal of a lateness) |
+| `.ci/run` in a fresh clone | 31 minutes. One test failed, whose backlog from 1970 now needs `--time-unit ms`. It passes with that |
+| the promise check, seed 42 | 33 of 34 scenarios held. In `unusual`, an edit made sliding windows longer, and each start got one version's row, where the manual promises the open ones from both. We do not know whether [the fix of windows](bugs/a-clock-cut-a-window-of-a-report.md) brought that. It did not exercise F17 to F21, A16, H11, L4 to L11, P11 to P14, V6, D4, D5, M3, Q5, Q6, R5, S12 to S16, T5 to T7, C7 to C19, or any U, N or O |
+| the three reproductions of two totals for a window, and `tallymark demo` in a fresh clone | held |
+| 1,200 simulator seeds, from 420,000 in each range | Three failed, and are not traced: 20420012 (the catalog's programs), 20420158 (a move left no two good copies) and 60420080 (the new refusal of a lateness). The first two fail at 2e87376c too |
 | the analysts' campaign, seed 42, and 43 with an upgrade from 2e87376c | passed, against that build's `eval` |
 | `no-barrier`, `late-scans` and `differential`, seed 42 | passed |
 
