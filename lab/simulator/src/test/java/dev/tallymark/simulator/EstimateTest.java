@@ -10,7 +10,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.estimate.CostConstants;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
@@ -159,7 +159,7 @@ class EstimateTest {
     long half = 2 * SCANS_PER_DAY * 30;
     var small =
         new TallyRoom(
-            new Kennel.Capacity(half, half, half),
+            new MemoryPool.Capacity(half, half, half),
             room.fleet(),
             lane,
             room.suspended(),

@@ -35,7 +35,7 @@ class OverloadTest {
 
   private static final List<Edit> SLOW =
       List.of(
-          new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
+          new Edit("node/RunawayGuard", "SLICE = 8_000;", "SLICE = 100;"),
           new Edit(
               "tally/twin/RunQueue", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
           new Edit("tally/twin/Twin", "more ? 0 : CROWDED_MILLIS", "more ? 5 : CROWDED_MILLIS"),

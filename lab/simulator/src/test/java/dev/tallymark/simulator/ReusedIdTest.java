@@ -45,7 +45,7 @@ class ReusedIdTest {
     Deployment departed = loseAProgramAndUseItsIdAgain();
     Runnable mend = deafen("d001");
     add("other", "odd");
-    // A herald that has just started remembers no steps.
+    // An announcer that has just started remembers no steps.
     fleet.tally("t0").crash();
     fleet.tally("t0").start();
     fleet.settle();

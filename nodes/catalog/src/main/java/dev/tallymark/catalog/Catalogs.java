@@ -31,35 +31,35 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
-    var courier = new Courier(host, copy::isTally);
-    var follower = new Follower(host, courier, copy, offers);
+    var transport = new CatalogTransport(host, copy::isTally);
+    var follower = new Follower(host, transport, copy, offers);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
-    var herald = new Herald(host, courier, copy, offers);
-    var survey = new Survey(host, copy, herald, fetch);
+    var announcer = new CatalogAnnouncer(host, transport, copy, offers);
+    var survey = new Survey(host, copy, announcer, fetch);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, courier, copy, survey, herald, follower)
+            ? new Voter(host, transport, copy, survey, announcer, follower)
             : null;
     if (voter != null) {
       follower.reportTroubleOfVoter(voter::trouble);
     }
-    courier.listen(
+    transport.listen(
         Topic.CATALOG,
         (from, body) -> {
           Message message = fetch.assemble(from, Message.decode(body), survey::awaits);
           switch (message) {
-            case Message.PullPage pull -> offers.send(courier, from, pull);
+            case Message.PullPage pull -> offers.send(transport, from, pull);
             case Message.Have have -> {
               follower.heard(from, have);
-              herald.heard(from, have);
+              announcer.heard(from, have);
               survey.heard(from, have);
-              if (herald.audience().contains(from)) {
+              if (announcer.audience().contains(from)) {
                 forks.heard(from, have);
               }
             }
             case Message.Notice(long version) when !copy.isTally(from) ->
-                herald.hurry(from, version);
+                announcer.hurry(from, version);
             case Message.Request request
                 when !isPlausible(request, host, genesis, copy.fleet()) -> {}
             case Message.Request request when voter != null -> voter.serve(from, request);
@@ -96,17 +96,17 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
-    var courier = new Courier(host, copy::isTally);
-    var follower = new Follower(host, courier, copy, offers);
+    var transport = new CatalogTransport(host, copy::isTally);
+    var follower = new Follower(host, transport, copy, offers);
     var loan = new SiteLoan(host, copy, offers);
-    courier.listen(
+    transport.listen(
         Topic.CATALOG,
         (from, body) -> {
           Message message =
               fetch.assemble(
                   from, Message.decode(body), node -> copy.isTally(node) || loan.borrowsFrom(node));
           if (message instanceof Message.PullPage pull) {
-            offers.send(courier, from, pull);
+            offers.send(transport, from, pull);
           } else if (fetch.isUnderWay()) {
             offers.withdrawAll(); // they are out of date, and their room is needed
           }

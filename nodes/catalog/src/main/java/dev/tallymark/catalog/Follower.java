@@ -45,7 +45,7 @@ final class Follower implements Catalog {
   private record Asked(long at, Pace kind) {}
 
   private final Host host;
-  private final Courier courier;
+  private final CatalogTransport transport;
   private final Copy copy;
   private final Offers offers;
   private final List<String> tallies;
@@ -75,8 +75,8 @@ final class Follower implements Catalog {
   private boolean syncDue;
   private Supplier<Optional<String>> voterTrouble = Optional::empty;
 
-  Follower(Host host, Courier courier, Copy copy, Offers offers) {
-    this.courier = courier;
+  Follower(Host host, CatalogTransport transport, Copy copy, Offers offers) {
+    this.transport = transport;
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -163,7 +163,7 @@ final class Follower implements Catalog {
     }
   }
 
-  /** Asks the heralds in the order of their turns. */
+  /** Asks the announcers in the order of their turns. */
   private void askForNews(long version, int turn) {
     if (version == expected && version > copy.version() && turn < tallies.size()) {
       send(
@@ -214,7 +214,8 @@ final class Follower implements Catalog {
         }
       }
       case Message.Pull pull ->
-          courier.send(from, Topic.CATALOG, Message.News.class, () -> offers.answer(pull).encode());
+          transport.send(
+              from, Topic.CATALOG, Message.News.class, () -> offers.answer(pull).encode());
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
         copy.learn(delta);
         if (askedAt.remove(id) instanceof Asked asked) {
@@ -266,7 +267,7 @@ final class Follower implements Catalog {
       }
       finish(id, Outcome.UNKNOWN);
     } else if (pending.containsKey(id)) {
-      courier.send(
+      transport.send(
           voters.get(voter % voters.size()),
           Topic.CATALOG,
           id,

@@ -86,13 +86,13 @@ final class Offers {
   }
 
   /** Only a node that was made the offer knows its name. */
-  void send(Courier courier, String to, Message.PullPage pull) {
+  void send(CatalogTransport transport, String to, Message.PullPage pull) {
     for (Kept one : kept) {
       if (one.offer.name() == pull.name() && pull.number() < one.pages.size()) {
         one.usedAt = now();
         one.wasFetchedFrom = true;
         var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
-        courier.send(to, Topic.CATALOG, pull, page::encode);
+        transport.send(to, Topic.CATALOG, pull, page::encode);
       }
     }
   }

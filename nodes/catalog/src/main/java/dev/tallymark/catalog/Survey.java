@@ -40,7 +40,7 @@ final class Survey {
 
   private final Host host;
   private final Copy copy;
-  private final Herald herald;
+  private final CatalogAnnouncer announcer;
   private final PageFetch fetch;
   private final Set<String> asked = new HashSet<>();
 
@@ -57,11 +57,11 @@ final class Survey {
   private PlanBodies plans = new PlanBodies();
   private OptionalLong doubtfulAfter = OptionalLong.empty();
 
-  Survey(Host host, Copy copy, Herald herald, PageFetch fetch) {
+  Survey(Host host, Copy copy, CatalogAnnouncer announcer, PageFetch fetch) {
     this.fetch = fetch;
     this.host = host;
     this.copy = copy;
-    this.herald = herald;
+    this.announcer = announcer;
   }
 
   /**
@@ -99,7 +99,7 @@ final class Survey {
   }
 
   void heard(String from, Message.Have have) {
-    if (!herald.audience().contains(from)) {
+    if (!announcer.audience().contains(from)) {
       strangers.put(from, have.version());
     }
   }
@@ -109,7 +109,7 @@ final class Survey {
   }
 
   private void check(boolean blind, long waited, Runnable done) {
-    long newest = herald.audience().stream().mapToLong(herald::versionAt).max().orElse(0);
+    long newest = announcer.audience().stream().mapToLong(announcer::versionAt).max().orElse(0);
     if (newest > copy.version()
         && !mayTallyHaveMore(blind)
         && (blind || waited < PATIENCE_MILLIS)) {
@@ -127,7 +127,7 @@ final class Survey {
       host.clock().after(CHECK_MILLIS, () -> check(blind, 0, done));
     } else if (!talliesAgree()) {
       List<String> ahead =
-          otherTallies().filter(node -> herald.versionAt(node) > copy.version()).toList();
+          otherTallies().filter(node -> announcer.versionAt(node) > copy.version()).toList();
       ahead.forEach(this::pull);
       boolean mayBeRemoved =
           newest > Math.max(copy.version(), removedBy) && !otherTallies().allMatch(this::heard);
@@ -137,11 +137,11 @@ final class Survey {
       }
       long wait = ahead.isEmpty() && !mayBeRemoved ? CHECK_MILLIS : PULL_MILLIS;
       host.clock().after(wait, () -> check(blind, waited, done));
-    } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
+    } else if (waited < GRACE_MILLIS && !announcer.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
       if (copy.version() > 0
-          && (newest > copy.version() || !herald.audience().stream().allMatch(this::heard))) {
+          && (newest > copy.version() || !announcer.audience().stream().allMatch(this::heard))) {
         doubtfulAfter = OptionalLong.of(copy.version());
       }
       asked.clear();
@@ -155,7 +155,7 @@ final class Survey {
    * version that the voters will use again. A depot can be: a twin tells it what each id means.
    */
   private boolean talliesAgree() {
-    return otherTallies().allMatch(node -> herald.versionAt(node) == copy.version());
+    return otherTallies().allMatch(node -> announcer.versionAt(node) == copy.version());
   }
 
   /**
@@ -164,7 +164,7 @@ final class Survey {
    */
   private boolean mayTallyHaveMore(boolean blind) {
     return otherTallies()
-        .anyMatch(node -> heard(node) ? herald.versionAt(node) > copy.version() : !blind);
+        .anyMatch(node -> heard(node) ? announcer.versionAt(node) > copy.version() : !blind);
   }
 
   private Stream<String> otherTallies() {
@@ -173,7 +173,9 @@ final class Survey {
   }
 
   private List<String> holdersOf(long version) {
-    return herald.audience().stream().filter(node -> herald.versionAt(node) == version).toList();
+    return announcer.audience().stream()
+        .filter(node -> announcer.versionAt(node) == version)
+        .toList();
   }
 
   private void pull(String node) {
@@ -190,7 +192,7 @@ final class Survey {
           strangers.keySet().stream()
               .filter(
                   node ->
-                      !herald.audience().contains(node)
+                      !announcer.audience().contains(node)
                           && strangers.getOrDefault(node, 0L) > copy.version())
               .toList();
       if (!ahead.isEmpty()) {
@@ -220,6 +222,6 @@ final class Survey {
   }
 
   private boolean heard(String node) {
-    return herald.versionAt(node) != Herald.UNHEARD;
+    return announcer.versionAt(node) != CatalogAnnouncer.UNHEARD;
   }
 }

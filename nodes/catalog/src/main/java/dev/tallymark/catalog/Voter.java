@@ -58,10 +58,10 @@ final class Voter implements Transport {
           .build();
 
   private final Host host;
-  private final Courier courier;
+  private final CatalogTransport transport;
   private final Copy copy;
   private final Survey survey;
-  private final Herald herald;
+  private final CatalogAnnouncer announcer;
   private final Catalog catalog;
   private final Turns turns;
   private final Store store;
@@ -83,8 +83,14 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Courier courier, Copy copy, Survey survey, Herald herald, Catalog catalog) {
-    this.herald = herald;
+  Voter(
+      Host host,
+      CatalogTransport transport,
+      Copy copy,
+      Survey survey,
+      CatalogAnnouncer announcer,
+      Catalog catalog) {
+    this.announcer = announcer;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -93,15 +99,15 @@ final class Voter implements Transport {
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
-    this.courier = courier;
-    wire = new Wire(host, courier, this::receive);
+    this.transport = transport;
+    wire = new Wire(host, transport, this::receive);
     List<String> others =
         Catalogs.voters(copy.genesis()).stream().filter(name -> !name.equals(host.name())).toList();
     voteTime = new VoteTime(host.clock(), wire, turns.syncs(), others);
     rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start);
-    courier.watch(
+    transport.watch(
         () -> {
-          if (courier.isMoving(Topic.RAFT)) {
+          if (transport.isMoving(Topic.RAFT)) {
             fitTimeouts();
           }
         });
@@ -146,7 +152,7 @@ final class Voter implements Transport {
   /** No heartbeat passes a long message, so its parts stand in for them. */
   private void fitTimeouts() {
     long now = host.clock().steadyMillis();
-    movedAt = courier.isMoving(Topic.RAFT) ? now : movedAt;
+    movedAt = transport.isMoving(Topic.RAFT) ? now : movedAt;
     turns.allowForVotesOf(movedAt > now - DIGEST_MILLIS ? Integer.MAX_VALUE : voteTime.millis());
   }
 
@@ -166,7 +172,7 @@ final class Voter implements Transport {
             .send(request.origin(), Topic.CATALOG, new Message.Working(request.id()).encode());
       }
     } else if (from.equals(request.origin())) {
-      courier.send((String) leader.getId(), Topic.CATALOG, request.id(), request::encode);
+      transport.send((String) leader.getId(), Topic.CATALOG, request.id(), request::encode);
     }
   }
 
@@ -255,7 +261,7 @@ final class Voter implements Transport {
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
     // Calls that would all bring the same long news are answered when they are repeated.
-    courier.send(
+    transport.send(
         request.origin(),
         Topic.CATALOG,
         List.of(request.version(), committed.version()),
@@ -265,7 +271,7 @@ final class Voter implements Transport {
   private Message.Reply replyTo(Message.Request request, Catalog.Outcome outcome) {
     long newest = Math.max(copy.version(), committed.version());
     Delta news =
-        herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
+        announcer.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
     return new Message.Reply(request.id(), outcome, news);
   }
 

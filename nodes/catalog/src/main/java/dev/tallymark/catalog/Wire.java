@@ -41,16 +41,16 @@ final class Wire {
     void receive(String from, Kind kind, In in);
   }
 
-  private final Courier courier;
+  private final CatalogTransport transport;
   private final Listener listener;
   private final long incarnation;
   private final Map<String, Long> lastHeard = new HashMap<>();
 
-  Wire(Host host, Courier courier, Listener listener) {
-    this.courier = courier;
+  Wire(Host host, CatalogTransport transport, Listener listener) {
+    this.transport = transport;
     incarnation = host.random().nextLong();
     this.listener = listener;
-    courier.listen(Topic.RAFT, this::receive);
+    transport.listen(Topic.RAFT, this::receive);
   }
 
   void send(String to, Kind kind, byte[] body) {
@@ -58,12 +58,13 @@ final class Wire {
   }
 
   /**
-   * Addresses a message now. Running the result writes and sends it, as {@link Courier#send} does.
+   * Addresses a message now. Running the result writes and sends it, as {@link
+   * CatalogTransport#send} does.
    */
   Runnable prepare(String to, Kind kind, Object subject, Consumer<Out> body) {
     long theirs = lastHeard.getOrDefault(to, 0L);
     return () ->
-        courier.send(
+        transport.send(
             to,
             Topic.RAFT,
             List.of(theirs, subject),
@@ -75,7 +76,7 @@ final class Wire {
   }
 
   boolean isSending(String to, Object subject) {
-    return courier.isSending(to, Topic.RAFT, List.of(lastHeard.getOrDefault(to, 0L), subject));
+    return transport.isSending(to, Topic.RAFT, List.of(lastHeard.getOrDefault(to, 0L), subject));
   }
 
   private void receive(String from, byte[] frame) {

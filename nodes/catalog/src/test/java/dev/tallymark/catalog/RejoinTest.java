@@ -43,7 +43,7 @@ class RejoinTest {
     private int term = 1;
 
     Candidate(Host host) {
-      wire = new Wire(host, new Courier(host, _ -> true), this::receive);
+      wire = new Wire(host, new CatalogTransport(host, _ -> true), this::receive);
     }
 
     List<Boolean> stand(int newTerm) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The berth of one lane of a shard, which has a thread to itself. So while its twin saves or is
+ * The slot of one lane of a shard, which has a thread to itself. So while its twin saves or is
  * busy, the node goes on handing its subscribers what the other twin finds.
  */
 final class ShardThread {
@@ -53,9 +53,9 @@ final class ShardThread {
   private final Host host;
   private final LaneShard shard;
   private final Alarm following;
-  private final Function<Fleet, Berth> build;
+  private final Function<Fleet, TwinSlot> build;
 
-  private volatile @Nullable Berth berth;
+  private volatile @Nullable TwinSlot slot;
 
   // Touched on that thread only.
   private final Set<Long> suspendedEverywhere = new HashSet<>();
@@ -72,7 +72,7 @@ final class ShardThread {
       LaneShard shard,
       Genesis genesis,
       Function<Deployment, Planned> plans,
-      Kennel kennel,
+      MemoryPool pool,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
       ShardHandover handover,
@@ -83,12 +83,12 @@ final class ShardThread {
         node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     host =
         thread.withClock(
-            new DamageGuard(thread.clock(), thrown -> requireNonNull(berth).metDamage(thrown)));
+            new DamageGuard(thread.clock(), thrown -> requireNonNull(slot).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     build =
         first ->
-            new Berth(
+            new TwinSlot(
                 host,
                 shard,
                 first,
@@ -99,7 +99,7 @@ final class ShardThread {
                         genesis,
                         fleet,
                         plans,
-                        kennel,
+                        pool,
                         store,
                         suspendedEverywhere::contains,
                         disclosureLimits,
@@ -142,13 +142,13 @@ final class ShardThread {
     handBerth(place -> place.twin().ifPresent(message));
   }
 
-  void handBerth(Consumer<Berth> message) {
+  void handBerth(Consumer<TwinSlot> message) {
     host.clock()
         .after(
             0,
             () -> {
               try {
-                Optional.ofNullable(berth).ifPresent(message);
+                Optional.ofNullable(slot).ifPresent(message);
               } catch (In.Malformed e) {
                 LOG.warn("{} dropped a malformed message", shard, e);
               }
@@ -157,19 +157,19 @@ final class ShardThread {
 
   /** Whether its twin counts as one of the shard's two copies. */
   boolean isGood() {
-    return berth instanceof Berth place && place.wasGood();
+    return slot instanceof TwinSlot place && place.wasGood();
   }
 
   boolean isOutOfRoom() {
-    return berth instanceof Berth place && place.wasOutOfRoom();
+    return slot instanceof TwinSlot place && place.wasOutOfRoom();
   }
 
   Optional<String> awaitedCopy() {
-    return Optional.ofNullable(berth).flatMap(Berth::awaitedCopy);
+    return Optional.ofNullable(slot).flatMap(TwinSlot::awaitedCopy);
   }
 
   private Optional<Twin> twin() {
-    return Optional.ofNullable(berth).flatMap(Berth::twin);
+    return Optional.ofNullable(slot).flatMap(TwinSlot::twin);
   }
 
   private void followNewest() {
@@ -178,10 +178,10 @@ final class ShardThread {
     }
 
     Fleet own = newest.inLane(shard.lane());
-    if (berth == null) {
-      berth = build.apply(own);
+    if (slot == null) {
+      slot = build.apply(own);
     }
-    berth.follow(own);
+    slot.follow(own);
     suspendedEverywhere.removeIf(own::hasRemoved);
     newest = null;
     long now = host.clock().steadyMillis();

@@ -6,7 +6,7 @@ import dev.tallymark.engine.HeapSize;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.TallyRoom;
@@ -78,7 +78,7 @@ public final class TallyNode implements Tally {
 
   private final Catalog catalog;
   private final Plans plans;
-  private final Map<Lane, Kennel> pools;
+  private final Map<Lane, MemoryPool> pools;
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
@@ -142,7 +142,8 @@ public final class TallyNode implements Tally {
     plans.hasten(catalog.current());
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
-    pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
+    pools =
+        MemoryPool.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     sites = new SiteReports(host, catalog);
     answers =
         new Answers(
@@ -158,7 +159,7 @@ public final class TallyNode implements Tally {
       var handover = new ShardHandover(shard, host.clock(), propose);
       for (Lane lane : Lane.BY_PRIORITY) {
         var place = new LaneShard(lane, shard);
-        Kennel pool = requireNonNull(pools.get(lane));
+        MemoryPool pool = requireNonNull(pools.get(lane));
         shards.put(
             place,
             new ShardThread(
@@ -212,7 +213,7 @@ public final class TallyNode implements Tally {
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
     new SharedPoints(machine, catalog);
-    new Understudy(host, catalog, answers, sharesMachine);
+    new TwinStandby(host, catalog, answers, sharesMachine);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
@@ -361,9 +362,9 @@ public final class TallyNode implements Tally {
             .max()
             .orElseThrow();
     long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
-    Kennel pool = requireNonNull(pools.get(lane));
+    MemoryPool pool = requireNonNull(pools.get(lane));
     Set<Long> suspended = answers.suspendedIds();
-    Kennel.Capacity capacity =
+    MemoryPool.Capacity capacity =
         pool.capacity().withMoreDisk(DiskRoom.overflowBytes(host.disk().scratch(), host.files()));
     return new FleetProfile(
         sites.profiles(),
@@ -385,7 +386,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public List<Change> releasesOf(String node) {
-    return Understudy.releasesOf(node, catalog.current(), answers);
+    return TwinStandby.releasesOf(node, catalog.current(), answers);
   }
 
   @Override
@@ -652,7 +653,7 @@ public final class TallyNode implements Tally {
       requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
     } else {
       Note note = Note.read(in);
-      threadOf(part).handBerth(berth -> berth.receive(from, note));
+      threadOf(part).handBerth(slot -> slot.receive(from, note));
     }
   }
 

@@ -21,31 +21,31 @@ class EarlyPagesTest {
 
   @Test
   void pagesThatWereTakenEarlyMakeRoomForWhatCannotSpill() {
-    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy(new ArrayList<>()));
-    Leash leash = kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
-    leash.fed(MIB);
-    var words = new Words(leash.pages());
+    var pool = new MemoryPool(new Quotas(1, 1, 50), 20 * MIB, new Roomy(new ArrayList<>()));
+    RunawayGuard guard = pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+    guard.fed(MIB);
+    var words = new Words(guard.pages());
     long count = 8 * MIB / Long.BYTES;
     LongStream.range(0, count).forEach(at -> words.set(at, at));
     for (long unpaged = 0; unpaged <= 8 * MIB; unpaged += MIB) {
-      leash.weigh(8 * MIB + unpaged);
+      guard.weigh(8 * MIB + unpaged);
     }
 
-    assertThat(leash.stopped()).isEmpty();
+    assertThat(guard.stopped()).isEmpty();
     assertThat(LongStream.range(0, count).allMatch(at -> words.get(at) == at)).isTrue();
   }
 
   @Test
   void whatTheDiskChangesInSpilledOrMovedPagesIsNeverRead() {
     var files = new ArrayList<MemorySegment>();
-    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy(files));
-    Leash leash = kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
-    leash.fed(MIB);
-    var words = new Words(leash.pages());
+    var pool = new MemoryPool(new Quotas(1, 1, 50), 20 * MIB, new Roomy(files));
+    RunawayGuard guard = pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+    guard.fed(MIB);
+    var words = new Words(guard.pages());
     long count = 8 * MIB / Long.BYTES;
     LongStream.range(0, count).forEach(at -> words.set(at, at));
     for (long unpaged = 0; unpaged <= 8 * MIB; unpaged += MIB) {
-      leash.weigh(8 * MIB + unpaged);
+      guard.weigh(8 * MIB + unpaged);
     }
     assertThat(files).hasSize((int) (count / Words.inAPage()));
 

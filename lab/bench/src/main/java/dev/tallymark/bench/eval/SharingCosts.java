@@ -36,7 +36,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.arrange.RowIntake;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -201,7 +201,7 @@ public final class SharingCosts {
     }
     var reach = new Reach(cut.horizon() + HOUR, 0, List.of(), cut.horizon(), List.of());
     intake.sealed("", DepotClaim.ofBackfill(new Coverage(reach, new TreeMap<>()), true), 0);
-    intake.restrict(new Mostly<>(cut), new Mostly<>(cut));
+    intake.restrict(new PerProgram<>(cut), new PerProgram<>(cut));
     arrangements.poll();
     sharedNanos += cpuNanos() - start - (sum(tenants, tenant -> tenant.nanos) - ofTenants);
     tenants.forEach(tenant -> tenant.workAtDepots(depots, cut));

@@ -60,7 +60,7 @@ final class DerivationGuard {
         && author.bytes >= all / authors.size() / 2
         && own >= author.bytes / author.programs.size() / 2) {
       program
-          .leash()
+          .guard()
           .stop(
               "what it derives would fill the depot's disk, which has %d MiB free; delete programs, or add room"
                   .formatted(free >> 20));

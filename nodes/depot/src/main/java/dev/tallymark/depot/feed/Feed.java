@@ -10,7 +10,7 @@ import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -54,7 +54,7 @@ final class Feed {
       Genesis genesis,
       String depot,
       Lane lane,
-      Kennel kennel,
+      MemoryPool pool,
       Optional<TokenCipher> cipher,
       Function<Order, FlowTraffic> traffic,
       EntryFinder finder) {}
@@ -69,7 +69,7 @@ final class Feed {
   private final List<Host> historyThreads;
   private final String depot;
   private final Lane lane;
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Function<Order, FlowTraffic> traffic;
   private final EntryFinder finder;
   private final Optional<TokenCipher> cipher;
@@ -131,7 +131,7 @@ final class Feed {
     genesis = setup.genesis.snapshot();
     depot = setup.depot;
     lane = setup.lane;
-    kennel = setup.kennel;
+    pool = setup.pool;
     traffic = setup.traffic;
     finder = setup.finder;
     cipher = setup.cipher;
@@ -314,7 +314,7 @@ final class Feed {
                   workers,
                   new Blinder(cipher),
                   finder),
-              kennel,
+              pool,
               () -> turn.within(0),
               this::lose);
     }

@@ -13,7 +13,7 @@ import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
@@ -96,8 +96,9 @@ public final class LaneFeeds {
     clock = host.clock();
     this.committed = committed;
     hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
-    Map<Lane, Kennel> pools =
-        Kennel.forLanes(genesis.quotas().atDepot(), HeapSize.BYTES, Scratch.NONE, host.watchdog());
+    Map<Lane, MemoryPool> pools =
+        MemoryPool.forLanes(
+            genesis.quotas().atDepot(), HeapSize.BYTES, Scratch.NONE, host.watchdog());
     for (Lane lane : Lane.BY_PRIORITY) {
       var setup =
           new Feed.Setup(

@@ -1,7 +1,7 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.MemoryPool;
+import dev.tallymark.node.RunawayGuard;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,22 +13,22 @@ final class LoneEntries {
   /** An entry under way grows to several times its size. */
   private static final int PART_OF_FREE = 16;
 
-  private record UnderWay(Leash leash, long bytes) {}
+  private record UnderWay(RunawayGuard guard, long bytes) {}
 
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Map<StatelessPart, UnderWay> underWay = new LinkedHashMap<>();
   private long bytes;
 
-  LoneEntries(Kennel kennel) {
-    this.kennel = kennel;
+  LoneEntries(MemoryPool pool) {
+    this.pool = pool;
   }
 
   /** Whether a further one may be begun. Nobody waits for a program that may be running away. */
   boolean admitAnother() {
-    long room = kennel.freeBytes() / PART_OF_FREE;
+    long room = pool.freeBytes() / PART_OF_FREE;
     return bytes <= room
         || underWay.values().stream()
-                .filter(one -> one.leash.stopped().isEmpty() && !one.leash.strains())
+                .filter(one -> one.guard.stopped().isEmpty() && !one.guard.strains())
                 .mapToLong(UnderWay::bytes)
                 .sum()
             <= room;
@@ -36,11 +36,11 @@ final class LoneEntries {
 
   /** Whether a program should give up the room that a large entry has made it take. */
   boolean isRoomShort() {
-    return kennel.isCrowded();
+    return pool.isCrowded();
   }
 
-  void begun(StatelessPart part, Leash leash, long entryBytes) {
-    underWay.put(part, new UnderWay(leash, entryBytes));
+  void begun(StatelessPart part, RunawayGuard guard, long entryBytes) {
+    underWay.put(part, new UnderWay(guard, entryBytes));
     bytes += entryBytes;
   }
 

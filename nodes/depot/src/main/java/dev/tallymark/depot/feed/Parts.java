@@ -5,8 +5,8 @@ import dev.tallymark.analyzer.share.OutlineCheck;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.CloseTrace;
-import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.MemoryPool;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -58,7 +58,7 @@ final class Parts {
   private final Works works;
   private final Runnable again;
   private final LongConsumer lost;
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Extracts extracts;
   private final HistorySpool spool;
   private final CostlyPrograms costly;
@@ -72,7 +72,7 @@ final class Parts {
   private final TreeMap<Long, Suspended> suspended = new TreeMap<>();
 
   /** Those that have had an engine of their own. */
-  private final Set<Program> leashed = new LinkedHashSet<>();
+  private final Set<Program> guarded = new LinkedHashSet<>();
 
   private final LinkedHashSet<Program> awake = new LinkedHashSet<>();
 
@@ -86,16 +86,16 @@ final class Parts {
   private long starts;
 
   /** {@code again} asks for another turn. {@code lost} is told of programs that stop running. */
-  Parts(Works works, Kennel kennel, Runnable again, LongConsumer lost) {
+  Parts(Works works, MemoryPool pool, Runnable again, LongConsumer lost) {
     this.works = works;
     this.again = again;
     this.lost = lost;
-    this.kennel = kennel;
+    this.pool = pool;
     extracts = new Extracts(works);
     spool = new HistorySpool(works);
     costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
-    loneEntries = new LoneEntries(kennel);
+    loneEntries = new LoneEntries(pool);
     derivationGuard =
         new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
     dispatcher = new Dispatcher(works, spool, again);
@@ -206,7 +206,7 @@ final class Parts {
 
   /** By program, for those where a functor has had no value. */
   List<DepotClaim.Undefined> undefinedResults() {
-    if (extracts.withUndefined().isEmpty() && leashed.isEmpty()) {
+    if (extracts.withUndefined().isEmpty() && guarded.isEmpty()) {
       return List.of();
     }
     var counts = new TreeMap<Long, Long>();
@@ -215,7 +215,7 @@ final class Parts {
           .readers()
           .forEach(one -> counts.merge(one.id(), extract.undefinedResults(one), Long::sum));
     }
-    for (Program program : leashed) {
+    for (Program program : guarded) {
       if (program.undefinedResults() > 0) {
         counts.merge(program.id(), program.undefinedResults(), Long::sum);
       }
@@ -269,7 +269,7 @@ final class Parts {
   }
 
   void stop() {
-    leashed.forEach(Program::release);
+    guarded.forEach(Program::release);
     dispatcher.stop();
     dropHistory();
   }
@@ -313,10 +313,10 @@ final class Parts {
     again.run();
   }
 
-  Leash leash(Program program, Deployment deployment) {
-    leashed.add(program);
+  RunawayGuard guard(Program program, Deployment deployment) {
+    guarded.add(program);
     Clock clock = works.host().clock();
-    return kennel.leash(
+    return pool.guard(
         deployment,
         clock,
         () -> {
@@ -332,7 +332,7 @@ final class Parts {
 
   private void suspendStopped() {
     while (stopped.poll() instanceof Program program) {
-      if (leashed.contains(program)) {
+      if (guarded.contains(program)) {
         suspended.put(program.id(), new Suspended(program.id(), program.stopped().orElseThrow()));
         drop(program);
       }
@@ -340,9 +340,9 @@ final class Parts {
   }
 
   private void visit(Program program, Fuel fuel) {
-    long before = program.leash().work();
+    long before = program.guard().work();
     program.workAlone();
-    fuel.spend(WORK_A_VISIT + program.leash().work() - before);
+    fuel.spend(WORK_A_VISIT + program.guard().work() - before);
   }
 
   private void start(Deployment deployment, Fuel fuel) {
@@ -394,7 +394,7 @@ final class Parts {
     }
     program.release();
     costly.forget(program);
-    leashed.remove(program);
+    guarded.remove(program);
     awake.remove(program);
     lost.accept(program.id());
   }

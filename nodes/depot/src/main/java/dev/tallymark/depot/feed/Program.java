@@ -1,7 +1,7 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.analyzer.share.Outline;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most programs can match nothing here, or only read shared extracts, and have no engine.
  */
-final class Program implements Berth {
+final class Program implements PartContext {
   private static final long UNKNOWN = -1;
 
   /** Guards up to this size are no more than the program's place in the catalog. */
@@ -42,7 +42,7 @@ final class Program implements Berth {
   private final Parts parts;
   private final List<Read> reads;
   private final @Nullable StatefulPart stateful;
-  private @Nullable Leash leash;
+  private @Nullable RunawayGuard guard;
   private long first = UNKNOWN;
 
   Program(Deployment deployment, Outline outline, Works works, Parts parts) {
@@ -94,7 +94,7 @@ final class Program implements Berth {
       bytes += read.extract.guard().bytes();
     }
     if (bytes > SMALL_GUARD_BYTES) {
-      leash().keepsRules(bytes);
+      guard().keepsRules(bytes);
       weigh();
     }
     return bytes;
@@ -144,12 +144,12 @@ final class Program implements Berth {
    */
   void passedEntry() {
     if (stateful == null
-        && leash != null
+        && guard != null
         && parts.loneEntries().isRoomShort()
         && lone().anyMatch(StatelessPart::hasGrown)
         && lone().allMatch(StatelessPart::isIdle)) {
       lone().forEach(StatelessPart::shed);
-      leash.release();
+      guard.release();
       var _ = weighGuards();
       weigh();
     }
@@ -161,12 +161,12 @@ final class Program implements Berth {
   }
 
   Optional<String> stopped() {
-    return leash == null ? Optional.empty() : leash.stopped();
+    return guard == null ? Optional.empty() : guard.stopped();
   }
 
   /** Whether health waits for it to catch up. */
   boolean isAwaited() {
-    return leash == null || (leash.stopped().isEmpty() && !leash.strains());
+    return guard == null || (guard.stopped().isEmpty() && !guard.strains());
   }
 
   /** Of its own engines. */
@@ -181,7 +181,7 @@ final class Program implements Berth {
   /** Only once it is stopped. */
   void dropLoneEngines() {
     lone().forEach(StatelessPart::drop);
-    leash().letGoOfPages();
+    guard().letGoOfPages();
   }
 
   /** Gives up its engines, and its part in the extracts. */
@@ -191,17 +191,17 @@ final class Program implements Berth {
     if (stateful != null) {
       stateful.drop();
     }
-    if (leash != null) {
-      leash.release();
+    if (guard != null) {
+      guard.release();
     }
   }
 
   @Override
-  public Leash leash() {
-    if (leash == null) {
-      leash = parts.leash(this, deployment);
+  public RunawayGuard guard() {
+    if (guard == null) {
+      guard = parts.guard(this, deployment);
     }
-    return leash;
+    return guard;
   }
 
   @Override
@@ -220,7 +220,7 @@ final class Program implements Berth {
     for (Read read : reads) {
       bytes += read.alone == null ? 0 : read.alone.bytes();
     }
-    leash().weigh(bytes);
+    guard().weigh(bytes);
   }
 
   @Override

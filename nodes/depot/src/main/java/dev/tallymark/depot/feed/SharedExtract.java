@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One extract at this depot, and the programs that read it. It is evaluated once for them all, for
  * as long as a fact costs less than the fact earns under the smallest quota. For an entry that
- * costs more, each reader evaluates it alone, on its own leash.
+ * costs more, each reader evaluates it alone, under its own runaway guard.
  */
 final class SharedExtract implements Selector {
   private static final long WORK_A_FACT = 500;

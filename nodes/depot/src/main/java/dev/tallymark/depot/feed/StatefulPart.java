@@ -14,7 +14,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.SamplingSink;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Disk;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
@@ -64,7 +64,7 @@ final class StatefulPart {
   private final Outline.Remainder remainder;
   private final Works works;
   private final CommittedLog log;
-  private final Berth berth;
+  private final PartContext context;
   private final Guard guard;
   private final PassingFacts input;
   private final boolean needsAFact;
@@ -92,20 +92,21 @@ final class StatefulPart {
 
   private boolean withinEntry;
 
-  private StatefulPart(Outline.Remainder remainder, Works works, Berth berth, Fitting fitting) {
+  private StatefulPart(
+      Outline.Remainder remainder, Works works, PartContext context, Fitting fitting) {
     this.remainder = remainder;
     this.works = works;
-    this.berth = berth;
+    this.context = context;
     log = works.log();
     guard = fitting.guard();
     input = new PassingFacts(guard);
     needsAFact = fitting.needsAFact();
-    derivations = new Derivations(works, berth.id());
+    derivations = new Derivations(works, context.id());
   }
 
   /** Empty if it could never send anything from this depot. */
-  static Optional<StatefulPart> of(Outline.Remainder remainder, Works works, Berth berth) {
-    var part = new StatefulPart(remainder, works, berth, works.fit(remainder.form()));
+  static Optional<StatefulPart> of(Outline.Remainder remainder, Works works, PartContext context) {
+    var part = new StatefulPart(remainder, works, context, works.fit(remainder.form()));
     return part.needsAFact && part.guard.passesNothing() ? Optional.empty() : Optional.of(part);
   }
 
@@ -120,7 +121,7 @@ final class StatefulPart {
     } catch (Blob.Unreadable e) {
       LOG.warn(
           "program {} starts again from the log, since its checkpoint cannot be read: {}",
-          berth.id(),
+          context.id(),
           e.getMessage());
       return false;
     }
@@ -135,14 +136,14 @@ final class StatefulPart {
 
   /** Starts from the log alone, and the state in it if facts that it reads have expired. */
   boolean beginAgain(LongSupplier first) {
-    if (log.hasAllSince(berth.since())) {
+    if (log.hasAllSince(context.since())) {
       if (hasCheckpoint() || derivations.hasAnyBefore(Long.MAX_VALUE)) {
         derivations.beginAt(0);
       }
       position = first.getAsLong();
       return true;
     }
-    Optional<Readers.Snapshot> state = log.state(berth.mark());
+    Optional<Readers.Snapshot> state = log.state(context.mark());
     return state.isPresent() && beginFrom(state.get());
   }
 
@@ -178,7 +179,8 @@ final class StatefulPart {
     if (withinEntry) {
       return Optional.empty();
     }
-    var spool = new SnapshotSpool(works.host().disk(), works.keyOf(berth.id()).octet(7).toBytes());
+    var spool =
+        new SnapshotSpool(works.host().disk(), works.keyOf(context.id()).octet(7).toBytes());
     try {
       // Nothing more follows from a log that has ended. An empty state can go into the catalog,
       // from which a backup is brought up to date.
@@ -197,7 +199,7 @@ final class StatefulPart {
   }
 
   long program() {
-    return berth.id();
+    return context.id();
   }
 
   Guard guard() {
@@ -247,7 +249,7 @@ final class StatefulPart {
     var fuel = new Fuel(WORK_A_TURN, turn);
     while (position < end
         && fuel.isLeft()
-        && (engine == null || berth.leash().stopped().isEmpty())) {
+        && (engine == null || context.guard().stopped().isEmpty())) {
       if (!withinEntry && !begin(fuel)) {
         position++;
       } else if (engine == null) {
@@ -306,7 +308,7 @@ final class StatefulPart {
           engine == null
               ? List.of()
               : engine.holdups(works.cut(log.prefix(position).marks())).stream()
-                  .map(h -> new DepotClaim.Holding(berth.id(), h.stream(), h.needed()))
+                  .map(h -> new DepotClaim.Holding(context.id(), h.stream(), h.needed()))
                   .toList();
     }
     return holding;
@@ -339,13 +341,13 @@ final class StatefulPart {
       return false;
     }
     if (engine == null) {
-      if (!log.hasAllSince(berth.since()) && hasEndedBefore(position)) {
+      if (!log.hasAllSince(context.since()) && hasEndedBefore(position)) {
         return false; // it began from the empty state of a log that has ended
       }
       fuel.spend(WORK_AN_ENGINE);
       Fitting fitting = works.fit(remainder.form());
       engine =
-          berth.leash().create(works.setup(fitting, berth.since()), sink(fitting)).orElse(null);
+          context.guard().create(works.setup(fitting, context.since()), sink(fitting)).orElse(null);
       fuel.spendOnBytes(bytes());
     }
     withinEntry = true;
@@ -382,26 +384,26 @@ final class StatefulPart {
       engine.advance(works.cut(marks));
     }
     if (entry instanceof Entry.Facts(int stream, _)) {
-      berth.leash().fed(Leash.inputsIn(facts));
+      context.guard().fed(RunawayGuard.inputsIn(facts));
       facts.forEach(fact -> engine.fact(stream, fact));
     }
   }
 
   private void run(Engine engine, Fuel fuel) {
-    Leash leash = berth.leash();
-    long before = leash.work();
-    boolean done = leash.run(engine);
-    fuel.spend(1 + leash.work() - before);
-    unsavedWork += leash.work() - before;
-    berth.weigh();
+    RunawayGuard guard = context.guard();
+    long before = guard.work();
+    boolean done = guard.run(engine);
+    fuel.spend(1 + guard.work() - before);
+    unsavedWork += guard.work() - before;
+    context.weigh();
     holding = null;
     if (done) {
-      leash.waitsWith(engine.pendingCandidates());
-      leash.rest();
+      guard.waitsWith(engine.pendingCandidates());
+      guard.rest();
       long derivedBytes = requireNonNull(collector).bytes();
       derivations.put(position++, collector.take());
       if (derivedBytes > 0) {
-        berth.stored(derivedBytes);
+        context.stored(derivedBytes);
       }
       withinEntry = false;
       due = engine.due();
@@ -416,7 +418,7 @@ final class StatefulPart {
     if (log.start() == 0) {
       return true;
     }
-    if (log.hasAllSince(berth.since())) {
+    if (log.hasAllSince(context.since())) {
       return !derivations.hasAnyBefore(log.start());
     }
     derivations.dropBefore(log.start());
@@ -426,11 +428,11 @@ final class StatefulPart {
   private void take(Saved saved) {
     engine = saved.engine;
     due = saved.engine.due();
-    berth.leash().restored(saved.engine.stateBytes());
-    berth.leash().waitsWith(saved.engine.pendingCandidates());
-    berth.leash().keepsRules(saved.engine.basicCodeBytes());
+    context.guard().restored(saved.engine.stateBytes());
+    context.guard().waitsWith(saved.engine.pendingCandidates());
+    context.guard().keepsRules(saved.engine.basicCodeBytes());
     // It may sleep for long, and must count meanwhile.
-    berth.weigh();
+    context.weigh();
     derivations.keptBefore(saved.position);
   }
 
@@ -439,14 +441,14 @@ final class StatefulPart {
     try {
       return Optional.of(
           Engines.restore(
-              works.setup(fitting, berth.since()),
+              works.setup(fitting, context.since()),
               sink(fitting),
-              berth.leash().pages(),
+              context.guard().pages(),
               state.open()));
     } catch (Disk.Failure | LogFollower.Overtaken e) {
       throw e; // The log could not be read just now, which says nothing of the state.
     } catch (IOException | RuntimeException e) {
-      LOG.warn("the state of program {} in the log cannot be read: {}", berth.id(), e.toString());
+      LOG.warn("the state of program {} in the log cannot be read: {}", context.id(), e.toString());
       return Optional.empty();
     }
   }
@@ -462,18 +464,18 @@ final class StatefulPart {
     return new Saved(
         saved,
         Engines.restore(
-            works.setup(fitting, berth.since()),
+            works.setup(fitting, context.since()),
             sink(fitting),
-            berth.leash().pages(),
+            context.guard().pages(),
             sections.next()));
   }
 
   private Engine.Sink sink(Fitting fitting) {
-    collector = new Derivation.Collector(berth.id(), remainder.sends(), fitting.stage(), works);
-    return SamplingSink.of(fitting.stage(), berth.leash().metered(collector));
+    collector = new Derivation.Collector(context.id(), remainder.sends(), fitting.stage(), works);
+    return SamplingSink.of(fitting.stage(), context.guard().metered(collector));
   }
 
   private Blob checkpoint() {
-    return new Blob(works.host().disk(), works.keyOf(berth.id()).octet(0).toBytes());
+    return new Blob(works.host().disk(), works.keyOf(context.id()).octet(0).toBytes());
   }
 }

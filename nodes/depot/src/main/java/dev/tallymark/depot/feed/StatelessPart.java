@@ -6,15 +6,15 @@ import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An extract that is too heavy to share, evaluated for one program and on its leash. It keeps
- * nothing: a slow receiver makes it read the log again (I6). An entry that takes long is left to
- * {@link #work}, because the lane's other programs share this thread.
+ * An extract that is too heavy to share, evaluated for one program and under its runaway guard. It
+ * keeps nothing: a slow receiver makes it read the log again (I6). An entry that takes long is left
+ * to {@link #work}, because the lane's other programs share this thread.
  */
 final class StatelessPart {
   private static final long WORK_A_TURN = 32_000;
@@ -31,8 +31,8 @@ final class StatelessPart {
   private final Form form;
   private final LoneEntries entries;
   private final Unclaimed unclaimed;
-  private final Berth berth;
-  private final Leash leash;
+  private final PartContext context;
+  private final RunawayGuard guard;
   private final Repeats repeats;
   private final Derivation.Collector collector;
   private final Undefined undefined;
@@ -49,23 +49,23 @@ final class StatelessPart {
   private long newEngineBytes;
   private boolean hasGrown;
 
-  StatelessPart(Works works, Form form, int send, Berth berth, LoneEntries entries) {
+  StatelessPart(Works works, Form form, int send, PartContext context, LoneEntries entries) {
     this.works = works;
     this.form = form;
     this.entries = entries;
     unclaimed = works.unclaimed();
-    this.berth = berth;
-    leash = berth.leash();
+    this.context = context;
+    guard = context.guard();
     Fitting fitting = works.fit(form);
     repeats = new Repeats(fitting.stage(), works.room());
-    collector = new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works);
+    collector = new Derivation.Collector(context.id(), List.of(send), fitting.stage(), works);
     undefined = new Undefined(works);
     makeEngine(fitting);
   }
 
   /** Empty if that is not known yet, or never will be. */
   Optional<Derivation> at(long position, Entry.Facts entry, Fuel fuel) {
-    if (engine == null && leash.stopped().isPresent()) {
+    if (engine == null && guard.stopped().isPresent()) {
       return Optional.empty();
     }
     if (position == lastSlow.position) {
@@ -76,7 +76,7 @@ final class StatelessPart {
       return Optional.of(kept);
     }
     if (underWay != null || !hasTime() || !entries.admitAnother()) {
-      berth.wake();
+      context.wake();
       return Optional.empty();
     }
     if (engine == null) {
@@ -88,20 +88,20 @@ final class StatelessPart {
 
     long entryBytes = entry.rows().stream().mapToLong(row -> row.length).sum();
     hasGrown |= entryBytes > Math.max(LARGE_ENTRY_BYTES, newEngineBytes);
-    entries.begun(this, leash, entryBytes);
+    entries.begun(this, guard, entryBytes);
     underWay = new Repeats.Reading(position);
     for (byte[] row : entry.rows()) {
       engine.fact(entry.stream(), row);
     }
-    leash.fed(Leash.inputsIn(entry.rows()));
-    long before = leash.work();
+    guard.fed(RunawayGuard.inputsIn(entry.rows()));
+    long before = guard.work();
     Optional<Known> known = evaluate(engine);
-    fuel.spend(leash.work() - before);
+    fuel.spend(guard.work() - before);
     known.ifPresent(one -> unclaimed.keep(this, position, one.derived, one.bytes));
     return known.map(Known::derived);
   }
 
-  /** Works for a while. If there is more to do, it asks its berth to wake it again. */
+  /** Works for a while. If there is more to do, it asks its context to wake it again. */
   void work() {
     if (engine != null && underWay != null) {
       evaluate(engine).ifPresent(this::keepSlow);
@@ -145,8 +145,8 @@ final class StatelessPart {
 
   private void makeEngine(Fitting fitting) {
     engine =
-        leash
-            .create(works.setup(fitting, berth.since()), leash.metered(this::collect))
+        guard
+            .create(works.setup(fitting, context.since()), guard.metered(this::collect))
             .orElse(null);
     newEngineBytes = engine == null ? 0 : engine.stateBytes();
     undefinedBefore = 0;
@@ -159,15 +159,15 @@ final class StatelessPart {
 
   private Optional<Known> evaluate(Engine engine) {
     boolean done = false;
-    while (!done && hasTime() && leash.stopped().isEmpty()) {
-      done = leash.run(engine);
+    while (!done && hasTime() && guard.stopped().isEmpty()) {
+      done = guard.run(engine);
     }
-    berth.weigh();
+    context.weigh();
     if (!done) {
-      berth.wake();
+      context.wake();
       return Optional.empty();
     }
-    leash.rest();
+    guard.rest();
     long position = requireNonNull(underWay).position();
     undefined.add(position, engine.undefinedResults() - undefinedBefore);
     undefinedBefore = engine.undefinedResults();
@@ -178,16 +178,16 @@ final class StatelessPart {
   }
 
   private void collect(int send, Tuple tuple) {
-    if (repeats.isNews(requireNonNull(underWay), tuple, berth.since())) {
+    if (repeats.isNews(requireNonNull(underWay), tuple, context.since())) {
       collector.accept(send, tuple);
     }
   }
 
   private boolean hasTime() {
-    if (turn != berth.turn()) {
-      turn = berth.turn();
-      workBeforeTurn = leash.work();
+    if (turn != context.turn()) {
+      turn = context.turn();
+      workBeforeTurn = guard.work();
     }
-    return leash.work() - workBeforeTurn < WORK_A_TURN;
+    return guard.work() - workBeforeTurn < WORK_A_TURN;
   }
 }

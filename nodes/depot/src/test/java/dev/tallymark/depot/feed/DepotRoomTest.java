@@ -13,7 +13,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -42,15 +42,15 @@ class DepotRoomTest {
   @Test
   void soDoesTheStateThatItSleepsWithAfterARestart() {
     add(HEAD + LAST + ".");
-    Kennel before = kennel();
+    MemoryPool before = pool();
     Parts parts = run(before, 2_000);
-    long taken = kennel().freeBytes() - before.freeBytes();
+    long taken = pool().freeBytes() - before.freeBytes();
     assertThat(taken).isGreaterThan(50 << 10);
     parts.stop();
 
-    Kennel after = kennel();
+    MemoryPool after = pool();
     run(after, 0);
-    assertThat(kennel().freeBytes() - after.freeBytes()).isGreaterThan(taken / 2);
+    assertThat(pool().freeBytes() - after.freeBytes()).isGreaterThan(taken / 2);
   }
 
   @Test
@@ -61,7 +61,7 @@ class DepotRoomTest {
       add(HEAD + listed + repeated(200, i -> "o(t) :- s(_, t, n), w(n), t != " + (from + i) + "."));
     }
 
-    assertThat(run(kennel(), 0).suspended()).hasSizeBetween(1, 7);
+    assertThat(run(pool(), 0).suspended()).hasSizeBetween(1, 7);
   }
 
   @Test
@@ -69,7 +69,7 @@ class DepotRoomTest {
     String tests = repeated(200, i -> ", n != " + -i);
     IntStream.range(0, 200).forEach(i -> add(HEAD + LAST + tests + ", t != " + i + "."));
 
-    assertThat(run(kennel(), 2).suspended()).hasSizeBetween(1, 190);
+    assertThat(run(pool(), 2).suspended()).hasSizeBetween(1, 190);
   }
 
   /** The thread of a higher lane may stop it, and must touch nothing of this lane's. */
@@ -78,13 +78,13 @@ class DepotRoomTest {
     add(HEAD + LAST + ".");
     var turnsAskedFor = new int[1];
     Works works = Works.of(host, GENESIS, "d000", Lane.NORMAL, new OneEntry(2), () -> 1);
-    var parts = new Parts(works, kennel(), () -> turnsAskedFor[0]++, _ -> {});
+    var parts = new Parts(works, pool(), () -> turnsAskedFor[0]++, _ -> {});
     parts.follow(fleet);
     parts.work();
     world.run(100);
     turnsAskedFor[0] = 0;
 
-    requireNonNull(parts.running(fleet.version())).leash().stop("another lane needs its room");
+    requireNonNull(parts.running(fleet.version())).guard().stop("another lane needs its room");
     assertThat(turnsAskedFor[0]).isZero();
     world.run(1);
     assertThat(turnsAskedFor[0]).isOne();
@@ -97,7 +97,7 @@ class DepotRoomTest {
   void aStoppedProgramLosesItsLoneEngineBeforeAnotherIsMade() {
     add(HEAD + "o(t) :- s(_, t, n), n != -1.");
     add(HEAD + "o(t) :- s(_, t, n), n != -2.");
-    Parts parts = run(kennel(), 2);
+    Parts parts = run(pool(), 2);
     Program stopped = requireNonNull(parts.running(fleet.version() - 1));
     Program other = requireNonNull(parts.running(fleet.version()));
     StatelessPart part = stopped.alone(stopped.reads().getFirst());
@@ -105,14 +105,14 @@ class DepotRoomTest {
     var _ = part.at(0, entry, parts.fuel(1));
     assertThat(part.bytes()).isPositive();
 
-    stopped.leash().stop("another needs its room");
+    stopped.guard().stop("another needs its room");
     var _ = other.alone(other.reads().getFirst());
 
     assertThat(part.bytes()).isZero();
   }
 
-  private static Kennel kennel() {
-    return new Kennel(GENESIS.quotas(), 10 << 20);
+  private static MemoryPool pool() {
+    return new MemoryPool(GENESIS.quotas(), 10 << 20);
   }
 
   private void add(String source) {
@@ -121,9 +121,9 @@ class DepotRoomTest {
   }
 
   /** For long enough that all state is saved. */
-  private Parts run(Kennel kennel, int facts) {
+  private Parts run(MemoryPool pool, int facts) {
     Works works = Works.of(host, GENESIS, "d000", Lane.NORMAL, new OneEntry(facts), () -> 1);
-    var parts = new Parts(works, kennel, () -> {}, _ -> {});
+    var parts = new Parts(works, pool, () -> {}, _ -> {});
     parts.follow(fleet);
     for (int turn = 0; turn < 1_000; turn++) {
       parts.work();

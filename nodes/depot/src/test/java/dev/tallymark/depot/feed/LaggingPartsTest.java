@@ -12,7 +12,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -39,7 +39,7 @@ class LaggingPartsTest {
   private final Parts parts =
       new Parts(
           Works.of(host, GENESIS, "d000", Lane.NORMAL, log, () -> 1),
-          new Kennel(GENESIS.quotas()),
+          new MemoryPool(GENESIS.quotas()),
           () -> {},
           _ -> {});
   private Fleet fleet = GENESIS.fleet();

@@ -12,7 +12,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -239,7 +239,7 @@ class LogReaderTest {
     var parts =
         new Parts(
             Works.of(host, GENESIS, "d000", Lane.NORMAL, new Ticking(), () -> 1),
-            new Kennel(GENESIS.quotas()),
+            new MemoryPool(GENESIS.quotas()),
             () -> {},
             _ -> {});
     parts.follow(fleet(SEEN, SEEN));

@@ -56,7 +56,7 @@ final class RocksStore implements Store {
   private final MappedFiles files;
   private final PurgeSchedule purges;
   private final Pace pace = new Pace();
-  private final Litter litter = new Litter();
+  private final DeletedRanges deletedRanges = new DeletedRanges();
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
   private List<DamagedDirectory> damaged = List.of();
@@ -268,7 +268,7 @@ final class RocksStore implements Store {
       for (Batch.Edit edit : batch.edits()) {
         if (edit instanceof Batch.DeleteRange(var from, var to)
             && Arrays.compareUnsigned(from, to) < 0) {
-          litter.add(from, to);
+          deletedRanges.add(from, to);
         }
       }
     } catch (RocksDBException e) {
@@ -395,7 +395,7 @@ final class RocksStore implements Store {
     writtenWhenTidied = written.get();
 
     try {
-      litter.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
+      deletedRanges.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
       if (purges.isDue()) {
         purge();
       }

@@ -72,7 +72,7 @@ public final class Supervisor<R> {
   private final WorkerPools workerPools = new WorkerPools();
 
   /** Touched on the disk's thread only. */
-  private final Condemnation condemnation;
+  private final StoreFailureCheck failureCheck;
 
   private volatile @Nullable Running<R> running;
   private volatile @Nullable Mailbox mailbox;
@@ -118,7 +118,7 @@ public final class Supervisor<R> {
     this.loop = loop;
     this.sender = sender;
     this.place = place;
-    condemnation = new Condemnation(place, () -> System.nanoTime() / 1_000_000);
+    failureCheck = new StoreFailureCheck(place, () -> System.nanoTime() / 1_000_000);
     this.make = make;
     this.halt = halt;
     catalog = new CatalogWatch(name, loop);
@@ -137,7 +137,7 @@ public final class Supervisor<R> {
    * this holds, a store that is only unreadable is kept. It is asked on the disk's thread.
    */
   public void keepUnreadableStoreWhile(BooleanSupplier otherCopiesFail) {
-    condemnation.waitWhile(otherCopiesFail);
+    failureCheck.waitWhile(otherCopiesFail);
   }
 
   public void start() {
@@ -210,7 +210,7 @@ public final class Supervisor<R> {
     diskThread.execute(
         () -> {
           try {
-            if (suspicion.filter(condemnation::isDeserved).isPresent()) {
+            if (suspicion.filter(failureCheck::isDeserved).isPresent()) {
               place.setAside();
             }
             Store store = place.open();

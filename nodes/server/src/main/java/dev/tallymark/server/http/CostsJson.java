@@ -2,7 +2,7 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.QuestionName;
@@ -25,7 +25,7 @@ final class CostsJson {
 
   /** Of the programs that are {@code withheld}, it shows only the name and the author. */
   static ObjectNode of(View view, Quotas quotas, long now, Set<String> withheld) {
-    Map<Long, Leash.Bill> bills = bills(view);
+    Map<Long, RunawayGuard.Bill> bills = bills(view);
     ObjectNode json = Json.object().put("now", now);
     ArrayNode list = json.putArray("programs");
     for (Deployment program : view.fleet().programs().values()) {
@@ -51,7 +51,7 @@ final class CostsJson {
           GroupsJson.json(view.fleet().revisions().restrictions().readersOf(program.name())));
       one.put("first_start", StartJson.orNull(program.requestedStart().start()));
       output.suspended().ifPresent(reason -> one.put("suspended", reason));
-      if (bills.get(program.id()) instanceof Leash.Bill bill) {
+      if (bills.get(program.id()) instanceof RunawayGuard.Bill bill) {
         one.putObject("cost")
             .put("work", bill.work())
             .put("state_bytes", bill.stateBytes())
@@ -73,10 +73,10 @@ final class CostsJson {
   }
 
   /** Twins repeat each other's work, and shards divide it. */
-  private static Map<Long, Leash.Bill> bills(View view) {
-    var all = new HashMap<Long, Leash.Bill>();
+  private static Map<Long, RunawayGuard.Bill> bills(View view) {
+    var all = new HashMap<Long, RunawayGuard.Bill>();
     for (Map<String, TwinView> twins : view.shards()) {
-      var shard = new HashMap<Long, Leash.Bill>();
+      var shard = new HashMap<Long, RunawayGuard.Bill>();
       twins.values().stream()
           .flatMap(twin -> twin.costs().stream())
           .forEach(
@@ -87,8 +87,9 @@ final class CostsJson {
   }
 
   // A quota holds at each twin by itself, so the largest debt counts.
-  private static Leash.Bill join(Leash.Bill a, Leash.Bill b, LongBinaryOperator total) {
-    return new Leash.Bill(
+  private static RunawayGuard.Bill join(
+      RunawayGuard.Bill a, RunawayGuard.Bill b, LongBinaryOperator total) {
+    return new RunawayGuard.Bill(
         total.applyAsLong(a.work(), b.work()),
         total.applyAsLong(a.stateBytes(), b.stateBytes()),
         Math.max(a.workOwed(), b.workOwed()),

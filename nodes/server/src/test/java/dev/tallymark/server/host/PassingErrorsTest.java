@@ -44,13 +44,13 @@ class PassingErrorsTest {
       store.write(new Batch().put(new byte[1], new byte[1]));
       store.sync();
     }
-    var condemnation = new Condemnation(place, now::get);
+    var failureCheck = new StoreFailureCheck(place, now::get);
     for (int time = 0; time < 5; time++) {
-      assertThat(condemnation.isDeserved(DEVICE)).isFalse();
+      assertThat(failureCheck.isDeserved(DEVICE)).isFalse();
     }
-    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
+    assertThat(failureCheck.isDeserved(CHECKSUM)).isFalse();
     Files.delete(data.resolve("store/CURRENT"));
-    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+    assertThat(failureCheck.isDeserved(DEVICE)).isTrue();
   }
 
   /** A link that leads nowhere fails the same call as a right that is withdrawn, even for root. */
@@ -78,39 +78,39 @@ class PassingErrorsTest {
   @Test
   void damageThatPassesEveryChecksumCondemnsByComingBack() {
     condition = Store.Condition.SOUND;
-    Condemnation condemnation = scripted();
-    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
-    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
-    assertThat(condemnation.isDeserved(CHECKSUM)).isTrue();
+    StoreFailureCheck failureCheck = scripted();
+    assertThat(failureCheck.isDeserved(CHECKSUM)).isFalse();
+    assertThat(failureCheck.isDeserved(CHECKSUM)).isFalse();
+    assertThat(failureCheck.isDeserved(CHECKSUM)).isTrue();
   }
 
   @Test
   void aReadMustFailForLongAndWithoutABreak() {
-    Condemnation condemnation = scripted();
-    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
-    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+    StoreFailureCheck failureCheck = scripted();
+    assertThatThrownBy(() -> failureCheck.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(StoreFailureCheck.UNREADABLE_MILLIS);
     condition = Store.Condition.SOUND;
-    assertThat(condemnation.isDeserved(DEVICE)).isFalse();
+    assertThat(failureCheck.isDeserved(DEVICE)).isFalse();
     condition = Store.Condition.UNREADABLE;
-    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
-    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
-    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+    assertThatThrownBy(() -> failureCheck.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(StoreFailureCheck.UNREADABLE_MILLIS);
+    assertThat(failureCheck.isDeserved(DEVICE)).isTrue();
   }
 
   @Test
   void anUnreadableStoreIsKeptWhileOtherNodesHaveSuchErrorsAndForAWhileAfter() {
-    Condemnation condemnation = scripted();
+    StoreFailureCheck failureCheck = scripted();
     var othersFail = new AtomicBoolean(true);
-    condemnation.waitWhile(othersFail::get);
+    failureCheck.waitWhile(othersFail::get);
     for (int time = 0; time < 5; time++) {
-      now.addAndGet(Condemnation.UNREADABLE_MILLIS);
-      assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+      now.addAndGet(StoreFailureCheck.UNREADABLE_MILLIS);
+      assertThatThrownBy(() -> failureCheck.isDeserved(DEVICE)).isInstanceOf(Failure.class);
     }
 
     othersFail.set(false);
-    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
-    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
-    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+    assertThatThrownBy(() -> failureCheck.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(StoreFailureCheck.UNREADABLE_MILLIS);
+    assertThat(failureCheck.isDeserved(DEVICE)).isTrue();
   }
 
   @Test
@@ -126,10 +126,10 @@ class PassingErrorsTest {
         makeUnreadable(store.resolve(name));
       }
     }
-    var condemnation = new Condemnation(place, now::get);
+    var failureCheck = new StoreFailureCheck(place, now::get);
     for (int time = 0; time < 3; time++) {
-      assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
-      now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+      assertThatThrownBy(() -> failureCheck.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+      now.addAndGet(StoreFailureCheck.UNREADABLE_MILLIS);
     }
   }
 
@@ -139,8 +139,8 @@ class PassingErrorsTest {
     Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
   }
 
-  private Condemnation scripted() {
-    return new Condemnation(
+  private StoreFailureCheck scripted() {
+    return new StoreFailureCheck(
         new Store.Place() {
           @Override
           public Store open() {

@@ -6,7 +6,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Health;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Quotas;
@@ -112,7 +112,7 @@ class FleetJsonTest {
         current,
         0,
         depots,
-        List.of(new TwinView.Cost(1, new Leash.Bill(work, work / 10, owed, 0))));
+        List.of(new TwinView.Cost(1, new RunawayGuard.Bill(work, work / 10, owed, 0))));
   }
 
   /** Its other numbers follow from how far it has closed. */

@@ -75,7 +75,7 @@ public final class AnswerLane {
   private final byte[] placesKey;
   private final Inbox inbox;
   private final EvidenceStore evidence;
-  private final Clerk clerk;
+  private final AnswerWriter writer;
   private final DiskGuard diskGuard;
   private final AnswerLoan loan;
   private final WriteOffMerge merge;
@@ -117,7 +117,7 @@ public final class AnswerLane {
       Lane lane,
       Fleet fleet,
       EvidenceStore evidence,
-      Clerk clerk,
+      AnswerWriter writer,
       DiskGuard diskGuard,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended) {
@@ -126,7 +126,7 @@ public final class AnswerLane {
     this.lane = lane;
     this.fleet = fleet;
     this.evidence = evidence;
-    this.clerk = clerk;
+    this.writer = writer;
     this.diskGuard = diskGuard;
     this.whenSuspended = whenSuspended;
     placesKey = Space.ANSWERS.key(lane).octet(0).toBytes();
@@ -148,7 +148,7 @@ public final class AnswerLane {
   }
 
   public void receive(int shard, String from, Forward message) {
-    clerk.deliveries.receive(lane, new Arrival(shard, from, message));
+    writer.deliveries.receive(lane, new Arrival(shard, from, message));
   }
 
   public List<Tally.Stop> stops(long program) {
@@ -216,7 +216,7 @@ public final class AnswerLane {
   /** Why each suspended program is, by its origin. */
   public SortedMap<Long, String> suspended() {
     var reasons = new TreeMap<Long, String>();
-    if (clerk.suspended.isEmpty()) {
+    if (writer.suspended.isEmpty()) {
       return reasons;
     }
     for (ProgramRun run : runs.values()) {
@@ -316,7 +316,7 @@ public final class AnswerLane {
   private void followFences(Set<Long> revised) {
     Map<Long, Long> before = fenced;
     var limits = new HashMap<Long, Long>();
-    for (AnswerFence fence : clerk.fences()) {
+    for (AnswerFence fence : writer.fences()) {
       fence.origins().forEach(origin -> limits.put(origin, fence.limit()));
     }
     fenced = limits;
@@ -543,7 +543,7 @@ public final class AnswerLane {
               diskGuard.took(run.program(), () -> bytesOf(ofProgram));
             }
           });
-      clerk.keepUp();
+      writer.keepUp();
       return true;
     }
 

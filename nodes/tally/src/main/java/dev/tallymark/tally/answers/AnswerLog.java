@@ -80,7 +80,7 @@ final class AnswerLog {
   private final Tail tail;
   private final EarlyAnswers early;
 
-  private final Clerk clerk;
+  private final AnswerWriter writer;
 
   /** The subscribers that have read it all, and those whose turn has not come yet. */
   private final Set<DeliveryQueue.Task> sleepers = new LinkedHashSet<>();
@@ -106,13 +106,13 @@ final class AnswerLog {
   private Optional<String> suspended = Optional.empty();
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
-  AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, long name) {
-    this.clerk = clerk;
-    disk = clerk.disk;
+  AnswerLog(AnswerWriter writer, long origin, Supplier<Planned> plan, long name) {
+    this.writer = writer;
+    disk = writer.disk;
     this.origin = origin;
     this.plan = plan;
     this.name = name;
-    tail = new Tail(clerk, this::keyOf, name);
+    tail = new Tail(writer, this::keyOf, name);
     early = new EarlyAnswers(disk, keyOf(EARLY).toBytes());
 
     expiredThrough =
@@ -120,7 +120,7 @@ final class AnswerLog {
             ? new In(time).signed()
             : Time.NEVER;
     if (!isIndexed()) {
-      clerk.indexUpgrade.add(this);
+      writer.indexUpgrade.add(this);
     }
   }
 
@@ -238,7 +238,7 @@ final class AnswerLog {
 
   /** The most that {@link #highWater} can have been, with no fact or close after a time. */
   long highWaterFrom(long newest) {
-    return Math.max(newest, starts.heldThroughBy(Math.max(newest, clerk.latestPresentTime())));
+    return Math.max(newest, starts.heldThroughBy(Math.max(newest, writer.latestPresentTime())));
   }
 
   /** Gives the answers from tables alone whose versions have begun meanwhile. */
@@ -271,7 +271,7 @@ final class AnswerLog {
   /** Behind a fence, the time of day begins no version. */
   private boolean hasBegun(int ofVersion, long through) {
     return starts.hasBegun(ofVersion, through)
-        || (!clerk.isFenced(origin) && starts.hasBegun(ofVersion, clerk.presentTime()));
+        || (!writer.isFenced(origin) && starts.hasBegun(ofVersion, writer.presentTime()));
   }
 
   /** Whether the twins of that run may have had different facts of a lost site by this time. */
@@ -461,7 +461,7 @@ final class AnswerLog {
     }
     long savedLength = length();
     long savedProgress = progress();
-    clerk.whenDurable(
+    writer.whenDurable(
         tail,
         () -> {
           durableLength = Math.max(durableLength, savedLength);
@@ -485,17 +485,17 @@ final class AnswerLog {
   void setSuspended(Optional<String> reason) {
     suspended = reason;
     if (reason.isPresent()) {
-      clerk.suspended.add(origin);
+      writer.suspended.add(origin);
       save();
     } else {
-      clerk.suspended.remove(origin);
+      writer.suspended.remove(origin);
     }
     wake();
   }
 
   void remove() {
     removed = true;
-    clerk.suspended.remove(origin);
+    writer.suspended.remove(origin);
     tail.discard();
     wake();
   }
@@ -575,7 +575,7 @@ final class AnswerLog {
 
   /** Runs the task when its lane's turn comes. */
   void wake(DeliveryQueue.Task subscriber) {
-    clerk.deliveries.wake(lane, subscriber);
+    writer.deliveries.wake(lane, subscriber);
   }
 
   /** The same, each time that there is something new, until it is forgotten. */

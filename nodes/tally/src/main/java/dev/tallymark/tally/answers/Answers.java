@@ -51,7 +51,7 @@ public final class Answers {
   private final long fleetIdentity;
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
-  private final Clerk clerk;
+  private final AnswerWriter writer;
   private final DiskGuard diskGuard;
   private final Map<Lane, AnswerLane> lanes = new EnumMap<>(Lane.class);
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
@@ -81,7 +81,7 @@ public final class Answers {
     this.plans = plans;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
-    clerk = new Clerk(host, sitesTime);
+    writer = new AnswerWriter(host, sitesTime);
     disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
     diskGuard =
         new DiskGuard(
@@ -90,7 +90,7 @@ public final class Answers {
     for (Lane lane : Lane.BY_PRIORITY) {
       lanes.put(
           lane,
-          new AnswerLane(host, lane, fleet, evidence, clerk, diskGuard, plans, whenSuspended));
+          new AnswerLane(host, lane, fleet, evidence, writer, diskGuard, plans, whenSuspended));
     }
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
@@ -103,8 +103,8 @@ public final class Answers {
     List<Deployment> gone = fleet.programsNotIn(newer);
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
-    clerk.follow(fleet, genesis);
-    disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), disclosureLimits.isSure());
+    writer.follow(fleet, genesis);
+    disclosureLimits = new DisclosureLimits(fleet, writer.fences(), disclosureLimits.isSure());
     var ended = new TreeSet<>(early);
     gone.forEach(program -> ended.add(program.origin()));
     gone.forEach(program -> moving.remove(program.origin()));
@@ -129,7 +129,7 @@ public final class Answers {
 
   /** The fence with this token holds nothing back any more, though it may stay in the catalog. */
   public void abandonFence(long token) {
-    if (clerk.abandon(token)) {
+    if (writer.abandon(token)) {
       follow(fleet);
     }
   }
@@ -140,13 +140,13 @@ public final class Answers {
   }
 
   public boolean isAbandoned(long token) {
-    return clerk.isAbandoned(token);
+    return writer.isAbandoned(token);
   }
 
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
-    clerk.listen();
-    disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), true);
+    writer.listen();
+    disclosureLimits = new DisclosureLimits(fleet, writer.fences(), true);
     lanes.values().forEach(AnswerLane::listen);
   }
 
@@ -187,22 +187,22 @@ public final class Answers {
 
   /** Until then this node knows the time of day only from its own clock, which may be wrong. */
   public boolean hasHeardTimeOfSites() {
-    return clerk.hasHeardTimeOfSites();
+    return writer.hasHeardTimeOfSites();
   }
 
   /** The later of this node's time of day and that of the sites. */
   public long latestTimeOfDay() {
-    return clerk.latestTimeOfDay();
+    return writer.latestTimeOfDay();
   }
 
   /** What "now" is for a start or a table, even if this node's clock is fast. */
   public long timeOfDay() {
-    return clerk.timeOfDay();
+    return writer.timeOfDay();
   }
 
   /** Whether this node may have answers or progress of a program that its log has yet to get. */
   public boolean holdsBack(Deployment program) {
-    return clerk.isFenced(program.origin())
+    return writer.isFenced(program.origin())
         || program.versionRuns().stream().anyMatch(run -> in(run.priority()).holdsBack(run.id()));
   }
 
@@ -226,7 +226,7 @@ public final class Answers {
   private boolean hasHeardOldLane(Deployment program) {
     Deployment old = program.previousRun().orElseThrow();
     AnswerLane lane = in(old.priority());
-    return !clerk.isFenced(program.origin())
+    return !writer.isFenced(program.origin())
         && !lane.holdsBack(old.id())
         && lane.hasProgressOfEveryShard(program.id());
   }
@@ -278,7 +278,7 @@ public final class Answers {
   }
 
   public Set<Long> suspendedIds() {
-    return clerk.suspended.stream()
+    return writer.suspended.stream()
         .flatMap(fleet::withOrigin)
         .map(Deployment::id)
         .collect(Collectors.toSet());
@@ -298,7 +298,7 @@ public final class Answers {
     long time =
         Math.min(
             progress,
-            RetentionTime.ofAnswers(fleet, clerk.isOnWallClock(), clerk.latestTimeOfDay()));
+            RetentionTime.ofAnswers(fleet, writer.isOnWallClock(), writer.latestTimeOfDay()));
     return kept.isEmpty() || time <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
         ? here
         : Math.max(here, time - kept.getAsLong());
@@ -306,7 +306,7 @@ public final class Answers {
 
   /** No answer ages beyond this time, whatever its program's progress. */
   long retentionTime() {
-    return RetentionTime.ofAnswers(fleet, clerk.isOnWallClock(), clerk.earliestTimeOfDay());
+    return RetentionTime.ofAnswers(fleet, writer.isOnWallClock(), writer.earliestTimeOfDay());
   }
 
   public long count(Deployment program) {
@@ -401,7 +401,7 @@ public final class Answers {
     if (saves.isEmpty()) {
       saveLater();
     } else {
-      clerk.whenWritten(() -> save(saves));
+      writer.whenWritten(() -> save(saves));
     }
   }
 
@@ -431,6 +431,6 @@ public final class Answers {
 
   private AnswerLog open(Deployment program) {
     return new AnswerLog(
-        clerk, program.origin(), () -> plans.apply(program), host.random().nextLong());
+        writer, program.origin(), () -> plans.apply(program), host.random().nextLong());
   }
 }

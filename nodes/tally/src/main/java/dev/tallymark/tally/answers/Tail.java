@@ -32,7 +32,7 @@ final class Tail {
 
   private record Unwritten(byte[] identity, Entry entry) {}
 
-  private final Clerk clerk;
+  private final AnswerWriter writer;
   private final IntFunction<Out> keyOf;
   private final Sightings sightings;
   private final List<Milestone> milestones = new ArrayList<>();
@@ -70,11 +70,11 @@ final class Tail {
    * @param keyOf starts the log's keys of one kind
    * @param unknownSum a random number, to stand for the rows that an earlier build did not add up
    */
-  Tail(Clerk clerk, IntFunction<Out> keyOf, long unknownSum) {
-    this.clerk = clerk;
+  Tail(AnswerWriter writer, IntFunction<Out> keyOf, long unknownSum) {
+    this.writer = writer;
     this.keyOf = keyOf;
     long latest = Time.NEVER;
-    if (clerk.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] stored) {
+    if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] stored) {
       var in = new In(stored);
       length = in.natural();
       latest = in.signed();
@@ -85,7 +85,7 @@ final class Tail {
       unindexedTo = in.hasMore() ? in.natural() : length;
     }
     lastMilestone = length;
-    sightings = new Sightings(clerk.allowance, latest);
+    sightings = new Sightings(writer.allowance, latest);
   }
 
   long length() {
@@ -100,19 +100,19 @@ final class Tail {
   boolean offer(
       byte[] identity, int output, Relation relation, Tuple tuple, int version, long time) {
     long hash = Sightings.hash(identity);
-    if (clerk.recent.find(identity, hash) instanceof Recent.Arrival first) {
+    if (writer.recent.find(identity, hash) instanceof Recent.Arrival first) {
       if (tuple.stamp() != Time.NEVER && tuple.stamp() < first.stamp()) {
         preferEarlierStamp(first.position(), output, tuple, version);
       }
       return false;
     }
     long date = Sightings.dateOf(relation, tuple.values());
-    clerk.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
+    writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
       return false;
     }
     sightings.add(hash, date);
-    generation = unwritten.isEmpty() ? clerk.recent.generation() : generation;
+    generation = unwritten.isEmpty() ? writer.recent.generation() : generation;
     sum += hash;
     unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple, version, sum)));
     newestUnwritten = Math.max(newestUnwritten, version);
@@ -120,7 +120,7 @@ final class Tail {
     coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
     int weight = 1 + (identity.length + (int) tuple.need().nameBytes()) / BYTES_AN_ANSWER;
     unwrittenWeight += weight;
-    clerk.note(this, weight);
+    writer.note(this, weight);
     return true;
   }
 
@@ -148,7 +148,7 @@ final class Tail {
       milestones.add(new Milestone(length, through, lastMilestone, coveredAt));
       lastMilestone = length;
       coveredAt = Time.NEVER;
-      clerk.note(this, 0);
+      writer.note(this, 0);
     }
   }
 
@@ -158,7 +158,7 @@ final class Tail {
       return Optional.empty();
     }
     byte[] end = Space.after(keyOf.apply(AnswerLog.MILESTONES).toBytes());
-    return clerk.disk.scan(milestoneKey(position + 1), end, 1, 1).stream()
+    return writer.disk.scan(milestoneKey(position + 1), end, 1, 1).stream()
         .findFirst()
         .map(item -> new In(item.value()))
         .map(
@@ -189,7 +189,7 @@ final class Tail {
   void write() {
     var batch = new Batch();
     writeTo(batch);
-    clerk.disk.write(batch);
+    writer.disk.write(batch);
   }
 
   void writeIfChanged(Batch batch) {
@@ -253,7 +253,7 @@ final class Tail {
     first.forEach(entry -> putIdentity(identityOf.apply(entry), entry, batch));
     unindexedFrom = first.isEmpty() ? unindexedTo : first.getLast().position() + 1;
     writeTo(batch);
-    clerk.disk.write(batch);
+    writer.disk.write(batch);
   }
 
   private byte[] positionKey(long position) {
@@ -265,14 +265,14 @@ final class Tail {
     if (newestUnwritten > version) {
       write();
     }
-    if (clerk.disk.get(identity) instanceof byte[] place && place.length > 0) {
+    if (writer.disk.get(identity) instanceof byte[] place && place.length > 0) {
       long position = new In(place).natural();
-      if (clerk.disk.get(positionKey(position)) instanceof byte[] stored
+      if (writer.disk.get(positionKey(position)) instanceof byte[] stored
           && Entry.read(position, stored) instanceof Entry later
           && later.version() > version) {
         var batch = new Batch();
         put(new Entry(position, output, tuple, version, later.sum()), batch);
-        clerk.disk.write(batch);
+        writer.disk.write(batch);
       }
     }
   }
@@ -285,7 +285,7 @@ final class Tail {
     if (position >= written()) {
       write();
     }
-    if (clerk.disk.get(positionKey(position)) instanceof byte[] stored
+    if (writer.disk.get(positionKey(position)) instanceof byte[] stored
         && Entry.read(position, stored) instanceof Entry later
         && later.output() == output
         && later.version() == version
@@ -294,7 +294,7 @@ final class Tail {
         && later.tuple().need().equals(tuple.need())) {
       var batch = new Batch();
       put(new Entry(position, output, tuple, version, later.sum()), batch);
-      clerk.disk.write(batch);
+      writer.disk.write(batch);
     }
   }
 
@@ -306,7 +306,7 @@ final class Tail {
 
   private void empty() {
     writtenProgress = progress;
-    clerk.clear(this, unwrittenWeight);
+    writer.clear(this, unwrittenWeight);
     unwrittenWeight = 0;
     newestUnwritten = 0;
     unwritten = new ArrayList<>();
@@ -314,10 +314,10 @@ final class Tail {
   }
 
   private boolean isOnDisk(byte[] identity) {
-    if (!unwritten.isEmpty() && !clerk.recent.remembers(generation)) {
+    if (!unwritten.isEmpty() && !writer.recent.remembers(generation)) {
       write();
     }
-    return clerk.disk.get(identity) != null;
+    return writer.disk.get(identity) != null;
   }
 
   private byte[] milestoneKey(long position) {

@@ -14,7 +14,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -267,7 +267,7 @@ public final class RowIntake {
    *
    * @param arrangements the cuts of the arrangements, by id
    */
-  public Mostly<Cut> restrict(Mostly<Cut> programs, Mostly<Cut> arrangements) {
+  public PerProgram<Cut> restrict(PerProgram<Cut> programs, PerProgram<Cut> arrangements) {
     var lowered = new HashMap<Long, Cut>();
     Map<Cut, Map<Cut, Cut>> meets = new IdentityHashMap<>();
     Map<Cut, Boolean> holdsBack = new IdentityHashMap<>();

@@ -15,9 +15,9 @@ import java.util.function.ToLongFunction;
  * What a twin states to other shards: for these programs and no others (I3), it has sent all that
  * each stage derives under that stage's cut.
  */
-public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
+public record Finished(ProgramSet programs, PerProgram<StageCuts> cuts) {
   public static final Finished NOTHING =
-      new Finished(ProgramSet.NONE, new Mostly<>(StageCuts.NONE));
+      new Finished(ProgramSet.NONE, new PerProgram<>(StageCuts.NONE));
 
   /**
    * Of the stages through {@code last}. Each cut is written once, and of its roster only the depots
@@ -35,7 +35,7 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
           }
           return rows.computeIfAbsent(row, _ -> rows.size());
         };
-    Mostly<Long> numbered = cuts.map(rowOf::applyAsLong);
+    PerProgram<Long> numbered = cuts.map(rowOf::applyAsLong);
     Out tail = programs.write(new Out()).natural(numbered.usual());
     tail.natural(cuts.listed().size());
     numbered.forEachListed((program, row) -> tail.natural(program).natural(row));
@@ -59,7 +59,7 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
                       row.get(stage - 1) == 0 ? null : In.among(distinct, row.get(stage - 1) - 1));
             });
     ProgramSet programs = ProgramSet.read(in, before.programs);
-    var cuts = new Mostly<>(In.among(rows, in.index()));
+    var cuts = new PerProgram<>(In.among(rows, in.index()));
     var exceptions = new HashMap<Long, StageCuts>();
     for (int left = in.index(); left > 0; left--) {
       exceptions.put(in.natural(), In.among(rows, in.index()));

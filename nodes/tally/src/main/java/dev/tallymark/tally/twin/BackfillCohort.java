@@ -112,7 +112,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
           .get(program)
           .ifPresent(
               one ->
-                  members.put(program, new Member(one, one.leash().work(), one.tuplesReceived())));
+                  members.put(program, new Member(one, one.guard().work(), one.tuplesReceived())));
     }
     ids = ProgramSet.of(members.keySet());
   }
@@ -363,9 +363,9 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private boolean isHeavy(long program) {
     Member member = requireNonNull(members.get(program));
     Evaluation evaluation = member.evaluation;
-    return evaluation.leash().strains()
+    return evaluation.guard().strains()
         || context.budgets.waitsForMemory(program)
-        || evaluation.leash().work() - member.work
+        || evaluation.guard().work() - member.work
             > SPARE_WORK + WORK_A_TUPLE * (evaluation.tuplesReceived() - member.tuples);
   }
 

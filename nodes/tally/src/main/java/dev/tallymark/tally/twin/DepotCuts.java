@@ -5,7 +5,7 @@ import dev.tallymark.node.link.Grouping;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +52,7 @@ final class DepotCuts {
   }
 
   /** The coverages are in the order of the roster, and {@code writtenOff} has positions in it. */
-  Mostly<Cut> of(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
+  PerProgram<Cut> of(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
     regroup(coverages);
     closes.update(coverages, writtenOff, knownStreams.getAsInt());
     Cut usual = closes.cutOf(roster, new int[coverages.size()]);
@@ -62,7 +62,8 @@ final class DepotCuts {
       some.cut = equal.computeIfAbsent(closes.cutOf(roster, some.groups), made -> made);
     }
     ProgramSet.Cursor cursor = programs.cursor();
-    return Mostly.listing(usual, programs, id -> cursor.has(id) ? peers[cursor.index()].cut : null);
+    return PerProgram.listing(
+        usual, programs, id -> cursor.has(id) ? peers[cursor.index()].cut : null);
   }
 
   private void regroup(List<Coverage> coverages) {

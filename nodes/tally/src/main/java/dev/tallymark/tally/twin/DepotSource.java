@@ -140,7 +140,7 @@ final class DepotSource implements Inlink.Receiver {
 
   private final Context context;
   private final String depot;
-  private final Stillness stillness;
+  private final CloseAges closeAges;
   private final DepotProgress progress = new DepotProgress();
   private boolean fenced;
   private ClaimCodec codec = new ClaimCodec();
@@ -169,7 +169,7 @@ final class DepotSource implements Inlink.Receiver {
   DepotSource(Context context, String depot) {
     this.context = context;
     this.depot = depot;
-    stillness = new Stillness(context::streams, now());
+    closeAges = new CloseAges(context::streams, now());
   }
 
   String depot() {
@@ -252,7 +252,7 @@ final class DepotSource implements Inlink.Receiver {
 
   TwinView.Depot view() {
     int programs = context.owner.ordered().size();
-    return stillness.describe(
+    return closeAges.describe(
         depot, coverage(), programs, progress.countBehind(programs), link().silentMillis(), now());
   }
 
@@ -491,7 +491,7 @@ final class DepotSource implements Inlink.Receiver {
     context.refusals.forget(depot);
     current |= claim.current();
 
-    stillness.heard(coverage.usual(), now());
+    closeAges.heard(coverage.usual(), now());
     context.remarks.claimed(depot, claim);
     context.rows.sealed(depot, claim, now());
     if (!progress.stranded().isEmpty() || !context.rows.history().stranded(depot).isEmpty()) {

@@ -3,7 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.storage.FileStore;
@@ -47,7 +47,7 @@ public final class DiskRoom {
   private final Clock clock;
   private final Evaluations evaluations;
   private final Lane lane;
-  private final Kennel kennel;
+  private final MemoryPool pool;
 
   /** What the last large checkpoint took for each byte of state. */
   private double savedPerByte = 0.5;
@@ -57,8 +57,8 @@ public final class DiskRoom {
   private long holdsUpSince = Long.MAX_VALUE;
   private long expectedBytes;
 
-  DiskRoom(Host host, Lane lane, Evaluations evaluations, Kennel kennel) {
-    this.kennel = kennel;
+  DiskRoom(Host host, Lane lane, Evaluations evaluations, MemoryPool pool) {
+    this.pool = pool;
     disk = host.disk().scratch();
     files = host.files();
     clock = host.clock();
@@ -187,10 +187,10 @@ public final class DiskRoom {
             rows.census().bytes()
                 + evaluations.all().stream().mapToLong(DiskRoom::ownBytesOf).sum(),
             rows.lack(),
-            lacksRoomSince != Long.MAX_VALUE || kennel.isShortOfDisk(),
+            lacksRoomSince != Long.MAX_VALUE || pool.isShortOfDisk(),
             rows.hasFilledTheDisk(),
             expectedBytes > LEAST_ROOM_BYTES);
-    DiskArbiter.Verdict verdict = kennel.diskArbiter().judge(this, claim);
+    DiskArbiter.Verdict verdict = pool.diskArbiter().judge(this, claim);
     long now = clock.steadyMillis();
     holdsUpSince =
         verdict == DiskArbiter.Verdict.NOBODY ? Long.MAX_VALUE : Math.min(holdsUpSince, now);
@@ -201,7 +201,7 @@ public final class DiskRoom {
   }
 
   void stop() {
-    kennel.diskArbiter().leave(this);
+    pool.diskArbiter().leave(this);
   }
 
   private void suspendHoarders(DiskArbiter.Verdict verdict) {
@@ -225,7 +225,7 @@ public final class DiskRoom {
   }
 
   private static long ownBytesOf(Evaluation one) {
-    return one.savedBytes() + one.leash().diskBytes();
+    return one.savedBytes() + one.guard().diskBytes();
   }
 
   /** The author who has the most loses first, so that many small programs push out no other's. */
@@ -247,7 +247,7 @@ public final class DiskRoom {
       byAuthor.merge(largest.program().author(), -bytes, Long::sum);
       freed += bytes;
       largest
-          .leash()
+          .guard()
           .stop(
               "%s, which has %d MiB free; delete programs, or add room"
                   .formatted(reason, disk.freeDiskBytes() >> 20));

@@ -9,7 +9,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.arrange.ArrangedEngine;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
@@ -61,7 +61,7 @@ final class Evaluation implements InputOwner {
 
   private final Planned planned;
   private final Gauge gauge;
-  private final Leash leash;
+  private final RunawayGuard guard;
   private final Arrangements arrangements;
   private final Keeper keeper;
   private final TickLimit ticks;
@@ -109,7 +109,7 @@ final class Evaluation implements InputOwner {
    */
   Evaluation(
       Planned planned,
-      Leash leash,
+      RunawayGuard guard,
       TickLimit ticks,
       Outlet outlet,
       List<StageLayers.Section> saved,
@@ -121,19 +121,19 @@ final class Evaluation implements InputOwner {
     this.keeper = keeper;
     this.ticks = ticks;
     this.planned = planned;
-    this.leash = leash;
+    this.guard = guard;
     gauge = Gauge.of(planned);
     oldTicks = new TicksFrom1970(planned);
-    packedAnswers = new PackedAnswers(leash.pages());
+    packedAnswers = new PackedAnswers(guard.pages());
     boolean restoring = !saved.isEmpty();
     endSave(saved.stream().map(StageLayers.Section::layers).toList());
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
       Engine.Sink sink =
-          leash.metered(
+          guard.metered(
               (send, tuple) -> {
                 if (oldTicks.forbids(planned.send(stage, send), tuple)) {
-                  leash.stop(TicksFrom1970.REASON);
+                  guard.stop(TicksFrom1970.REASON);
                   throw new Runaway(TicksFrom1970.REASON);
                 }
                 if (!(planned.send(stage, send) instanceof Send.Answer)) {
@@ -148,7 +148,7 @@ final class Evaluation implements InputOwner {
       Consumer<Engine> add =
           inner -> {
             Engine made = socket.connect().apply(inner);
-            leash.keepsRules(restoring ? made.basicCodeBytes() : 0);
+            guard.keepsRules(restoring ? made.basicCodeBytes() : 0);
             stages.put(stage, new TallyStage(made, ticks, stage));
             extracts.add(planned, stage, made, this);
           };
@@ -156,10 +156,10 @@ final class Evaluation implements InputOwner {
         unread.add(
             new SavedStage(
                 Engines.beginRestore(
-                    socket.setup(), sink, leash.pages(), saved.get(stage - 1).contents()),
+                    socket.setup(), sink, guard.pages(), saved.get(stage - 1).contents()),
                 add));
       } else {
-        leash.create(socket.setup(), sink).ifPresent(add);
+        guard.create(socket.setup(), sink).ifPresent(add);
       }
     }
   }
@@ -180,10 +180,10 @@ final class Evaluation implements InputOwner {
   /** Takes what {@link #readSaved} gave. */
   void resume(List<Engine> engines) {
     engines.forEach(engine -> unread.removeFirst().add.accept(engine));
-    leash.restored(ownBytes());
+    guard.restored(ownBytes());
     // It may have been saved beyond its quota, while it waited for a depot.
-    leash.setDelayed(true);
-    leash.waitsWith(pendingCandidates());
+    guard.setDelayed(true);
+    guard.waitsWith(pendingCandidates());
   }
 
   /** Its memory is about to count as free, though a checkpoint or a cohort may still name it. */
@@ -252,24 +252,24 @@ final class Evaluation implements InputOwner {
     }
     ballast += values.length / BYTES_A_TUPLE;
     received++;
-    leash.fed(Leash.inputsIn(values));
+    guard.fed(RunawayGuard.inputsIn(values));
   }
 
   @Override
   public void sifted(int rows) {
     received += rows;
-    leash.earn(rows);
+    guard.earn(rows);
   }
 
   @Override
   public void passed(byte[] row) {
     // A wide row counts as several inputs, and sifting has counted it as one.
-    leash.earn(Leash.inputsIn(row) - 1);
+    guard.earn(RunawayGuard.inputsIn(row) - 1);
   }
 
   @Override
   public void found(long rows, long stored, long dropped) {
-    leash.found(rows, stored, dropped);
+    guard.found(rows, stored, dropped);
   }
 
   @Override
@@ -279,7 +279,7 @@ final class Evaluation implements InputOwner {
 
   @Override
   public Pages pages() {
-    return leash.pages();
+    return guard.pages();
   }
 
   @Override
@@ -291,27 +291,27 @@ final class Evaluation implements InputOwner {
   public boolean poll(ArrangedEngine engine, long fuel) {
     hasWorkedSinceSave = true;
     boolean idle =
-        leash.charge(engine, () -> !engine.poll(fuel))
+        guard.charge(engine, () -> !engine.poll(fuel))
             && (isHeldBack() || !engine.hasRowsAboveCeiling());
-    workAtRest = leash.work();
-    if (leash.work() >= weighAt) {
-      weighAt = leash.work() + WORK_A_WEIGHING;
+    workAtRest = guard.work();
+    if (guard.work() >= weighAt) {
+      weighAt = guard.work() + WORK_A_WEIGHING;
       if (ownBytes() != weighedBytes) {
         weigh();
       }
     }
     // A stopped program must not sleep through a cut, for that would count as finishing it.
-    return !idle || leash.stopped().isPresent();
+    return !idle || guard.stopped().isPresent();
   }
 
   @Override
   public void stop(String reason) {
-    leash.stop(reason);
+    guard.stop(reason);
   }
 
   void restorePackedAnswers(DataInputStream in) throws IOException {
     // As much as its input explained before. Otherwise their pages could not go to disk.
-    packedAnswers.restore(in, bytes -> leash.earn(bytes / BYTES_A_TUPLE));
+    packedAnswers.restore(in, bytes -> guard.earn(bytes / BYTES_A_TUPLE));
     weigh();
   }
 
@@ -387,21 +387,21 @@ final class Evaluation implements InputOwner {
       }
       Cut before = stage.finished();
       oldTicks.follow(cuts.at(entry.getKey()));
-      done &= stage.work(leash, takenInPause == null ? cuts.at(entry.getKey()) : null, mustYield);
+      done &= stage.work(guard, takenInPause == null ? cuts.at(entry.getKey()) : null, mustYield);
       finishedMore |= stage.finished() != before;
     }
-    if (backlog > 0 || leash.work() >= weighAt) {
+    if (backlog > 0 || guard.work() >= weighAt) {
       weigh();
-      weighAt = leash.work() + WORK_A_WEIGHING;
+      weighAt = guard.work() + WORK_A_WEIGHING;
     }
     if (takenInPause != null) {
       isPaused = done;
       done = false;
     }
     if (done) {
-      leash.waitsWith(pendingCandidates());
-      leash.rest();
-      workAtRest = leash.work();
+      guard.waitsWith(pendingCandidates());
+      guard.rest();
+      workAtRest = guard.work();
       backlog = 0;
       ballast = 0;
       depotBacklog = 0;
@@ -532,8 +532,8 @@ final class Evaluation implements InputOwner {
     return Math.min(queuedTuples(), depotBacklog) + fromDepotsInPause;
   }
 
-  Leash leash() {
-    return leash;
+  RunawayGuard guard() {
+    return guard;
   }
 
   /** Whether a stage has finished a cut since this was last asked. */
@@ -547,7 +547,7 @@ final class Evaluation implements InputOwner {
     long undefined =
         stages.values().stream().mapToLong(stage -> stage.engine().undefinedResults()).sum();
     return new Meters(
-        leash.work(),
+        guard.work(),
         stateBytes(),
         received,
         bytesFromDepots + arrangements.bytesReceivedFor(planned.id()),
@@ -561,7 +561,7 @@ final class Evaluation implements InputOwner {
   }
 
   long workSinceRest() {
-    return leash.work() - workAtRest;
+    return guard.work() - workAtRest;
   }
 
   List<Engine.HoldupSearch> beginHoldups() {
@@ -615,14 +615,14 @@ final class Evaluation implements InputOwner {
   void weigh() {
     weighedBytes = ownBytes();
     chargeForMemory(weighedBytes);
-    readWindow.weigh(weighedBytes, leash.readAheadBytes());
+    readWindow.weigh(weighedBytes, guard.readAheadBytes());
     var _ = applyCeiling();
   }
 
   private void chargeForMemory(long ownBytes) {
     unweighedInputBytes = 0;
-    long excused = leash.queue(queuedBytes() + bytesTakenInPause) - bytesTakenInPause;
-    leash.weigh(Math.max(0, ownBytes - excused), () -> unpagedBytes() - excused);
+    long excused = guard.queue(queuedBytes() + bytesTakenInPause) - bytesTakenInPause;
+    guard.weigh(Math.max(0, ownBytes - excused), () -> unpagedBytes() - excused);
   }
 
   private long unpagedBytes() {

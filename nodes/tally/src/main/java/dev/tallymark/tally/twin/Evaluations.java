@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.MemoryPool;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
@@ -22,7 +22,7 @@ import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.checkpoint.StageLayers;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -122,12 +122,12 @@ final class Evaluations {
 
   private final Arrangements arrangements;
   private final ExtractRouter extracts = new ExtractRouter();
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Workers workers;
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final Runnable again;
-  private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
+  private PerProgram<StageCuts> inputs = new PerProgram<>(StageCuts.NONE);
   private Present present = Present.of(List.of());
   private long urgentSince = Long.MIN_VALUE;
   private long urgentUntil = Long.MIN_VALUE;
@@ -147,14 +147,14 @@ final class Evaluations {
   /** {@code again} asks for a turn. */
   Evaluations(
       Function<Deployment, Planned> plans,
-      Kennel kennel,
+      MemoryPool pool,
       Arrangements arrangements,
       Clock clock,
       BooleanSupplier closesByClock,
       Runnable again,
       Evaluation.Outlet outlet) {
     this.plans = plans;
-    this.kennel = kennel;
+    this.pool = pool;
     this.arrangements = arrangements;
     this.clock = clock;
     this.closesByClock = closesByClock;
@@ -290,7 +290,7 @@ final class Evaluations {
   /**
    * Each stage has now been given all the tuples that follow from its cut, and been shown the rows.
    */
-  void sealed(Mostly<StageCuts> newer) {
+  void sealed(PerProgram<StageCuts> newer) {
     changed = true;
     // The later cuts of a close move only later stages, and live answers are waiting for those.
     Predicate<Long> isMoved =
@@ -336,7 +336,7 @@ final class Evaluations {
   }
 
   /** The cuts for which each program has sent all that follows. */
-  Mostly<StageCuts> finished() {
+  PerProgram<StageCuts> finished() {
     Stream<Long> unfinished =
         Stream.concat(Stream.concat(awake.all(), uncut.stream()), heldBack.stream());
     return inputs.with(
@@ -439,8 +439,8 @@ final class Evaluations {
   }
 
   private boolean mustWait(long program) {
-    Leash leash = requireNonNull(running.get(program)).leash();
-    return leash.floods() && leash.stopped().isEmpty();
+    RunawayGuard guard = requireNonNull(running.get(program)).guard();
+    return guard.floods() && guard.stopped().isEmpty();
   }
 
   /** Drops its state. Nothing happens unless it runs. */
@@ -477,7 +477,7 @@ final class Evaluations {
   }
 
   boolean strains(long program) {
-    return running.get(program) instanceof Evaluation one && one.leash().strains();
+    return running.get(program) instanceof Evaluation one && one.guard().strains();
   }
 
   /**
@@ -506,7 +506,7 @@ final class Evaluations {
    */
   long backlog() {
     return backlogged.stream()
-        .filter(one -> !one.leash().strains())
+        .filter(one -> !one.guard().strains())
         .mapToLong(one -> isCatchingUp(one.program().id()) ? one.queuedTuples() : one.backlog())
         .sum();
   }
@@ -644,12 +644,12 @@ final class Evaluations {
       suspended.put(id, new Suspended(id, Deployment.WHY_STRANDED));
       return;
     }
-    Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
+    RunawayGuard guard = pool.guard(program, clock, () -> clock.after(0, () -> wake(id)));
     Planned planned = plans.apply(program);
-    var ticks = new TickLimit(planned, leash, clock, closesByClock);
+    var ticks = new TickLimit(planned, guard, clock, closesByClock);
     running.put(
         id,
-        new Evaluation(planned, leash, ticks, outlet, saved, arrangements, extracts, new Keeper()));
+        new Evaluation(planned, guard, ticks, outlet, saved, arrangements, extracts, new Keeper()));
     oldestFirst.put(id, running.get(id));
     if (ticks.stepsAheadOfLaterStages()) {
       stepping.add(id);
@@ -657,14 +657,14 @@ final class Evaluations {
     reigns = reigns != null && reigns.agreeWith(program) ? reigns : null;
     uncut.add(id);
     awake.add(id);
-    leash.stopped().ifPresent(reason -> suspend(id, reason));
+    guard.stopped().ifPresent(reason -> suspend(id, reason));
   }
 
   private void wake(long program) {
     if (running.get(program) instanceof Evaluation evaluation) {
       rouse(evaluation);
       // Its memory no longer counts, so it must be free before the others have had their turns.
-      evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
+      evaluation.guard().stopped().ifPresent(reason -> suspend(program, reason));
       again.run();
     }
   }
@@ -684,17 +684,17 @@ final class Evaluations {
   /** On a worker. */
   private long slice(long program, int worker) {
     Evaluation evaluation = requireNonNull(running.get(program));
-    long before = evaluation.leash().work();
+    long before = evaluation.guard().work();
     if (evaluation.work(inputOf(program), worker, awake::isTurnOver)
-        || evaluation.leash().stopped().isPresent()) {
+        || evaluation.guard().stopped().isPresent()) {
       awake.remove(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {
       awake.slowDown(
-          program, evaluation.leash().work() <= LIGHT_WORK_A_TUPLE * evaluation.tuplesReceived());
+          program, evaluation.guard().work() <= LIGHT_WORK_A_TUPLE * evaluation.tuplesReceived());
     } else if (evaluation.isNew()) {
       awake.slowDown(program, true);
     }
-    long work = evaluation.leash().work() - before;
+    long work = evaluation.guard().work() - before;
     slices.get(worker).add(new Slice(evaluation, work));
     return work;
   }
@@ -711,7 +711,7 @@ final class Evaluations {
       mayHavePiles.add(program);
     }
     changed |= evaluation.hasFinishedMore();
-    evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
+    evaluation.guard().stopped().ifPresent(reason -> suspend(program, reason));
     workSinceStated += slice.work + RunQueue.VISIT_WORK;
   }
 
@@ -757,7 +757,7 @@ final class Evaluations {
     extracts.remove(evaluation.planned());
     arrangements.remove(program);
     evaluation.discardEngines();
-    evaluation.leash().release();
+    evaluation.guard().release();
     awake.remove(program);
     changed = true;
   }

@@ -15,7 +15,7 @@ import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.links.CutMeets;
 import dev.tallymark.tally.links.LinkGate;
@@ -157,7 +157,7 @@ final class LinkFetches {
   }
 
   /** The part of these cuts under which each stage has all its links. */
-  Mostly<StageCuts> admit(Mostly<StageCuts> offered) {
+  PerProgram<StageCuts> admit(PerProgram<StageCuts> offered) {
     owesCuts = false;
     // One may have been suspended just now.
     gates.keySet().removeIf(program -> evaluations.get(program).isEmpty());

@@ -8,7 +8,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.Finished;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.exchange.StatedCuts;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class Neighbours {
   private record Heard(Finished statement, ProgramSet unnamed) {}
 
   private final Roster founders;
-  private final List<Mostly<StageCuts>> byShard = new ArrayList<>();
+  private final List<PerProgram<StageCuts>> byShard = new ArrayList<>();
   private final Map<TwinName, Heard> heard = new LinkedHashMap<>();
   private final Map<TwinName, StatedCuts> readers = new LinkedHashMap<>();
   private ProgramSet programs = ProgramSet.NONE;
@@ -50,7 +50,7 @@ final class Neighbours {
 
   Neighbours(int shards, Roster founders) {
     this.founders = founders;
-    IntStream.range(0, shards).forEach(_ -> byShard.add(new Mostly<>(StageCuts.NONE)));
+    IntStream.range(0, shards).forEach(_ -> byShard.add(new PerProgram<>(StageCuts.NONE)));
   }
 
   /** {@code staged} are the programs with several stages here, the last at most {@code deepest}. */
@@ -78,9 +78,9 @@ final class Neighbours {
             ? new Heard(statement, last.unnamed)
             : note(statement);
     heard.put(twin, now);
-    Mostly<StageCuts> before = byShard.get(twin.shard());
+    PerProgram<StageCuts> before = byShard.get(twin.shard());
     learn(twin.shard(), now);
-    Mostly<StageCuts> after = byShard.get(twin.shard());
+    PerProgram<StageCuts> after = byShard.get(twin.shard());
     Present present = Present.of(after.values());
     if (!present.equals(Present.of(before.values()))) {
       return News.WHOLE_CLOSE;
@@ -102,22 +102,22 @@ final class Neighbours {
   }
 
   /** The cuts under which each stage has been given all its tuples. */
-  Mostly<StageCuts> inputs(Mostly<Cut> depots) {
-    Mostly<List<StageCuts>> shards = new Mostly<>(List.of());
-    for (Mostly<StageCuts> known : byShard) {
+  PerProgram<StageCuts> inputs(PerProgram<Cut> depots) {
+    PerProgram<List<StageCuts>> shards = new PerProgram<>(List.of());
+    for (PerProgram<StageCuts> known : byShard) {
       shards =
           shards.combine(
               known, (before, one) -> Stream.concat(before.stream(), Stream.of(one)).toList());
     }
     // A program with one stage hears nothing from the shards, and so needs no meet with them.
-    Mostly<StageCuts> direct = depots.map(cut -> StageCuts.of(1, _ -> cut));
-    Mostly<StageCuts> staged =
-        Mostly.listing(depots.usual(), depots.listed().intersection(programs), depots.cursor())
+    PerProgram<StageCuts> direct = depots.map(cut -> StageCuts.of(1, _ -> cut));
+    PerProgram<StageCuts> staged =
+        PerProgram.listing(depots.usual(), depots.listed().intersection(programs), depots.cursor())
             .combine(shards, this::meet);
     LongFunction<StageCuts> ofDirect = direct.cursor();
     LongFunction<StageCuts> ofStaged = staged.cursor();
     ProgramSet.Cursor hasStages = programs.cursor();
-    return Mostly.listing(
+    return PerProgram.listing(
         staged.usual(),
         direct.listed().union(staged.listed()),
         program -> (hasStages.has(program) ? ofStaged : ofDirect).apply(program));
@@ -128,14 +128,14 @@ final class Neighbours {
   }
 
   private void learn(int shard, Heard last) {
-    Mostly<StageCuts> stated = last.statement.cuts().with(last.unnamed, _ -> StageCuts.NONE);
-    Mostly<StageCuts> next = byShard.get(shard).combine(stated, this::newer);
+    PerProgram<StageCuts> stated = last.statement.cuts().with(last.unnamed, _ -> StageCuts.NONE);
+    PerProgram<StageCuts> next = byShard.get(shard).combine(stated, this::newer);
     LongFunction<Optional<StageCuts>> unusual =
         next.map(own -> Optional.of(own).filter(_ -> !own.agreesThrough(lastFeeder, next.usual())))
             .cursor();
     byShard.set(
         shard,
-        Mostly.listing(
+        PerProgram.listing(
             next.usual(),
             next.listed().intersection(programs),
             id -> unusual.apply(id).orElse(null)));

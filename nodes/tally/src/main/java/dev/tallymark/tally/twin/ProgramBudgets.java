@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.MemoryPool;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowPace;
@@ -48,7 +48,7 @@ final class ProgramBudgets {
 
   private final Evaluations evaluations;
   private final Frontier frontier;
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Set<Long> held = new TreeSet<>();
   private final DiskRoom disk;
   private final Clock clock;
@@ -67,10 +67,10 @@ final class ProgramBudgets {
   private Pace pace = Pace.FREE;
 
   ProgramBudgets(
-      Evaluations evaluations, Frontier frontier, Kennel kennel, DiskRoom disk, Clock clock) {
+      Evaluations evaluations, Frontier frontier, MemoryPool pool, DiskRoom disk, Clock clock) {
     this.evaluations = evaluations;
     this.frontier = frontier;
-    this.kennel = kennel;
+    this.pool = pool;
     this.disk = disk;
     this.clock = clock;
     readWindows = new ReadWindowReview(evaluations, frontier, clock);
@@ -95,11 +95,11 @@ final class ProgramBudgets {
     var stops = new TreeMap<Long, Long>();
     var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
     withoutRoom.clear();
-    boolean forAll = kennel.isFull() || disk.isNearlyFull();
+    boolean forAll = pool.isFull() || disk.isNearlyFull();
     if (isCrowded()) {
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
       evaluations.all().stream()
-          .filter(one -> one.leash().isLarge())
+          .filter(one -> one.guard().isLarge())
           .forEach(one -> byStream.put(one.program().id(), restrain(one, forAll)));
       byStream.keySet().removeAll(held);
       byStream.values().removeIf(Map::isEmpty);
@@ -120,7 +120,7 @@ final class ProgramBudgets {
     SortedMap<Long, Long> behindSlowest = stopsOf(evaluation, true);
     if (frontier.stopsAnyDepot(program, behindSlowest)) {
       delayedAt.put(program, clock.steadyMillis());
-      evaluation.leash().setDelayed(true);
+      evaluation.guard().setDelayed(true);
       if (forAll) {
         withoutRoom.add(program);
       }
@@ -129,24 +129,24 @@ final class ProgramBudgets {
   }
 
   private void endDelays() {
-    if (kennel.isOverrun()) {
+    if (pool.isOverrun()) {
       return;
     }
     for (long program : List.copyOf(delayedAt.keySet())) {
       if (clock.steadyMillis() - requireNonNull(delayedAt.get(program)) > FORGETTING_MILLIS) {
         delayedAt.remove(program);
-        evaluations.get(program).ifPresent(one -> one.leash().setDelayed(false));
+        evaluations.get(program).ifPresent(one -> one.guard().setDelayed(false));
       }
     }
   }
 
   /** To be called now and then. */
   void endDelaysOfRestored() {
-    if (clock.steadyMillis() > restoredAreDelayedUntil && !kennel.isOverrun()) {
+    if (clock.steadyMillis() > restoredAreDelayedUntil && !pool.isOverrun()) {
       restoredAreDelayedUntil = Long.MAX_VALUE;
       evaluations.all().stream()
           .filter(one -> !delayedAt.containsKey(one.program().id()))
-          .forEach(one -> one.leash().setDelayed(false));
+          .forEach(one -> one.guard().setDelayed(false));
     }
   }
 
@@ -179,7 +179,7 @@ final class ProgramBudgets {
   }
 
   private boolean isCrowded() {
-    return kennel.isCrowded() || disk.isNearlyFull();
+    return pool.isCrowded() || disk.isNearlyFull();
   }
 
   /** For each stream that the program reads, unless there is no depot to wait for. */
@@ -219,11 +219,11 @@ final class ProgramBudgets {
   }
 
   private static boolean isOverBudget(Evaluation evaluation) {
-    Leash leash = evaluation.leash();
+    RunawayGuard guard = evaluation.guard();
     // One that floods may wait for a receiver that is away, and the others must not wait with it.
     return evaluation.workSinceRest() > WORK_BETWEEN_RESTS
-        || leash.isInDebt()
-        || (leash.floods() && leash.strains());
+        || guard.isInDebt()
+        || (guard.floods() && guard.strains());
   }
 
   private void holdDominantAuthor(List<Evaluation> busy) {

@@ -9,7 +9,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.arrange.RowIntake;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class ProgramCuts {
   private final Set<String> writtenOff = new HashSet<>();
   private final Map<Long, Cut> heldAt = new HashMap<>();
   private ProgramSet held = ProgramSet.NONE;
-  private @Nullable Mostly<Cut> cuts;
+  private @Nullable PerProgram<Cut> cuts;
   private boolean old;
   private boolean areNew;
   private boolean hasLastClose;
@@ -81,7 +81,7 @@ final class ProgramCuts {
     historyDue = new Alarm(context.host().clock(), this::releaseHistory);
   }
 
-  Mostly<Cut> current() {
+  PerProgram<Cut> current() {
     if (cuts == null || old) {
       Roster depots = context.owner().roster();
       RowIntake rows = context.rows();
@@ -91,7 +91,7 @@ final class ProgramCuts {
       }
       var lost = new BitSet();
       writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
-      Mostly<Cut> made =
+      PerProgram<Cut> made =
           ofPrograms.of(depots, sources.stream().map(this::coverageOf).toList(), lost);
       Cut ofStoreReaders = made.of(Order.STORE_READERS);
       held.forEach(program -> heldAt.putIfAbsent(program, ofStoreReaders));
@@ -132,15 +132,15 @@ final class ProgramCuts {
    * A backfill keeps the depots nearly level anyway. Cuts that are quite level are few, and take no
    * time for each depot to compare, meet, state or save.
    */
-  static Mostly<Cut> withLevelHistory(Mostly<Cut> exact, List<String> silent) {
+  static PerProgram<Cut> withLevelHistory(PerProgram<Cut> exact, List<String> silent) {
     var equal = new HashMap<Cut, Cut>();
-    Mostly<Cut> level =
+    PerProgram<Cut> level =
         exact.map(
             cut ->
                 isHistory(cut, exact.usual()) && !hasLeftBehind(cut, silent)
                     ? equal.computeIfAbsent(cut.levelled(), made -> made)
                     : cut);
-    return Mostly.listing(level.usual(), level.listed(), level.cursor());
+    return PerProgram.listing(level.usual(), level.listed(), level.cursor());
   }
 
   /**
@@ -170,7 +170,7 @@ final class ProgramCuts {
                                 < cut.furthest(stream)));
   }
 
-  private Mostly<Cut> withStoreReaders(Mostly<Cut> ofOrdered) {
+  private PerProgram<Cut> withStoreReaders(PerProgram<Cut> ofOrdered) {
     if (!ofOrdered.listed().has(Order.STORE_READERS)) {
       return ofOrdered;
     }

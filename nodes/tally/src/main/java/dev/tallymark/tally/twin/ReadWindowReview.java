@@ -30,7 +30,7 @@ final class ReadWindowReview {
 
   void run(boolean isFull) {
     for (Evaluation one : evaluations.limitedReaders()) {
-      one.readWindow().follow(baseOf(one, isFull && one.leash().isLarge()), one.weighedBytes());
+      one.readWindow().follow(baseOf(one, isFull && one.guard().isLarge()), one.weighedBytes());
       evaluations.followReadWindow(one);
     }
   }

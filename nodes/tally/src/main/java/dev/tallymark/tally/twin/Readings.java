@@ -61,7 +61,7 @@ public final class Readings {
   public TwinView view() {
     List<TwinView.Cost> costs =
         evaluations.all().stream()
-            .map(one -> new TwinView.Cost(one.program().id(), one.leash().bill()))
+            .map(one -> new TwinView.Cost(one.program().id(), one.guard().bill()))
             .toList();
     return new TwinView(caughtUp, evaluations.backlog(), frontier.status().view(), costs);
   }

@@ -2,7 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.engine.Due;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -52,7 +52,7 @@ final class Sleepers {
   }
 
   /** Every program that these cuts could move, the oldest first. */
-  SortedSet<Long> reachedBy(Mostly<StageCuts> all) {
+  SortedSet<Long> reachedBy(PerProgram<StageCuts> all) {
     var reached = new TreeSet<Long>();
     all.forEachListed(
         (program, own) -> {

@@ -6,7 +6,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.links.LinkReceipt;
@@ -31,7 +31,7 @@ final class Statements {
   private ProgramSet programs = ProgramSet.NONE;
   private ProgramSet staged = ProgramSet.NONE;
   private int deepest = 1;
-  private Mostly<StageCuts> finished = new Mostly<>(StageCuts.NONE);
+  private PerProgram<StageCuts> finished = new PerProgram<>(StageCuts.NONE);
 
   private Optional<LinkReceipt> receipt = Optional.empty();
 
@@ -61,7 +61,7 @@ final class Statements {
             .map(Map.Entry::getValue)
             .reduce(ProgramSet.NONE, ProgramSet::union);
     // What was usual is not true of a new program.
-    finished = new Mostly<>(StageCuts.NONE);
+    finished = new PerProgram<>(StageCuts.NONE);
   }
 
   /** The programs with more than one stage here. */
@@ -74,7 +74,7 @@ final class Statements {
   }
 
   /** All that follows from these cuts has left the engines. */
-  void finish(Mostly<StageCuts> cuts, Optional<LinkReceipt> forLinks) {
+  void finish(PerProgram<StageCuts> cuts, Optional<LinkReceipt> forLinks) {
     receipt = forLinks;
     finished = cuts;
   }
@@ -96,8 +96,8 @@ final class Statements {
 
   byte[] toShards(TickPiles piles) {
     StageCuts usual = finished.usual();
-    Mostly<StageCuts> cuts =
-        Mostly.listing(
+    PerProgram<StageCuts> cuts =
+        PerProgram.listing(
             usual,
             finished.listed().intersection(staged),
             program -> {

@@ -19,7 +19,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,7 +98,7 @@ public final class SwitchedOffDepots {
   }
 
   /** Raises the cuts of the programs that are behind the others, where they are owed nothing. */
-  Mostly<Cut> raise(Mostly<Cut> cuts) {
+  PerProgram<Cut> raise(PerProgram<Cut> cuts) {
     if (logs.isEmpty()) {
       return cuts;
     }

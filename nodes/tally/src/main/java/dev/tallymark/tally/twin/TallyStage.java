@@ -3,7 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.ArrangedEngine;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -84,7 +84,7 @@ final class TallyStage {
    * Works for a while, and says whether it has come to rest under the cut. The engine is given one
    * at a time, so a busy one skips those that were overtaken meanwhile.
    */
-  boolean work(Leash leash, @Nullable Cut cut, BooleanSupplier mustYield) {
+  boolean work(RunawayGuard guard, @Nullable Cut cut, BooleanSupplier mustYield) {
     Cut before = last();
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
@@ -92,7 +92,7 @@ final class TallyStage {
       handed = limit(cut);
       engine.advance(handed);
     }
-    boolean done = leash.run(engine, mustYield);
+    boolean done = guard.run(engine, mustYield);
     finished = last() == before ? finished : last() == handed ? given : last();
     isHeldBack =
         done

@@ -12,7 +12,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
@@ -54,7 +54,7 @@ final class TickLimit {
   private static final int TICKS_A_STEP = 16;
 
   private final Plan plan;
-  private final Leash leash;
+  private final RunawayGuard guard;
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final long since;
@@ -77,8 +77,8 @@ final class TickLimit {
   /** The most that the later stages hold at any twin. */
   private Pile pileAhead = Pile.SMALL;
 
-  TickLimit(Planned planned, Leash leash, Clock clock, BooleanSupplier closesByClock) {
-    this.leash = leash;
+  TickLimit(Planned planned, RunawayGuard guard, Clock clock, BooleanSupplier closesByClock) {
+    this.guard = guard;
     plan = planned.plan();
     shards = planned.genesis().fleet().shards().size();
     this.clock = clock;
@@ -138,8 +138,8 @@ final class TickLimit {
   }
 
   /**
-   * They are small while they would be so if every shard held as much. The leash takes their tuples
-   * for input, though no fact explains them.
+   * They are small while they would be so if every shard held as much. The runaway guard takes
+   * their tuples for input, though no fact explains them.
    */
   Pile pileOfLaterStages(long stateBytes) {
     return pileOf(stateBytes * shards, stateBytes);
@@ -149,7 +149,7 @@ final class TickLimit {
     if (stateBytes < MAX_BYTES_AHEAD) {
       return Pile.SMALL;
     }
-    return leash.hasRoomToSpare(unexplainedBytes) ? Pile.LARGE : Pile.FULL;
+    return guard.hasRoomToSpare(unexplainedBytes) ? Pile.LARGE : Pile.FULL;
   }
 
   /** Says whether it has shrunk, so that there may be room for another step. */

@@ -7,7 +7,7 @@ import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -154,7 +154,7 @@ public final class Twin {
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
-      Kennel kennel,
+      MemoryPool pool,
       TwinStore store,
       LongPredicate isSuspendedEverywhere,
       Supplier<DisclosureLimits> disclosureLimits,
@@ -177,7 +177,7 @@ public final class Twin {
             host,
             genesis::schema,
             place,
-            kennel.arrangementMemory(),
+            pool.arrangementMemory(),
             ArrangementLimits.DEFAULT,
             SupplyLimits.DEFAULT);
     frontier =
@@ -194,7 +194,7 @@ public final class Twin {
     evaluations =
         new Evaluations(
             plans,
-            kennel,
+            pool,
             arrangements,
             host.clock(),
             closesByClock,
@@ -204,14 +204,14 @@ public final class Twin {
     links = new LinkFetches(host, shard, fleet.shards().size(), evaluations);
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
-    diskRoom = new DiskRoom(host, place.lane(), evaluations, kennel);
-    budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
+    diskRoom = new DiskRoom(host, place.lane(), evaluations, pool);
+    budgets = new ProgramBudgets(evaluations, frontier, pool, diskRoom, host.clock());
     backfills =
         new BackfillScheduler(
             new BackfillCohort.Context(
                 host, place, frontier, evaluations, budgets, plans, this::takeFromDepot),
             turn);
-    long room = kennel.maxQueuedBytes() / fleet.shards().size();
+    long room = pool.maxQueuedBytes() / fleet.shards().size();
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     previewer = new Previewer(host.clock(), frontier, evaluations, closesByClock);

@@ -1,6 +1,6 @@
 package dev.tallymark.tally.view;
 
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -38,7 +38,7 @@ public record TwinView(boolean caughtUp, long backlog, List<Depot> depots, List<
   /** {@code stillMillis} is how long the close has not moved, or else how long the twin has run. */
   public record Close(Mark mark, long stillMillis) {}
 
-  public record Cost(long program, Leash.Bill bill) {}
+  public record Cost(long program, RunawayGuard.Bill bill) {}
 
   /** Joins it with the view of another lane of the same shard, on the same node. */
   public TwinView plus(TwinView other) {
@@ -105,6 +105,7 @@ public record TwinView(boolean caughtUp, long backlog, List<Depot> depots, List<
 
   private static Cost cost(In in) {
     return new Cost(
-        in.natural(), new Leash.Bill(in.natural(), in.natural(), in.natural(), in.natural()));
+        in.natural(),
+        new RunawayGuard.Bill(in.natural(), in.natural(), in.natural(), in.natural()));
   }
 }

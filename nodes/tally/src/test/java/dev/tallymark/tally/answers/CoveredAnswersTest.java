@@ -55,7 +55,7 @@ class CoveredAnswersTest {
 
   private Tail start() {
     return new Tail(
-        new Clerk(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
+        new AnswerWriter(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
   }
 
   private long countNew(long first) {

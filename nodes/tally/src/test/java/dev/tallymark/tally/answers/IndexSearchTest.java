@@ -203,8 +203,8 @@ class IndexSearchTest {
   }
 
   private AnswerLog open() {
-    var clerk = new Clerk(machine.node(), OptionalLong::empty);
-    return new AnswerLog(clerk, planned.id(), () -> planned, random.nextLong());
+    var writer = new AnswerWriter(machine.node(), OptionalLong::empty);
+    return new AnswerLog(writer, planned.id(), () -> planned, random.nextLong());
   }
 
   private Subscriber subscriber(Optional<String> cursor) {

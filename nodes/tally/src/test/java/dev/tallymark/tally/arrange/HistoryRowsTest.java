@@ -21,7 +21,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +105,7 @@ class HistoryRowsTest {
   }
 
   private Cut cutIfRowsReach(long time) {
-    Cut cut = intake.restrict(new Mostly<>(level(100)), new Mostly<>(level(time))).of(1);
+    Cut cut = intake.restrict(new PerProgram<>(level(100)), new PerProgram<>(level(time))).of(1);
     arrangements.poll();
     return cut;
   }

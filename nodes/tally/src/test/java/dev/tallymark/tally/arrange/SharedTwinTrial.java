@@ -33,7 +33,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.FileStore;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -398,18 +398,18 @@ final class SharedTwinTrial {
         0);
 
     Cut nothing = logs.cut(new int[depots]);
-    var ofRows = new Mostly<>(nothing);
+    var ofRows = new PerProgram<>(nothing);
     for (long id : reaches.keySet()) {
       int[] positions = new int[depots];
       Arrays.setAll(positions, other -> (int) intake.coverage(nameOf(other)).of(id).position());
       ofRows = ofRows.with(Map.of(id, logs.cut(positions)));
     }
-    var ofPrograms = new Mostly<>(nothing);
+    var ofPrograms = new PerProgram<>(nothing);
     for (Running one : running.values()) {
       one.sealed[depot] = one.sent[depot];
       ofPrograms = ofPrograms.with(Map.of(one.planned.id(), logs.cut(one.sealed)));
     }
-    Mostly<Cut> cuts = intake.restrict(ofPrograms, ofRows);
+    PerProgram<Cut> cuts = intake.restrict(ofPrograms, ofRows);
     arrangements.poll();
     for (Running one : running.values()) {
       // What follows from no entry at all is sent with the first.

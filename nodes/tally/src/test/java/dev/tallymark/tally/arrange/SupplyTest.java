@@ -32,7 +32,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -439,7 +439,8 @@ class SupplyTest {
             ++position, 0, List.of(new Mark(PRESENT - 1, 20_000_000)), PRESENT - 1, List.of());
     intake.sealed(DEPOT, DepotClaim.ofBackfill(Coverage.level(end), true), 0);
     var cut =
-        new Mostly<>(Cut.level(new Roster(List.of(DEPOT)), SCHEMA.streams().size(), PRESENT - 1));
+        new PerProgram<>(
+            Cut.level(new Roster(List.of(DEPOT)), SCHEMA.streams().size(), PRESENT - 1));
     var _ = intake.restrict(cut, cut);
     return wanted;
   }

@@ -19,7 +19,7 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.io.IOException;
 import java.util.List;
@@ -120,7 +120,7 @@ class LinkGateTest implements LinkGate.Program {
     var _ =
         owners.hear(
             new TwinName(0, node),
-            new Finished(programs, new Mostly<>(StageCuts.of(1, _ -> finished))),
+            new Finished(programs, new PerProgram<>(StageCuts.of(1, _ -> finished))),
             new LinkReceipt(heard, List.of(heard), programs, new TreeMap<>()));
   }
 

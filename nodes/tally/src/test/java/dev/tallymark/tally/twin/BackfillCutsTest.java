@@ -7,7 +7,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -21,8 +21,8 @@ class BackfillCutsTest {
 
   @Test
   void itIsNotLevelledToASilentDepot() {
-    Mostly<Cut> cuts =
-        Mostly.listing(Cut.level(DEPOTS, 1, 9 * HOUR), ProgramSet.of(List.of(7L)), _ -> UNEVEN);
+    PerProgram<Cut> cuts =
+        PerProgram.listing(Cut.level(DEPOTS, 1, 9 * HOUR), ProgramSet.of(List.of(7L)), _ -> UNEVEN);
 
     assertThat(ProgramCuts.withLevelHistory(cuts, List.of("quick")).of(7).through(0, "quick"))
         .isEqualTo(HOUR);

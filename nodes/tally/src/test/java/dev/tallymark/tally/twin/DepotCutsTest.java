@@ -8,7 +8,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -44,7 +44,7 @@ class DepotCutsTest {
               default -> old.retain(some);
             });
       }
-      Mostly<Cut> made = cuts.of(ROSTER, coverages, new BitSet());
+      PerProgram<Cut> made = cuts.of(ROSTER, coverages, new BitSet());
       for (long program : PROGRAMS) {
         List<Reach> own = coverages.stream().map(coverage -> coverage.of(program)).toList();
         long horizon = own.stream().mapToLong(Reach::horizon).max().orElseThrow();

@@ -8,7 +8,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.Finished;
-import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.twin.Neighbours.News;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ class NeighboursTest {
     state("t0", program -> program);
     state("t0", _ -> 500);
 
-    Mostly<StageCuts> inputs = neighbours.inputs(new Mostly<>(cut(1_000_000)));
+    PerProgram<StageCuts> inputs = neighbours.inputs(new PerProgram<>(cut(1_000_000)));
     assertThat(inputs.of(7).at(2)).isEqualTo(cut(500));
     assertThat(inputs.values()).hasSize(2);
   }
@@ -48,8 +48,8 @@ class NeighboursTest {
   }
 
   private void state(String node, LongUnaryOperator finishedBy) {
-    Mostly<StageCuts> cuts =
-        Mostly.listing(
+    PerProgram<StageCuts> cuts =
+        PerProgram.listing(
             StageCuts.of(1, _ -> cut(1_000_000)),
             PROGRAMS,
             program -> StageCuts.of(1, _ -> cut(finishedBy.applyAsLong(program))));

@@ -11,7 +11,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Quotas;
@@ -61,8 +61,8 @@ class TickLimitTest {
             own.outline(),
             own.unusable());
     Clock clock = new World(1).start("twin", host -> host).node().clock();
-    var leash = new Kennel(Quotas.DEFAULT, 1 << 30).leash(program, clock, () -> {});
-    var limit = new TickLimit(earlier, leash, clock, () -> false);
+    var guard = new MemoryPool(Quotas.DEFAULT, 1 << 30).guard(program, clock, () -> {});
+    var limit = new TickLimit(earlier, guard, clock, () -> false);
     Engine engine = Engines.create(earlier.setup(1), (_, _) -> {});
     Cut closes =
         Cut.level(new Roster(List.of("d000")), SCHEMA.streams().size(), MINUTE)

@@ -19,7 +19,7 @@ public final class RowHeap {
   /** The times of one run lie within weeks, and rows with distant deadlines may come by turns. */
   private static final int MOST_OPEN = 8;
 
-  private final Cellar cellar;
+  private final SpillArea spillArea;
 
   // No run is empty. The open ones take new rows, and are in neither heap.
   private Runs runs = new Runs();
@@ -27,8 +27,8 @@ public final class RowHeap {
   private final List<Run> open = new ArrayList<>(0);
   private int size;
 
-  public RowHeap(Cellar cellar) {
-    this.cellar = cellar;
+  public RowHeap(SpillArea spillArea) {
+    this.spillArea = spillArea;
   }
 
   public int size() {
@@ -153,7 +153,7 @@ public final class RowHeap {
     if (some.size() == MOST_OPEN) {
       push(some.removeFirst());
     }
-    some.add(new Run(cellar, time, capacity));
+    some.add(new Run(spillArea, time, capacity));
     some.getLast().offer(time, row);
   }
 

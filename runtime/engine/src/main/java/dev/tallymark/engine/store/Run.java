@@ -11,7 +11,7 @@ final class Run {
 
   private static final long[] STOWED = {};
 
-  private final Cellar cellar;
+  private final SpillArea spillArea;
 
   // An entry is a time, as its distance from the base, above a row.
   private final long base;
@@ -23,11 +23,11 @@ final class Run {
   private long earliest = Long.MAX_VALUE;
   private long latest = Long.MIN_VALUE;
 
-  Run(Cellar cellar, long base, int capacity) {
-    this.cellar = cellar;
+  Run(SpillArea spillArea, long base, int capacity) {
+    this.spillArea = spillArea;
     this.base = base;
     entries = new long[capacity];
-    cellar.weigh(1, capacity);
+    spillArea.weigh(1, capacity);
   }
 
   int size() {
@@ -95,8 +95,8 @@ final class Run {
 
   /** Only a run that takes no more rows. */
   void stow() {
-    if (rack == Rows.NONE && cellar.wants(size())) {
-      rack = cellar.put(entries, from, to);
+    if (rack == Rows.NONE && spillArea.wants(size())) {
+      rack = spillArea.put(entries, from, to);
       replaceEntries(STOWED);
       to -= from;
       from = 0;
@@ -142,17 +142,17 @@ final class Run {
 
   /** It is not stowed, and is in no heap any more. */
   void discard() {
-    cellar.weigh(-1, -entries.length);
+    spillArea.weigh(-1, -entries.length);
   }
 
   private void replaceEntries(long[] other) {
-    cellar.weigh(0, other.length - entries.length);
+    spillArea.weigh(0, other.length - entries.length);
     entries = other;
   }
 
   private void unstow() {
     if (rack != Rows.NONE) {
-      replaceEntries(cellar.take(rack, to));
+      replaceEntries(spillArea.take(rack, to));
       rack = Rows.NONE;
     }
   }

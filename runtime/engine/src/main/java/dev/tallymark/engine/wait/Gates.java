@@ -1,8 +1,8 @@
 package dev.tallymark.engine.wait;
 
 import dev.tallymark.engine.Due;
-import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.engine.store.RowHeap;
+import dev.tallymark.engine.store.SpillArea;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ final class Gates {
 
   private final Map<Key, Gate> byKey = new HashMap<>();
   private final List<Gate> busy = new ArrayList<>();
-  private final Cellar cellar;
+  private final SpillArea spillArea;
   private int pruneAt = FEW;
 
   // Gates remember a cut by its number, since one that is rarely asked would keep an old cut alive.
@@ -32,13 +32,13 @@ final class Gates {
 
   private boolean mayHaveEmptyGates;
 
-  Gates(Cellar cellar) {
-    this.cellar = cellar;
+  Gates(SpillArea spillArea) {
+    this.spillArea = spillArea;
   }
 
   Gate of(int stream, Depots depots) {
     return byKey.computeIfAbsent(
-        new Key(stream, depots), _ -> new Gate(stream, depots, new RowHeap(cellar)));
+        new Key(stream, depots), _ -> new Gate(stream, depots, new RowHeap(spillArea)));
   }
 
   void add(Gate gate, long time, int row) {

@@ -8,9 +8,9 @@ import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.store.Bits;
-import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.SpillArea;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
@@ -53,7 +53,7 @@ public final class Waiting {
   private final Machine machine;
   private final Store store;
   private final Scope scope;
-  private final Cellar cellar;
+  private final SpillArea spillArea;
   private final Gates gates;
   private final Part[] parts;
   private final boolean searchesForDepots;
@@ -75,9 +75,9 @@ public final class Waiting {
   public Waiting(Context context, Store store, List<? extends Term> row, List<Wait> waits) {
     this.store = store;
     machine = context.machine();
-    cellar = new Cellar(store.rows(), machine.pages());
-    gates = new Gates(cellar);
-    ready = new RowHeap(cellar);
+    spillArea = new SpillArea(store.rows(), machine.pages());
+    gates = new Gates(spillArea);
+    ready = new RowHeap(spillArea);
     scope = new Scope(machine);
     // So that a row can be read straight into the registers.
     store.types().forEach(_ -> scope.fresh());
@@ -344,10 +344,10 @@ public final class Waiting {
   }
 
   public long bytes() {
-    return cellar.bytes();
+    return spillArea.bytes();
   }
 
   public long unpagedBytes() {
-    return cellar.unpagedBytes();
+    return spillArea.unpagedBytes();
   }
 }

@@ -66,7 +66,7 @@ class StoreTest {
     // So many rows wait that the runs are stowed.
     var waiting = new Rows(1, Pages.HEAP);
     IntStream.range(0, random.nextInt(2) << 17).forEach(_ -> waiting.allocate());
-    var heap = new RowHeap(new Cellar(waiting, Pages.HEAP));
+    var heap = new RowHeap(new SpillArea(waiting, Pages.HEAP));
     var times = new HashMap<Integer, Long>();
     for (int row = 1; row < 3000; row++) {
       long time = random.nextInt(100) == 0 ? random.nextLong() : row + random.nextInt(300);

@@ -57,20 +57,20 @@ class TrueWeightTest {
 
   /** It also checks that they leave in order, and that they weigh nothing then. */
   private long heapBytesOfRowsDue(IntToLongFunction deadline) {
-    var cellar = new Cellar(rows, Pages.HEAP);
-    var heap = new RowHeap(cellar);
+    var spillArea = new SpillArea(rows, Pages.HEAP);
+    var heap = new RowHeap(spillArea);
     for (int i = 0; i < ROWS; i++) {
       int row = rows.allocate();
       heap.add(deadline.applyAsLong(row), row);
     }
-    long bytes = cellar.unpagedBytes();
+    long bytes = spillArea.unpagedBytes();
     while (heap.sweep(row -> row % 2 == 0, 1_000) >= 1_000) {}
     long[] times =
         IntStream.range(0, heap.size())
             .mapToLong(_ -> deadline.applyAsLong(heap.takeFirst()))
             .toArray();
     assertThat(times).hasSize(ROWS / 2).isSorted();
-    assertThat(cellar.bytes()).isZero();
+    assertThat(spillArea.bytes()).isZero();
     return bytes;
   }
 

@@ -1,6 +1,6 @@
 package dev.tallymark.node.estimate;
 
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.estimate.Footprint.Claim;
 import dev.tallymark.node.estimate.Footprint.Size;
 import dev.tallymark.node.fleet.Deployment;
@@ -150,7 +150,7 @@ public final class Reservations {
       Function<Claim, Size> size,
       double margin,
       String when) {
-    Kennel.Capacity capacity = room.capacity();
+    MemoryPool.Capacity capacity = room.capacity();
     for (String node : room.fleet().tallies()) {
       List<List<String>> shards = room.fleet().shards();
       Size with = ClaimTotals.sumAt(node, shards, totals.claims(), size);

@@ -1,6 +1,6 @@
 package dev.tallymark.node.estimate;
 
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
@@ -18,7 +18,7 @@ import java.util.function.Function;
  * @param applicant the name of the new program, unless it is only a draft
  */
 public record TallyRoom(
-    Kennel.Capacity capacity,
+    MemoryPool.Capacity capacity,
     Fleet fleet,
     Lane lane,
     Set<Long> suspended,

@@ -1,9 +1,9 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.node.Leash;
+import dev.tallymark.node.RunawayGuard;
 
 /** What a program lends its parts. */
-interface Berth {
+interface PartContext {
   long id();
 
   /** Names its states in the log. */
@@ -11,7 +11,7 @@ interface Berth {
 
   long since();
 
-  Leash leash();
+  RunawayGuard guard();
 
   /** Differs from one turn of the feed to the next. */
   long turn();
@@ -19,7 +19,7 @@ interface Berth {
   /** Asks for its parts to be given time, in a later turn. */
   void wake();
 
-  /** Tells the leash how much its parts hold now. */
+  /** Tells the runaway guard how much its parts hold now. */
   void weigh();
 
   /** A part has put so much more of what it derives on the disk. */

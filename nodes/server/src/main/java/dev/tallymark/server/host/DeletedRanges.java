@@ -16,7 +16,7 @@ import org.rocksdb.Slice;
  * Ranges that a depot or a twin has deleted. RocksDB frees them only when later writes push it to,
  * and a quiet depot would hold on to its expired facts for days.
  */
-final class Litter {
+final class DeletedRanges {
   /** Ranges whose keys share this many first bytes are of one kind, and are taken together. */
   private static final int KIND_BYTES = 4;
 

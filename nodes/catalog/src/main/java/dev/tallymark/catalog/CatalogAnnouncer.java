@@ -15,13 +15,13 @@ import java.util.function.Supplier;
 
 /**
  * Brings every node up to this tally node's version, and is silent once they are. Each node has one
- * herald that sends it news at once. The others ask a little later, each in turn, whether that
+ * announcer that sends it news at once. The others ask a little later, each in turn, whether that
  * worked.
  *
  * <p>Most programs need nothing new of a depot. So a large fleet's depots hear only now and then of
  * programs that keep coming and going, unless they ask because a twin has named one.
  */
-final class Herald {
+final class CatalogAnnouncer {
   static final long UNHEARD = -1;
 
   /** Changes that come faster than this go out together. */
@@ -83,7 +83,7 @@ final class Herald {
   }
 
   private final Host host;
-  private final Courier courier;
+  private final CatalogTransport transport;
   private final Copy copy;
   private final Offers offers;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
@@ -101,8 +101,8 @@ final class Herald {
   private long lastRound;
   private long nextRound = NEVER;
 
-  Herald(Host host, Courier courier, Copy copy, Offers offers) {
-    this.courier = courier;
+  CatalogAnnouncer(Host host, CatalogTransport transport, Copy copy, Offers offers) {
+    this.transport = transport;
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -202,16 +202,16 @@ final class Herald {
 
   private void include(String node) {
     if (!node.equals(host.name()) && !audience.containsKey(node)) {
-      List<String> heralds =
+      List<String> announcers =
           copy.genesis().tallies().stream().filter(name -> !name.equals(node)).toList();
-      int place = heralds.indexOf(host.name());
+      int place = announcers.indexOf(host.name());
       // A tally node that has joined comes after all the founders.
       audience.put(
           node,
           new Hearer(
               place < 0
-                  ? heralds.size()
-                  : Math.floorMod(place - (long) node.hashCode(), heralds.size())));
+                  ? announcers.size()
+                  : Math.floorMod(place - (long) node.hashCode(), announcers.size())));
     }
   }
 
@@ -267,7 +267,7 @@ final class Herald {
         boolean isTally = copy.isTally(node);
         if (hearer.isSentNews()) {
           var need = new Need(hearer.has, isTally, hearer.takesPages && !isTally);
-          courier.send(
+          transport.send(
               node,
               Topic.CATALOG,
               Message.News.class,

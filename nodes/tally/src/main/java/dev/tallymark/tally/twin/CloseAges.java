@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.function.IntSupplier;
 
 /** When each of a depot's closes last moved, so that people can be told since when it is stuck. */
-final class Stillness {
+final class CloseAges {
   private final IntSupplier streams;
   private long[] through = {};
   private long[] movedAt = {};
 
-  Stillness(IntSupplier streams, long now) {
+  CloseAges(IntSupplier streams, long now) {
     this.streams = streams;
     followSchema(now);
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * at a time and in the quiet part of each second. That loses nothing: the twins send again whatever
  * came after the places that were last saved.
  */
-final class Clerk {
+final class AnswerWriter {
   private static final long REPORT_DELAY_MILLIS = 250;
 
   /** A millisecond or two. */
@@ -67,7 +67,7 @@ final class Clerk {
   /** The tokens of the last fences that their owners have given up. */
   private final LinkedHashSet<Long> abandoned = new LinkedHashSet<>();
 
-  Clerk(Host host, Supplier<OptionalLong> sitesTime) {
+  AnswerWriter(Host host, Supplier<OptionalLong> sitesTime) {
     this.sitesTime = sitesTime;
     disk = host.disk();
     clock = host.clock();

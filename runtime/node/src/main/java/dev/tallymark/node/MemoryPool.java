@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A lane may use what the higher lanes leave of the node's quota. It never counts what a lower
  * lane holds, and the lower lane gives way when a higher one grows.
  */
-public final class Kennel {
+public final class MemoryPool {
   /**
    * What the state of a node's programs may take in all, whatever it takes at present.
    *
@@ -135,28 +135,28 @@ public final class Kennel {
   private final long maxOverrunBytes;
 
   /** The programs that keep more than they would if no depot were behind the others. */
-  private final Set<Leash> delayed = ConcurrentHashMap.newKeySet();
+  private final Set<RunawayGuard> delayed = ConcurrentHashMap.newKeySet();
 
-  private final Map<Leash, Weight> weights = new LinkedHashMap<>();
-  private final Map<Leash, Long> swellings = new LinkedHashMap<>();
+  private final Map<RunawayGuard, Weight> weights = new LinkedHashMap<>();
+  private final Map<RunawayGuard, Long> swellings = new LinkedHashMap<>();
   private final Scratch scratch;
   private final QuotaScratch spilled;
-  private final Lodging lodging;
+  private final PagePlacement pagePlacement;
   private final long jointBytes;
   private final ArrangementMemory arrangementMemory;
   private volatile long bytes;
   private volatile long emptied;
   private long onDisk;
-  private final @Nullable Kennel higher;
-  private @Nullable Kennel lower;
+  private final @Nullable MemoryPool higher;
+  private @Nullable MemoryPool lower;
 
   /** The pools of a node's lanes, which have one quota of heap between them. */
-  public static Map<Lane, Kennel> forLanes(
+  public static Map<Lane, MemoryPool> forLanes(
       Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
-    var pools = new EnumMap<Lane, Kennel>(Lane.class);
-    Kennel previous = null;
+    var pools = new EnumMap<Lane, MemoryPool>(Lane.class);
+    MemoryPool previous = null;
     for (Lane lane : Lane.BY_PRIORITY) {
-      var pool = new Kennel(quotas, heapBytes, scratch, watchdog, previous);
+      var pool = new MemoryPool(quotas, heapBytes, scratch, watchdog, previous);
       if (previous != null) {
         previous.lower = pool;
       }
@@ -166,24 +166,28 @@ public final class Kennel {
     return pools;
   }
 
-  public Kennel(Quotas quotas) {
+  public MemoryPool(Quotas quotas) {
     this(quotas, HeapSize.BYTES);
   }
 
-  public Kennel(Quotas quotas, long heapBytes) {
+  public MemoryPool(Quotas quotas, long heapBytes) {
     this(quotas, heapBytes, Scratch.NONE);
   }
 
-  public Kennel(Quotas quotas, long heapBytes, Scratch scratch) {
+  public MemoryPool(Quotas quotas, long heapBytes, Scratch scratch) {
     this(quotas, heapBytes, scratch, Watchdog.NONE);
   }
 
-  public Kennel(Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
+  public MemoryPool(Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
     this(quotas, heapBytes, scratch, watchdog, null);
   }
 
-  private Kennel(
-      Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog, @Nullable Kennel higher) {
+  private MemoryPool(
+      Quotas quotas,
+      long heapBytes,
+      Scratch scratch,
+      Watchdog watchdog,
+      @Nullable MemoryPool higher) {
     this.higher = higher;
     this.watchdog = watchdog;
     this.quotas = quotas;
@@ -216,7 +220,7 @@ public final class Kennel {
             arrangementBudget,
             () -> jointBytes - bytesWithHigher(),
             higher == null ? null : higher.arrangementMemory);
-    lodging = new Lodging(spilled, markAt(SPILL_PERCENT));
+    pagePlacement = new PagePlacement(spilled, markAt(SPILL_PERCENT));
   }
 
   /** Where this share of the quota's last part is used. */
@@ -226,8 +230,8 @@ public final class Kennel {
   }
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
-  public Leash leash(Deployment program, Clock clock, Runnable wake) {
-    return new Leash(this, quotas, watchdog, program, clock, wake);
+  public RunawayGuard guard(Deployment program, Clock clock, Runnable wake) {
+    return new RunawayGuard(this, quotas, watchdog, program, clock, wake);
   }
 
   /** How much more this lane's programs could keep on the heap, once lower lanes had given way. */
@@ -242,7 +246,7 @@ public final class Kennel {
     }
     long spillable = scratch.roomBytes();
     long stored = 0;
-    for (Kennel pool = this; pool != null; pool = pool.lower) {
+    for (MemoryPool pool = this; pool != null; pool = pool.lower) {
       spillable += pool.spilled.takenBytes();
       stored += pool.arrangementMemory.storedBytes();
     }
@@ -286,8 +290,8 @@ public final class Kennel {
     return arrangementMemory;
   }
 
-  Lodging.Room room(BooleanSupplier maySpill) {
-    return lodging.room(this::bytesAgainstQuota, maySpill);
+  PagePlacement.Room room(BooleanSupplier maySpill) {
+    return pagePlacement.room(this::bytesAgainstQuota, maySpill);
   }
 
   /** How much a program should now move to the disk, to leave room for what cannot go there. */
@@ -327,11 +331,11 @@ public final class Kennel {
     return !delayed.isEmpty() || (higher != null && higher.hasDelayedPrograms());
   }
 
-  void setDelayed(Leash leash, boolean isDelayed) {
+  void setDelayed(RunawayGuard guard, boolean isDelayed) {
     if (isDelayed) {
-      delayed.add(leash);
+      delayed.add(guard);
     } else {
-      delayed.remove(leash);
+      delayed.remove(guard);
     }
   }
 
@@ -343,7 +347,7 @@ public final class Kennel {
   /** Whether it is time to slow the programs down, so that none need be stopped. */
   public boolean isCrowded() {
     return bytesWithHigher() > markAt(CROWDED_PERCENT)
-        || lodging.fillsDisk(CROWDED_PERCENT)
+        || pagePlacement.fillsDisk(CROWDED_PERCENT)
         || isFull();
   }
 
@@ -365,9 +369,9 @@ public final class Kennel {
    * Whether this program is one of those that should wait when room is short. The small ones go on
    * until half of the overrun has been used as well.
    */
-  synchronized boolean isLarge(Leash leash) {
+  synchronized boolean isLarge(RunawayGuard guard) {
     return !isNegligible(bytes + onDisk)
-        && weights.get(leash) instanceof Weight weight
+        && weights.get(guard) instanceof Weight weight
         && (2 * weight.all() * weights.size() >= bytes + onDisk
             || (weight.all() > TRIVIAL_BYTES
                 && bytesWithHigher() > (fullBytes() + limitWithOverrun()) / 2));
@@ -386,16 +390,17 @@ public final class Kennel {
   }
 
   /** {@code unexplained} is the part that the amount of its input does not account for. */
-  synchronized void weigh(Leash leash, long held, long spilled, long unexplained, long empty) {
-    if (leash.stopped().isPresent()) {
+  synchronized void weigh(
+      RunawayGuard guard, long held, long spilled, long unexplained, long empty) {
+    if (guard.stopped().isPresent()) {
       return;
     }
-    Weight before = weights.put(leash, new Weight(held, spilled, unexplained, empty));
+    Weight before = weights.put(guard, new Weight(held, spilled, unexplained, empty));
     emptied = emptied + empty - (before == null ? 0 : before.emptied);
     onDisk += spilled - (before == null ? 0 : before.onDisk);
     bytes = bytes + held - (before == null ? 0 : before.bytes);
     // The lock of a lower lane is taken only when that lane has to give way.
-    for (Kennel pool = this; pool != null; pool = pool.lower) {
+    for (MemoryPool pool = this; pool != null; pool = pool.lower) {
       if (!isNegligible(pool.bytes) && pool.bytesWithHigher() > pool.limitBytes()) {
         pool.makeRoom();
       }
@@ -409,7 +414,7 @@ public final class Kennel {
   private synchronized void makeRoom() {
     while (!isNegligible(bytes) && bytesWithHigher() > limitBytes()) {
       long allowed = allowedBytes() + onDisk;
-      Leash largest = largest();
+      RunawayGuard largest = largest();
       long freed = release(largest);
       largest.stop(
           ("the programs of a node may keep %d MiB together in memory and on disk, and this one kept %d MiB; explain"
@@ -419,21 +424,21 @@ public final class Kennel {
   }
 
   /** Stops the program if it has swollen too far, on all the node's shards together. */
-  synchronized void swollen(Leash leash, long swelling, int multiple) {
-    swellings.put(leash, swelling);
-    long total = swellingOf(leash.program());
+  synchronized void swollen(RunawayGuard guard, long swelling, int multiple) {
+    swellings.put(guard, swelling);
+    long total = swellingOf(guard.program());
     if (total > MAX_SWELLING_BYTES * multiple) {
-      leash.stop(
+      guard.stop(
           ("it kept %d MiB more than its input accounts for; look for a recursion that never ends, a"
                   + " huge range, or atoms that share no variable")
               .formatted(total >> 20));
     }
   }
 
-  synchronized boolean hasRoomToSpare(Leash leash, long furtherBytes, int multiple) {
+  synchronized boolean hasRoomToSpare(RunawayGuard guard, long furtherBytes, int multiple) {
     return furtherBytes < allowedBytes() / 100 * SPARE_PERCENT - bytesWithHigher()
         && furtherBytes
-            < MAX_SWELLING_BYTES * multiple / 100 * SPARE_PERCENT - swellingOf(leash.program());
+            < MAX_SWELLING_BYTES * multiple / 100 * SPARE_PERCENT - swellingOf(guard.program());
   }
 
   private long swellingOf(long program) {
@@ -443,10 +448,10 @@ public final class Kennel {
         .sum();
   }
 
-  synchronized long release(Leash leash) {
-    swellings.remove(leash);
-    delayed.remove(leash);
-    if (!(weights.remove(leash) instanceof Weight weight)) {
+  synchronized long release(RunawayGuard guard) {
+    swellings.remove(guard);
+    delayed.remove(guard);
+    if (!(weights.remove(guard) instanceof Weight weight)) {
       return 0;
     }
     bytes = bytes - weight.bytes;
@@ -456,7 +461,7 @@ public final class Kennel {
   }
 
   /** Ten runaways may each be smaller than one honest program, so they go first. */
-  private Leash largest() {
+  private RunawayGuard largest() {
     var swollen =
         Collections.max(
             weights.entrySet(), Comparator.comparingLong(e -> e.getValue().unexplained));

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * Decides whether a store that has failed is to be set aside. It may be the last copy, so one
  * report is never enough: the store is read again, and an error that has passed costs only a retry.
  */
-final class Condemnation {
+final class StoreFailureCheck {
   /** A file that cannot be read for this long, on a disk that takes writes, has a bad sector. */
   static final long UNREADABLE_MILLIS = 90_000;
 
@@ -25,7 +25,7 @@ final class Condemnation {
 
   private volatile BooleanSupplier otherCopiesFail = () -> false;
 
-  Condemnation(Store.Place place, LongSupplier steadyMillis) {
+  StoreFailureCheck(Store.Place place, LongSupplier steadyMillis) {
     this.place = place;
     this.steadyMillis = steadyMillis;
   }

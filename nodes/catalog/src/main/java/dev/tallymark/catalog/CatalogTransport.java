@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  * part is sent again only if a later question shows that it was lost. Like the network, it may
  * lose, delay, reorder or repeat a message.
  */
-final class Courier {
+final class CatalogTransport {
   static final int PART_BYTES = 256 << 10;
 
   /** A depot fetches pages, which need parts only if one item is long. */
@@ -81,7 +81,7 @@ final class Courier {
   private final Map<Way, Arriving> arriving = new HashMap<>();
   private Runnable watcher = () -> {};
 
-  Courier(Host host, Predicate<String> isTally) {
+  CatalogTransport(Host host, Predicate<String> isTally) {
     this.host = host;
     this.isTally = isTally;
     host.network().listen(Topic.PARTS, this::receive);

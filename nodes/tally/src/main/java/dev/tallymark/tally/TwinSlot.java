@@ -44,10 +44,10 @@ import org.slf4j.LoggerFactory;
  * checkpoint, from another node's, or from nothing; lends what it has; and sees a move of the shard
  * through.
  */
-final class Berth {
-  private static final Logger LOG = LoggerFactory.getLogger(Berth.class);
+final class TwinSlot {
+  private static final Logger LOG = LoggerFactory.getLogger(TwinSlot.class);
 
-  /** How long an empty berth waits for offers, before it has the depots replay their logs. */
+  /** How long an empty slot waits for offers, before it has the depots replay their logs. */
   private static final long PATIENCE_MILLIS = 2_000;
 
   /** By then a sender within reach has refused a twin that is too far behind. */
@@ -117,7 +117,7 @@ final class Berth {
   private volatile Optional<String> awaitedCopy = Optional.empty();
 
   /** {@code maySettle} is told of a placement whose first two twins are good in this lane. */
-  Berth(
+  TwinSlot(
       Host host,
       LaneShard shard,
       Fleet fleet,
@@ -288,7 +288,7 @@ final class Berth {
     } else if (!placed && (irreplaceable().isEmpty() || hasDamageLasted())) {
       store.erase();
     }
-    // An empty berth keeps its files, since the next copy may have the same ones.
+    // An empty slot keeps its files, since the next copy may have the same ones.
     if (!placed || twin != null || fetch != null) {
       store.files().sweep(this::filesInUse);
     }
@@ -335,7 +335,7 @@ final class Berth {
     }
     var onlyHere = new HashSet<>(Holdings.decode(store.holdings().orElseThrow()).programs());
     search.offers().values().stream()
-        .filter(Berth::hasPrograms)
+        .filter(TwinSlot::hasPrograms)
         .forEach(offer -> onlyHere.removeAll(holdingsOf(offer).programs()));
     Losses.withMissingFacts(fleet, onlyHere).forEach(resume);
   }
@@ -373,7 +373,8 @@ final class Berth {
     }
     Lacks lacks = running.lacks();
     boolean nothingToCopy =
-        search.hasHeard(twins()) && search.offers().values().stream().noneMatch(Berth::hasPrograms);
+        search.hasHeard(twins())
+            && search.offers().values().stream().noneMatch(TwinSlot::hasPrograms);
     hasty &= !nothingToCopy && !running.hasRebuiltItsState();
     if (lacks.any()) {
       search.restartUnlessFor(lacks.news());
@@ -630,7 +631,7 @@ final class Berth {
       tooLittleFreeBytes = freeAtFirst;
       search.restart();
       stop();
-      store.files().sweep(Berth.this::filesInUse);
+      store.files().sweep(TwinSlot.this::filesInUse);
     }
 
     @Override

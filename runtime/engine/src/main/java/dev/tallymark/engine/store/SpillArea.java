@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the runs of a large store's heaps lie until they are wanted, so that they can go to disk.
  */
-public final class Cellar {
+public final class SpillArea {
   private static final int MANY_ROWS = 1 << 13;
   private static final int SHORTEST_RUN = 16;
 
@@ -23,12 +23,12 @@ public final class Cellar {
   private @Nullable Rows racks;
   private long heapBytes;
 
-  public Cellar(Rows waiting, Pages pages) {
+  public SpillArea(Rows waiting, Pages pages) {
     this(waiting::size, MANY_ROWS, pages);
   }
 
   /** Runs stay on the heap until {@code many} rows wait. */
-  public Cellar(IntSupplier waiting, int many, Pages pages) {
+  public SpillArea(IntSupplier waiting, int many, Pages pages) {
     this.waiting = waiting;
     this.many = many;
     this.pages = pages;

@@ -13,24 +13,24 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class KennelTest {
+class MemoryPoolTest {
   private static final long MIB = 1 << 20;
 
-  private final Kennel kennel = new Kennel(new Quotas(1, 1, 50), 200 * MIB);
+  private final MemoryPool pool = new MemoryPool(new Quotas(1, 1, 50), 200 * MIB);
 
   @Test
   void theQuotaCountsTwiceBeyondEightGibibytesOfHeap() {
-    assertThat(new Kennel(Quotas.DEFAULT, 8L << 30).freeBytes() >> 20).isEqualTo(3_276);
-    assertThat(new Kennel(Quotas.DEFAULT, 16L << 30).freeBytes() >> 20).isEqualTo(9_830);
+    assertThat(new MemoryPool(Quotas.DEFAULT, 8L << 30).freeBytes() >> 20).isEqualTo(3_276);
+    assertThat(new MemoryPool(Quotas.DEFAULT, 16L << 30).freeBytes() >> 20).isEqualTo(9_830);
   }
 
   @Test
   void theLargestIsStoppedWhenAllTogetherAreTooLarge() {
-    Leash large = honest(50);
-    Leash small = honest(30);
+    RunawayGuard large = honest(50);
+    RunawayGuard small = honest(30);
     assertThat(large.stopped()).isEmpty();
 
-    Leash last = honest(30);
+    RunawayGuard last = honest(30);
     assertThat(large.stopped().orElseThrow()).contains("50 MiB");
     assertThat(small.stopped()).isEmpty();
     assertThat(last.stopped()).isEmpty();
@@ -38,9 +38,9 @@ class KennelTest {
 
   @Test
   void aLaneThatKeepsNextToNothingDoesNotGiveWay() {
-    var pools = Kennel.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
-    Leash filter = honest(requireNonNull(pools.get(Lane.NORMAL)), 1);
-    Leash large = honest(requireNonNull(pools.get(Lane.CRITICAL)), 100);
+    var pools = MemoryPool.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
+    RunawayGuard filter = honest(requireNonNull(pools.get(Lane.NORMAL)), 1);
+    RunawayGuard large = honest(requireNonNull(pools.get(Lane.CRITICAL)), 100);
 
     assertThat(large.stopped()).isEmpty();
     assertThat(filter.stopped()).isEmpty();
@@ -48,8 +48,8 @@ class KennelTest {
 
   @Test
   void runawaysGoBeforeALargerProgramWhoseInputExplainsItsSize() {
-    Leash large = honest(60);
-    List<Leash> runaways = Stream.generate(this::leash).limit(10).toList();
+    RunawayGuard large = honest(60);
+    List<RunawayGuard> runaways = Stream.generate(this::guard).limit(10).toList();
     runaways.forEach(runaway -> runaway.weigh(9 * MIB));
 
     assertThat(large.stopped()).isEmpty();
@@ -58,7 +58,7 @@ class KennelTest {
 
   @Test
   void programsAndArrangementsDoNotEachGetTheirWholeShareOfOneHeap() {
-    var pool = new Kennel(new Quotas(1, 1, 40), 10_000 * MIB);
+    var pool = new MemoryPool(new Quotas(1, 1, 40), 10_000 * MIB);
     pool.arrangementMemory().add(4_500 * MIB);
     honest(pool, 2_000);
     assertThat(pool.arrangementMemory().isOverBudget()).isFalse();
@@ -69,7 +69,7 @@ class KennelTest {
 
   @Test
   void aSmallHeapKeepsAReserveForTheNodeItself() {
-    var pool = new Kennel(new Quotas(1, 1, 40), 512 * MIB);
+    var pool = new MemoryPool(new Quotas(1, 1, 40), 512 * MIB);
     honest(pool, 100);
     pool.arrangementMemory().add(200 * MIB);
     assertThat(pool.arrangementMemory().isOverBudget()).isTrue();
@@ -77,10 +77,10 @@ class KennelTest {
 
   @Test
   void theProgramsOfALowerLaneGiveWayToTheArrangementsOfAHigherOne() {
-    Map<Lane, Kennel> pools =
-        Kennel.forLanes(new Quotas(1, 1, 40), 100 * MIB, Scratch.NONE, Watchdog.NONE);
+    Map<Lane, MemoryPool> pools =
+        MemoryPool.forLanes(new Quotas(1, 1, 40), 100 * MIB, Scratch.NONE, Watchdog.NONE);
     ArrangementMemory critical = requireNonNull(pools.get(Lane.CRITICAL)).arrangementMemory();
-    Leash analysts = honest(requireNonNull(pools.get(Lane.NORMAL)), 35);
+    RunawayGuard analysts = honest(requireNonNull(pools.get(Lane.NORMAL)), 35);
     critical.add(45 * MIB);
     analysts.weigh(35 * MIB);
 
@@ -90,17 +90,17 @@ class KennelTest {
 
   @Test
   void aLowerLaneGivesWayToAHigherOneAndNeverCrowdsIt() {
-    Map<Lane, Kennel> pools =
-        Kennel.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
-    Kennel critical = requireNonNull(pools.get(Lane.CRITICAL));
-    Kennel normal = requireNonNull(pools.get(Lane.NORMAL));
-    Leash analysts = honest(normal, 70);
-    Leash alerts = honest(critical, 20);
+    Map<Lane, MemoryPool> pools =
+        MemoryPool.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
+    MemoryPool critical = requireNonNull(pools.get(Lane.CRITICAL));
+    MemoryPool normal = requireNonNull(pools.get(Lane.NORMAL));
+    RunawayGuard analysts = honest(normal, 70);
+    RunawayGuard alerts = honest(critical, 20);
     assertThat(normal.isCrowded()).isTrue();
     assertThat(critical.isCrowded()).isFalse();
     assertThat(analysts.stopped()).isEmpty();
 
-    Leash larger = honest(critical, 75);
+    RunawayGuard larger = honest(critical, 75);
     assertThat(analysts.stopped()).isPresent();
     assertThat(List.of(alerts, larger)).allMatch(one -> one.stopped().isEmpty());
   }
@@ -113,16 +113,16 @@ class KennelTest {
 
   @Test
   void aRunawayIsStoppedLongBeforeALargeHeapIsFull() {
-    var large = new Kennel(new Quotas(1, 1, 50), 100_000 * MIB);
-    List<Leash> leashes =
+    var large = new MemoryPool(new Quotas(1, 1, 50), 100_000 * MIB);
+    List<RunawayGuard> guards =
         Stream.of(1, 2, 2, 3)
-            .map(id -> large.leash(new Deployment(id, "p", "", 0), new Stopped(), () -> {}))
+            .map(id -> large.guard(new Deployment(id, "p", "", 0), new Stopped(), () -> {}))
             .toList();
-    leashes.getLast().fed(10_000_000);
-    leashes.getLast().weigh(10_000 * MIB);
-    leashes.subList(0, 3).forEach(leash -> leash.weigh(300 * MIB));
+    guards.getLast().fed(10_000_000);
+    guards.getLast().weigh(10_000 * MIB);
+    guards.subList(0, 3).forEach(guard -> guard.weigh(300 * MIB));
 
-    assertThat(leashes.stream().map(leash -> leash.stopped().isPresent()))
+    assertThat(guards.stream().map(guard -> guard.stopped().isPresent()))
         .as("only the one that has swollen on two shards")
         .containsExactly(false, false, true, false);
   }
@@ -130,17 +130,17 @@ class KennelTest {
   @Test
   void aFullNodeTurnsAwayALargeNewcomerAndMakesRoomForASmallOne() {
     for (int i = 0; i < 19; i++) {
-      leash().weigh(5 * MIB);
+      guard().weigh(5 * MIB);
     }
-    assertThat(kennel.admits(5 * MIB)).isTrue();
-    leash().weigh(5 * MIB - 100);
-    assertThat(kennel.admits(5 * MIB)).isFalse();
-    assertThat(kennel.admits(MIB / 8)).isTrue();
+    assertThat(pool.admits(5 * MIB)).isTrue();
+    guard().weigh(5 * MIB - 100);
+    assertThat(pool.admits(5 * MIB)).isFalse();
+    assertThat(pool.admits(MIB / 8)).isTrue();
   }
 
   @Test
   void pagesThatAProgramHasEmptiedStillCount() {
-    Leash shrunk = leash();
+    RunawayGuard shrunk = guard();
     shrunk.fed(MIB);
     for (long taken = 0; taken < 60 * MIB; taken += Pages.pageBytes()) {
       var _ = shrunk.pages().take();
@@ -149,25 +149,25 @@ class KennelTest {
     shrunk.weigh(10 * MIB);
     assertThat(shrunk.stopped()).isEmpty();
 
-    Leash next = honest(50);
+    RunawayGuard next = honest(50);
     assertThat(shrunk.stopped()).isPresent();
     assertThat(next.stopped()).isEmpty();
   }
 
   @Test
   void whatManySmallProgramsKeepOfTheirEmptiedTablesCounts() {
-    List<Leash> many = Stream.generate(this::leash).limit(1_500).toList();
-    for (Leash leash : many) {
-      new Words(leash.pages()).set(10_000, 1);
-      leash.weigh(0);
+    List<RunawayGuard> many = Stream.generate(this::guard).limit(1_500).toList();
+    for (RunawayGuard guard : many) {
+      new Words(guard.pages()).set(10_000, 1);
+      guard.weigh(0);
     }
 
-    assertThat(many).filteredOn(leash -> leash.stopped().isEmpty()).hasSizeBetween(900, 1_000);
+    assertThat(many).filteredOn(guard -> guard.stopped().isEmpty()).hasSizeBetween(900, 1_000);
   }
 
   @Test
   void aTableThatIsClearedOrGrowsIntoPagesLeavesNoSmallArrayInTheAccount() {
-    var room = new Lodging(Scratch.NONE, MIB).room(() -> 0, () -> false);
+    var room = new PagePlacement(Scratch.NONE, MIB).room(() -> 0, () -> false);
     var words = new Words(room);
     words.set(100, 1);
     words.clear();
@@ -177,19 +177,19 @@ class KennelTest {
     assertThat(room.smallArrayBytes()).isZero();
   }
 
-  private Leash honest(long mebibytes) {
-    return honest(kennel, mebibytes);
+  private RunawayGuard honest(long mebibytes) {
+    return honest(pool, mebibytes);
   }
 
-  private static Leash honest(Kennel pool, long mebibytes) {
-    Leash leash = pool.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
-    leash.fed(mebibytes * MIB / 100);
-    leash.weigh(mebibytes * MIB);
-    return leash;
+  private static RunawayGuard honest(MemoryPool pool, long mebibytes) {
+    RunawayGuard guard = pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+    guard.fed(mebibytes * MIB / 100);
+    guard.weigh(mebibytes * MIB);
+    return guard;
   }
 
-  private Leash leash() {
-    return kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+  private RunawayGuard guard() {
+    return pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
   }
 
   private record Stopped() implements Clock {

@@ -24,13 +24,13 @@ import org.slf4j.LoggerFactory;
  * <p>A runaway is told from a busy program by proportion: each input earns work and output, and
  * only what it uses beyond that counts against its quotas.
  */
-public final class Leash {
+public final class RunawayGuard {
   /**
    * What it has cost here. What is owed is beyond what it has earned, and counts against quotas.
    */
   public record Bill(long work, long stateBytes, long workOwed, long outputOwed) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Leash.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RunawayGuard.class);
 
   /** Under a millisecond, or several if the steps search cold files. */
   private static final long SLICE = 8_000;
@@ -69,7 +69,7 @@ public final class Leash {
   private static final int TUPLE_OVERHEAD_BYTES = 16;
   private static final int MAX_TUPLE_BYTES = Network.MAX_BODY_BYTES / 2;
 
-  private final Kennel kennel;
+  private final MemoryPool pool;
   private final Watchdog watchdog;
   private final long program;
   private final long mark;
@@ -78,7 +78,7 @@ public final class Leash {
   private final long maxOutput;
   private final Clock clock;
   private final Runnable wake;
-  private final Lodging.Room room;
+  private final PagePlacement.Room room;
   private final Debt workDebt;
   private final Debt outputDebt;
   private long work;
@@ -107,8 +107,8 @@ public final class Leash {
 
   private volatile @Nullable String stopped;
 
-  Leash(
-      Kennel kennel,
+  RunawayGuard(
+      MemoryPool pool,
       Quotas quotas,
       Watchdog watchdog,
       Deployment deployment,
@@ -118,11 +118,11 @@ public final class Leash {
     mark = deployment.mark();
     program = deployment.id();
     multiple = deployment.quotas();
-    this.kennel = kennel;
+    this.pool = pool;
     this.clock = clock;
     this.wake = wake;
     // A runaway is kept on the heap, where it soon meets its limit.
-    room = kennel.room(() -> swelling() == 0);
+    room = pool.room(() -> swelling() == 0);
     workDebt = new Debt(WORK_PER_INPUT * multiple, WORK_PER_MILLI * multiple);
     outputDebt = new Debt(OUTPUT_PER_INPUT * multiple, OUTPUT_PER_MILLI * multiple);
     maxWork = quotas.work() * multiple;
@@ -139,7 +139,7 @@ public final class Leash {
     try {
       Engine engine = watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room));
       keepsRules(engine.basicCodeBytes());
-      if (!kennel.admits(engine.stateBytes() + weighedRuleBytes)) {
+      if (!pool.admits(engine.stateBytes() + weighedRuleBytes)) {
         stop(
             "a node has no room for its rules and static relations, which take %d KiB; look for long rules, or remove other programs"
                 .formatted((engine.stateBytes() + weighedRuleBytes) >> 10));
@@ -158,7 +158,7 @@ public final class Leash {
    * Its rules take so much more of the heap, beside its state. That counts at its next weighing.
    */
   public void keepsRules(long bytes) {
-    long excused = kennel.forRules().exchange(0, bytes);
+    long excused = pool.forRules().exchange(0, bytes);
     excusedRuleBytes += excused;
     weighedRuleBytes += bytes - excused;
   }
@@ -190,7 +190,7 @@ public final class Leash {
   }
 
   public static long inputsIn(List<byte[]> facts) {
-    return facts.stream().mapToLong(Leash::inputsIn).sum();
+    return facts.stream().mapToLong(RunawayGuard::inputsIn).sum();
   }
 
   /** The program has been given facts or tuples. */
@@ -292,17 +292,17 @@ public final class Leash {
   public void weigh(long bytes, LongSupplier unpaged) {
     stateBytes = bytes;
     mostStateBytes = Math.max(mostStateBytes, bytes);
-    room.moveToDisk(kennel.bytesToMove());
+    room.moveToDisk(pool.bytesToMove());
     long onDisk = room.diskBytes();
     // An engine keeps many of the pages that it has emptied, and its size leaves those out.
     long slack = onDisk == 0 ? Math.max(0, room.heapBytes() + room.smallArrayBytes() - bytes) : 0;
     excusedSlackBytes =
-        kennel.forSlack().exchange(excusedSlackBytes, Math.min(slack, PARTLY_FILLED_BYTES));
+        pool.forSlack().exchange(excusedSlackBytes, Math.min(slack, PARTLY_FILLED_BYTES));
     long onHeap =
         onDisk == 0
             ? bytes + slack - excusedSlackBytes
             : room.heapBytes() + Math.max(room.smallArrayBytes(), unpaged.getAsLong());
-    kennel.weigh(
+    pool.weigh(
         this,
         onHeap + weighedRuleBytes + Page.checksumBytes(onDisk),
         onDisk,
@@ -312,7 +312,7 @@ public final class Leash {
         Math.clamp(onHeap + onDisk - bytes, 0, mostStateBytes - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
-      kennel.swollen(this, swelling, multiple);
+      pool.swollen(this, swelling, multiple);
     }
     swollen = swelling > 0;
   }
@@ -320,7 +320,7 @@ public final class Leash {
   /** Says how much input waits for it, and returns the part that need not be weighed. */
   public long queue(long bytes) {
     if (bytes != excusedBytes) {
-      excusedBytes = kennel.requeue(excusedBytes, bytes);
+      excusedBytes = pool.requeue(excusedBytes, bytes);
     }
     return excusedBytes;
   }
@@ -361,23 +361,23 @@ public final class Leash {
 
   /** Whether it takes much of the room that its lane uses. */
   public boolean isLarge() {
-    return kennel.isLarge(this);
+    return pool.isLarge(this);
   }
 
   /** How much it may grow by input that could as well wait for its closes. */
   public long readAheadBytes() {
     return Math.clamp(
-        kennel.freeBytes() / READ_AHEAD_PART, LEAST_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES);
+        pool.freeBytes() / READ_AHEAD_PART, LEAST_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES);
   }
 
   /** Whether it could keep so much more that no input explains, and be far from being stopped. */
   public boolean hasRoomToSpare(long furtherBytes) {
-    return kennel.hasRoomToSpare(this, furtherBytes, multiple);
+    return pool.hasRoomToSpare(this, furtherBytes, multiple);
   }
 
   /** While a depot that is behind keeps it from forgetting, its lane may overrun the quota. */
   public void setDelayed(boolean isDelayed) {
-    kennel.setDelayed(this, isDelayed);
+    pool.setDelayed(this, isDelayed);
   }
 
   /** Steps of the engine since this node started the program. */
@@ -408,10 +408,10 @@ public final class Leash {
   /** Its engines have been dropped, and are never touched again. */
   public void release() {
     var _ = queue(0);
-    excusedRuleBytes = kennel.forRules().exchange(excusedRuleBytes, 0);
+    excusedRuleBytes = pool.forRules().exchange(excusedRuleBytes, 0);
     weighedRuleBytes = 0;
-    excusedSlackBytes = kennel.forSlack().exchange(excusedSlackBytes, 0);
-    kennel.release(this);
+    excusedSlackBytes = pool.forSlack().exchange(excusedSlackBytes, 0);
+    pool.release(this);
     room.vacate();
   }
 

@@ -14,10 +14,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Where the pages of a node's programs lie: on the heap up to a budget, and beyond it on the disk.
- * A page that the disk has no room for is on the heap after all, where the {@link Kennel} sees it.
- * For any thread.
+ * A page that the disk has no room for is on the heap after all, where the {@link MemoryPool} sees
+ * it. For any thread.
  */
-final class Lodging {
+final class PagePlacement {
   private static final int CROWDING_PART = 4;
 
   private final Scratch scratch;
@@ -25,7 +25,7 @@ final class Lodging {
   private final AtomicLong onHeap = new AtomicLong();
   private final AtomicLong onDisk = new AtomicLong();
 
-  Lodging(Scratch scratch, long heapBudget) {
+  PagePlacement(Scratch scratch, long heapBudget) {
     this.scratch = scratch;
     this.heapBudget = heapBudget;
   }

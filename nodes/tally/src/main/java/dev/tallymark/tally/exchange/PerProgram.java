@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A value for each of many programs. Most have the usual one, and those that are listed share a few
  * others, so a function is applied once for each value and not for each program (I6). Immutable.
  */
-public final class Mostly<T> {
+public final class PerProgram<T> {
   /** Takes one listed program. */
   @FunctionalInterface
   public interface Visitor<T> {
@@ -30,18 +30,18 @@ public final class Mostly<T> {
   /** The usual one comes first. */
   private final List<T> values;
 
-  public Mostly(T usual) {
+  public PerProgram(T usual) {
     this(ProgramSet.NONE, new int[0], List.of(usual));
   }
 
-  private Mostly(ProgramSet listed, int[] indexes, List<T> values) {
+  private PerProgram(ProgramSet listed, int[] indexes, List<T> values) {
     this.listed = listed;
     this.indexes = indexes;
     this.values = values;
   }
 
   /** Lists those of the programs for which there is a value. It asks once each, in rising order. */
-  public static <T> Mostly<T> listing(
+  public static <T> PerProgram<T> listing(
       T usual, ProgramSet programs, LongFunction<@Nullable T> valueOf) {
     var values = new ArrayList<>(List.of(usual));
     var known = new IdentityHashMap<T, Integer>();
@@ -61,7 +61,7 @@ public final class Mostly<T> {
               indexes[count[0]++] = index;
               return true;
             });
-    return new Mostly<>(listed, indexes, values);
+    return new PerProgram<>(listed, indexes, values);
   }
 
   public T usual() {
@@ -95,12 +95,12 @@ public final class Mostly<T> {
   }
 
   /** With other values for some programs. */
-  public Mostly<T> with(Map<Long, T> others) {
+  public PerProgram<T> with(Map<Long, T> others) {
     return with(ProgramSet.of(others.keySet()), others::get);
   }
 
   /** With other values for some programs. Those for which there is none are no longer listed. */
-  public Mostly<T> with(ProgramSet programs, LongFunction<@Nullable T> valueOf) {
+  public PerProgram<T> with(ProgramSet programs, LongFunction<@Nullable T> valueOf) {
     LongFunction<T> own = cursor();
     ProgramSet.Cursor changed = programs.cursor();
     return programs.isEmpty()
@@ -111,12 +111,12 @@ public final class Mostly<T> {
             program -> changed.has(program) ? valueOf.apply(program) : own.apply(program));
   }
 
-  public <R> Mostly<R> map(Function<T, R> function) {
-    return new Mostly<>(listed, indexes, values.stream().map(function).toList());
+  public <R> PerProgram<R> map(Function<T, R> function) {
+    return new PerProgram<>(listed, indexes, values.stream().map(function).toList());
   }
 
   /** Applies the function once to each pair of values that some program has. */
-  public <U, R> Mostly<R> combine(Mostly<U> other, BiFunction<T, U, R> function) {
+  public <U, R> PerProgram<R> combine(PerProgram<U> other, BiFunction<T, U, R> function) {
     if (other.listed.isEmpty()) {
       return map(own -> function.apply(own, other.usual()));
     }
@@ -137,7 +137,7 @@ public final class Mostly<T> {
         results.add(function.apply(values.get(left), other.values.get(right)));
       }
     }
-    return new Mostly<>(both, combined, results);
+    return new PerProgram<>(both, combined, results);
   }
 
   private int indexAt(ProgramSet.Cursor cursor, long program) {

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * Offers this node for a twin that has been silent for long. A wrong guess costs only the work of a
  * rebuild, since any number of twins may run a shard without agreeing on anything.
  */
-final class Understudy {
-  private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
+final class TwinStandby {
+  private static final Logger LOG = LoggerFactory.getLogger(TwinStandby.class);
   private static final long LOST_MILLIS = 20_000;
 
   /** A node waits this much longer for each shard that it runs, so that idle ones come first. */
@@ -32,7 +32,7 @@ final class Understudy {
   private long watchingSince;
   private boolean offered;
 
-  Understudy(Host host, Catalog catalog, Answers answers, Predicate<String> sharesMachine) {
+  TwinStandby(Host host, Catalog catalog, Answers answers, Predicate<String> sharesMachine) {
     this.sharesMachine = sharesMachine;
     this.host = host;
     this.catalog = catalog;
