@@ -95,7 +95,9 @@ class EmbeddedVersionsTest {
                 scope.outputs(),
                 scope.stretches(),
                 embedded,
-                List.of()));
+                List.of(),
+                scope.keptFrom(),
+                scope.catchUp()));
     var marked =
         new CompiledProgram(
             new LookBack(start, run.options().lookBack().orElseThrow().readsFrom()),

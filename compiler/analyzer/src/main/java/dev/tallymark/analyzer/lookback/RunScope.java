@@ -26,6 +26,10 @@ import java.util.stream.Stream;
  * @param stretches the derivations that the run gives of some outputs. Of the others it gives all.
  * @param embedded present only for a stored plan that also evaluates earlier versions
  * @param ranges of the numbers in its tables. They are given only where the look-back needs them.
+ * @param keptFrom the facts before this clock are gone, so the run leaves out each row that rests
+ *     on one, or whose wait reads one. {@link Time#NEVER} leaves out nothing.
+ * @param catchUp present if the run is a catch-up. It names the later tables of earlier versions
+ *     that the run reads.
  */
 public record RunScope(
     long until,
@@ -33,7 +37,9 @@ public record RunScope(
     List<String> outputs,
     SortedMap<String, Stretch> stretches,
     Optional<EmbeddedVersions> embedded,
-    List<ColumnRange> ranges) {
+    List<ColumnRange> ranges,
+    long keptFrom,
+    Optional<List<String>> catchUp) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
@@ -49,7 +55,15 @@ public record RunScope(
       SortedMap<String, String> tables,
       List<String> outputs,
       SortedMap<String, Stretch> stretches) {
-    this(until, tables, outputs, stretches, Optional.empty(), List.of());
+    this(
+        until,
+        tables,
+        outputs,
+        stretches,
+        Optional.empty(),
+        List.of(),
+        Time.NEVER,
+        Optional.empty());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -82,11 +96,28 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, stretches, embedded, ranges);
+    return new RunScope(time, tables, outputs, stretches, embedded, ranges, keptFrom, catchUp);
+  }
+
+  public RunScope keepingFrom(long firstKept) {
+    return new RunScope(until, tables, outputs, stretches, embedded, ranges, firstKept, catchUp);
+  }
+
+  public RunScope catchingUp(List<String> oldTables) {
+    return new RunScope(
+        until, tables, outputs, stretches, embedded, ranges, keptFrom, Optional.of(oldTables));
+  }
+
+  /**
+   * Whether it is of a stored plan of formats 3 to 9 that shares its facts out with other versions.
+   * Such a plan goes on running, but cannot be planned again.
+   */
+  public boolean isDivided() {
+    return !stretches.isEmpty() || embedded.isPresent();
   }
 
   public RunScope with(List<ColumnRange> known) {
-    return new RunScope(until, tables, outputs, stretches, embedded, known);
+    return new RunScope(until, tables, outputs, stretches, embedded, known, keptFrom, catchUp);
   }
 
   /** As {@link Stretch#withFactsFrom}. With {@link Time#NEVER} it is as its divisions made it. */
@@ -114,7 +145,14 @@ public record RunScope(
     var narrowed = new TreeMap<>(stretches);
     narrowed.replaceAll((_, stretch) -> change.apply(stretch));
     return new RunScope(
-        until, tables, outputs, Collections.unmodifiableSortedMap(narrowed), embedded, ranges);
+        until,
+        tables,
+        outputs,
+        Collections.unmodifiableSortedMap(narrowed),
+        embedded,
+        ranges,
+        keptFrom,
+        catchUp);
   }
 
   /** For a run that goes on from this progress. */
@@ -125,7 +163,9 @@ public record RunScope(
         outputs,
         stretches,
         embedded.filter(old -> progress < old.settledBy()),
-        ranges);
+        ranges,
+        keptFrom,
+        catchUp);
   }
 
   /** The names of the later tables that the run reads. */
@@ -133,6 +173,7 @@ public record RunScope(
     return Stream.of(
             tables.values().stream(),
             stretches.values().stream().flatMap(one -> one.passedOver().tables()),
+            catchUp.stream().flatMap(List::stream),
             embedded.stream().flatMap(old -> old.tables().stream()))
         .flatMap(names -> names)
         .distinct()

@@ -32,6 +32,8 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int AFTER_WINDOWS_TAG = 4;
   private static final int RANGES_TAG = 5;
   private static final int READS_BACK_TAG = 7;
+  private static final int KEPT_FROM_TAG = 8;
+  private static final int CATCH_UP_TAG = 9;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -67,7 +69,11 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
     boolean tagged =
-        !scope.stretches().isEmpty() || scope.embedded().isPresent() || !scope.ranges().isEmpty();
+        !scope.stretches().isEmpty()
+            || scope.embedded().isPresent()
+            || !scope.ranges().isEmpty()
+            || scope.keptFrom() != Time.NEVER
+            || scope.catchUp().isPresent();
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
@@ -80,6 +86,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     if (tagged) {
       new TaggedFields()
           .put(STRETCHES_TAG, scope.stretches(), StartPoint::writeStretches)
+          .put(KEPT_FROM_TAG, scope.keptFrom(), (time, o) -> o.signed(time))
+          .putIfPresent(
+              CATCH_UP_TAG, scope.catchUp(), (all, o) -> o.list(all, (one, to) -> to.text(one)))
           .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
           .putIfPresent(PASSED_OVER_TAG, passedOver(), PassedOver::writeAll)
           .putIfPresent(
@@ -147,7 +156,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                 : Optional.of(EmbeddedVersions.readFormat3(in, parts)),
             fields
                 .get(RANGES_TAG, all -> List.copyOf(all.list(ColumnRange::read)))
-                .orElse(List.of())));
+                .orElse(List.of()),
+            fields.get(KEPT_FROM_TAG, In::signed).orElse(Time.NEVER),
+            fields.get(CATCH_UP_TAG, all -> List.copyOf(all.list(In::text)))));
   }
 
   private Optional<SortedMap<String, PassedOver>> passedOver() {

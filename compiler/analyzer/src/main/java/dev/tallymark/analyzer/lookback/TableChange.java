@@ -44,12 +44,7 @@ public record TableChange(Set<String> changed, Probe before, Probe after, Sequel
 
   /** Evaluates a program with one output, which reads only tables, by their relations' names. */
   @FunctionalInterface
-  public interface Probe {
-    /**
-     * Each value is a string, or the bits of a number. Empty if it takes too much work or memory.
-     */
-    Optional<List<List<Object>>> answers(Program program);
-
+  public interface Probe extends TableReader {
     default Optional<List<List<Term>>> rows(Program program) {
       List<Column> columns = program.relation(program.outputs().getFirst()).columns();
       return answers(program).map(all -> all.stream().map(row -> constants(columns, row)).toList());
