@@ -1,14 +1,32 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.lookback.CatchUp;
+import dev.tallymark.analyzer.lookback.CatchUpRules;
+import dev.tallymark.analyzer.lookback.FirstFact;
+import dev.tallymark.analyzer.lookback.LastWaits;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RuleTexts;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableReader;
 import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Plans a change of a program's rules or tables at a time T. That takes three runs.
@@ -23,6 +41,15 @@ import java.util.Optional;
  * by the names that plans have for them, such as {@code region} and {@code region@1f}.
  */
 public final class Changes {
+  /**
+   * Of the versions that an earlier change stopped, the last of each of so many texts is tested.
+   */
+  private static final int MOST_EARLIER_TEXTS = 4;
+
+  private static final long STEPS_FOR_THE_TESTS = 6 * CompileBudget.STEPS;
+  private static final String WIDE =
+      "its rules cannot be tested row by row, so every row within the old version's look-back catches up";
+
   private Changes() {}
 
   /**
@@ -41,12 +68,31 @@ public final class Changes {
       long requestedStart,
       TableReader tables,
       Layout layout) {
-    return Result.of(Optional.empty(), List.of());
+    var times = new CatchUpRules.Times(earlier.getLast().at(), run.start(), requestedStart);
+    var version = new VersionRules(next, run.scope().tables());
+    return Analyzer.analyze(ScopedProgram.of(next, run))
+        .then(
+            own ->
+                stillWaiting(earlier, version, run, tables)
+                    .then(olds -> plan(own, olds, times, run, tables, layout)));
+  }
+
+  /** Whether two texts differ only in layout, comments, order and the names of variables. */
+  public static boolean sameRules(Program one, Program other) {
+    return one.outputs().size() == other.outputs().size()
+        && one.outputs().stream()
+            .allMatch(
+                output ->
+                    RuleTexts.areSame(one, other, output)
+                        && one.relation(output).columns().equals(other.relation(output).columns()));
   }
 
   /** The latest time that a version can wait for, with no fact or tick after {@code newest}. */
   public static long lastWait(VersionRules version, long newest, TableReader tables) {
-    return Long.MAX_VALUE;
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .map(analysis -> LastWaits.of(analysis, newest, tables))
+        .orElse(Time.FOR_EVER);
   }
 
   /**
@@ -54,6 +100,139 @@ public final class Changes {
    * the waits stay as they are. It is {@code Time.NEVER} if the rules set no limit.
    */
   public static long firstFactOfChange(VersionRules version, long at, TableReader tables) {
-    return Long.MIN_VALUE;
+    var run = startOf(version, at, OptionalLong.empty());
+    if (!(Analyzer.analyze(ScopedProgram.of(version.rules(), run)).value().orElse(null)
+        instanceof Analysis own)) {
+      return Time.NEVER;
+    }
+    var itself =
+        new CatchUpRules.Earlier(
+            own.withBoundsAwaited().orElse(own),
+            true,
+            Set.copyOf(own.program().outputs()),
+            Set.of());
+    long first = firstFactAfter(own, run, tables);
+    return CatchUpRules.of(own, List.of(itself), new CatchUpRules.Times(at, at, Time.NEVER), tables)
+        .flatMap(rules -> Analyzer.analyzeGuarded(rules).value())
+        .flatMap(rules -> CatchUp.of(rules, run, tables))
+        .map(found -> Math.min(first, found.startPoint().firstFact()))
+        .orElse(first);
+  }
+
+  private static Result<List<CatchUpRules.Earlier>> stillWaiting(
+      List<VersionRules.Stopped> earlier, VersionRules next, StartPoint run, TableReader tables) {
+    long stoppedAt = earlier.getLast().at();
+    var found = new ArrayList<CatchUpRules.Earlier>();
+    var texts = new ArrayList<Program>();
+    for (VersionRules.Stopped one : earlier.reversed()) {
+      VersionRules old = one.version();
+      boolean ranToTheChange = one.at() >= stoppedAt;
+      if (!ranToTheChange
+          && (texts.size() > MOST_EARLIER_TEXTS
+              || texts.stream().anyMatch(text -> sameRules(text, old.rules())))) {
+        continue;
+      }
+      texts.add(old.rules());
+      Result<Analysis> analyzed = analyze(old, run.since());
+      if (analyzed.value().orElse(null) instanceof Analysis analysis) {
+        if (ranToTheChange || LastWaits.of(analysis, one.at(), tables) > stoppedAt) {
+          found.add(compare(old, analysis, next, ranToTheChange));
+        }
+      } else if (ranToTheChange) {
+        return Result.refused(analyzed.diagnostics());
+      }
+    }
+    return Result.of(found, List.of());
+  }
+
+  private static CatchUpRules.Earlier compare(
+      VersionRules old, Analysis analysis, VersionRules next, boolean ranToTheChange) {
+    var outputs = new TreeSet<>(next.rules().outputs());
+    outputs.retainAll(old.rules().outputs());
+    var edited = new TreeSet<>(outputs);
+    edited.removeIf(output -> RuleTexts.areSame(old.rules(), next.rules(), output));
+    Dependencies dependencies = Dependencies.of(next.rules());
+    outputs.removeIf(
+        output ->
+            !edited.contains(output)
+                && dependencies.beneath(List.of(output), _ -> false).stream()
+                    .allMatch(
+                        name -> Objects.equals(old.tables().get(name), next.tables().get(name))));
+    return new CatchUpRules.Earlier(analysis, ranToTheChange, outputs, edited);
+  }
+
+  private static Result<Optional<Compiler.Compiled>> plan(
+      Analysis own,
+      List<CatchUpRules.Earlier> earlier,
+      CatchUpRules.Times times,
+      StartPoint run,
+      TableReader tables,
+      Layout layout) {
+    Supplier<Optional<Result<Optional<Compiler.Compiled>>>> byTests =
+        () ->
+            CatchUpRules.of(Compiler.linearized(own), earlier, times, tables)
+                .flatMap(rules -> Analyzer.analyzeGuarded(rules).value())
+                .map(rules -> plan(own, CatchUp.of(rules, run, tables), layout))
+                .filter(plan -> plan.value().isPresent());
+    return new CompileBudget(STEPS_FOR_THE_TESTS, () -> {})
+        .attempt(byTests)
+        .flatMap(plan -> plan)
+        .orElseGet(() -> planWithoutTests(own, earlier, times, run, tables, layout));
+  }
+
+  private static Result<Optional<Compiler.Compiled>> plan(
+      Analysis own, Optional<CatchUp> rules, Layout layout) {
+    return rules
+        .map(
+            found ->
+                Compiler.planToStore(
+                        new Compiler.Run(own, found.analysis(), false), layout, found.startPoint())
+                    .then(plan -> Result.of(Optional.of(plan), List.of())))
+        .orElseGet(() -> Result.of(Optional.empty(), List.of()));
+  }
+
+  /**
+   * An open wait reads or rests on nothing before the look-back of its version. So the new rules as
+   * they stand, from there on, give all that the tests would, and some older rows that are true.
+   */
+  private static Result<Optional<Compiler.Compiled>> planWithoutTests(
+      Analysis own,
+      List<CatchUpRules.Earlier> earlier,
+      CatchUpRules.Times times,
+      StartPoint run,
+      TableReader tables,
+      Layout layout) {
+    var stop = new StartPoint(times.stoppedAt(), run.since());
+    long first =
+        earlier.stream()
+            .mapToLong(old -> firstFactAfter(old.analysis(), stop, tables))
+            .reduce(times.stoppedAt() + 1, Math::min);
+    var from =
+        new StartPoint(
+            first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1,
+            run.since(),
+            run.scope().endingAt(run.start()).catchingUp(List.of()));
+    return Compiler.divided(own, from)
+        .then(rules -> Compiler.planToStore(rules, layout, from))
+        .then(
+            plan ->
+                Result.of(
+                    Optional.of(plan),
+                    List.of(Diagnostic.warning("wide-catch-up", WIDE, Span.NOWHERE, ""))));
+  }
+
+  private static long firstFactAfter(Analysis analysis, StartPoint start, TableReader tables) {
+    RunScope scope = start.scope().with(CatchUp.rangesIn(analysis.program(), tables));
+    return FirstFact.neededFor(analysis, new StartPoint(start.start(), start.since(), scope));
+  }
+
+  /** A minimum is taken to wait for its whole bound, as it does in the plans of some builds. */
+  private static Result<Analysis> analyze(VersionRules version, OptionalLong since) {
+    return Analyzer.analyze(ScopedProgram.of(version.rules(), startOf(version, Time.NEVER, since)))
+        .then(rules -> Result.of(rules.withBoundsAwaited().orElse(rules), List.of()));
+  }
+
+  private static StartPoint startOf(VersionRules version, long start, OptionalLong since) {
+    return new StartPoint(start, since, new RunScope(Time.FOR_EVER, version.tables(), List.of()));
   }
 }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -125,7 +126,7 @@ public final class Compiler {
   }
 
   /** The program's later runs are planned by what this plan says of its waits. */
-  private static Result<Compiled> planToStore(Run run, Layout layout, StartPoint startPoint) {
+  static Result<Compiled> planToStore(Run run, Layout layout, StartPoint startPoint) {
     return plan(run, layout, startPoint)
         .then(
             made ->
@@ -144,10 +145,11 @@ public final class Compiler {
   /** The rules of one run. */
   static Result<Run> analyze(Program program, StartPoint startPoint) {
     return Analyzer.analyze(ScopedProgram.of(program, startPoint))
-        .then(own -> divided(own, startPoint.scope()));
+        .then(own -> divided(own, startPoint));
   }
 
-  static Result<Run> divided(Analysis own, RunScope scope) {
+  static Result<Run> divided(Analysis own, StartPoint startPoint) {
+    RunScope scope = startPoint.scope();
     if (scope.embedded().isPresent()
         || scope.stretches().values().stream()
             .anyMatch(one -> !one.passedOver().nextTables().isEmpty())) {
@@ -156,13 +158,13 @@ public final class Compiler {
     }
     Result<Analysis> guarded =
         scope.stretches().isEmpty()
-            ? Result.of(own, List.of())
+            ? Result.of(KeptGuards.within(own, startPoint), List.of())
             : Analyzer.analyzeGuarded(StretchGuards.apply(linearized(own), scope.stretches()));
     return guarded.then(analysis -> Result.of(new Run(own, analysis, false), List.of()));
   }
 
   /** Once it has guards, a closure can no longer be recognized. */
-  private static Analysis linearized(Analysis whole) {
+  static Analysis linearized(Analysis whole) {
     Program linear = LinearizeClosures.apply(whole.program());
     return linear.rules().equals(whole.program().rules())
         ? whole
@@ -197,7 +199,7 @@ public final class Compiler {
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
-            .then(analysis -> divided(analysis, startPoint.scope()))
+            .then(analysis -> divided(analysis, startPoint))
             .then(run -> planToStore(run, layout, startPoint));
     return new Result<>(
         result

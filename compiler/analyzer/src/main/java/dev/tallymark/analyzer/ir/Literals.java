@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Questions about bodies, and ways to make the commonest literals. */
 public final class Literals {
@@ -37,6 +38,14 @@ public final class Literals {
   }
 
   public static Literal.Comparison equal(Term left, Term right) {
-    return new Literal.Comparison(Literal.Operator.EQUAL, left, right, Span.NOWHERE);
+    return compare(Literal.Operator.EQUAL, left, right);
+  }
+
+  public static Literal.Comparison compare(Literal.Operator operator, Term left, Term right) {
+    return new Literal.Comparison(operator, left, right, Span.NOWHERE);
+  }
+
+  public static List<Literal> concat(List<? extends Literal> body, List<? extends Literal> more) {
+    return Stream.<Literal>concat(body.stream(), more.stream()).toList();
   }
 }

@@ -13,20 +13,29 @@ public final class FirstFact {
 
   /** The same answers, for which depots read less of their logs if the rules name a time. */
   public static StartPoint narrow(Analysis analysis, StartPoint asked) {
-    long first = of(analysis);
+    long first = neededFor(analysis, new StartPoint(Time.NEVER, asked.since(), asked.scope()));
     // Ticks begin at a `since`, and otherwise at 0.
     return first > Math.max(asked.firstFact(), asked.firstTick())
         ? new StartPoint(asked.start(), OptionalLong.of(first), asked.scope())
         : asked;
   }
 
-  private static long of(Analysis analysis) {
+  /** The least clock or tick that the answers after the start depend on. */
+  public static long neededFor(Analysis analysis, StartPoint from) {
     Program program = analysis.program();
     if (program.outputs().stream()
         .anyMatch(output -> LookBackAnalysis.clockOf(program.relation(output)) >= 0)) {
-      return Time.NEVER;
+      return from.start() == Time.NEVER
+          ? Time.NEVER
+          : Math.min(from.start() + 1, neededByRules(analysis, from));
     }
-    return LookBackAnalysis.of(program, analysis.needs(), -LookBack.LAST_CLOCK - 1)
+    return neededByRules(analysis, from);
+  }
+
+  private static long neededByRules(Analysis analysis, StartPoint from) {
+    long start = Math.max(from.start(), -LookBack.LAST_CLOCK - 1);
+    return LookBackAnalysis.of(
+            analysis.program(), analysis.needs(), new StartPoint(start, from.since(), from.scope()))
         .flatMap(needed -> needed.inputAtoms().values().stream().min(Long::compare))
         .map(first -> Math.min(first, LookBack.LAST_CLOCK))
         .orElse(Time.NEVER);

@@ -1,12 +1,13 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
@@ -31,14 +32,15 @@ public final class FoldRanges {
 
   private FoldRanges() {}
 
-  public static List<ColumnRange> of(Analysis analysis, TableChange.Probe tables) {
-    var rules = new FixedRules(analysis, tables);
+  public static List<ColumnRange> of(Program program, TableReader tables) {
+    var rules = new TableQuestions(program, tables);
+    Dependencies dependencies = Dependencies.of(program);
     var byPlace = new TreeMap<String, LongSummaryStatistics>();
-    for (Rule rule : analysis.program().rules()) {
+    for (Rule rule : program.rules()) {
       for (Literal.Point point : Literals.points(rule.body())) {
         if (point instanceof Literal.Aggregate fold
             && addsUp(fold)
-            && analysis.needs().timeless(fold)) {
+            && dependencies.timeless(fold)) {
           var range = byPlace.computeIfAbsent(nameOf(fold), _ -> new LongSummaryStatistics());
           Term each = fold.target().orElse(new Term.Numeric(1, Type.NUMBER));
           range.accept(greatestSum(fold, each, rules));
@@ -90,7 +92,7 @@ public final class FoldRanges {
    * Of the positive values alone, in any group. So the tests that need a value from a fact can be
    * left out.
    */
-  private static long greatestSum(Literal.Aggregate fold, Term each, FixedRules rules) {
+  private static long greatestSum(Literal.Aggregate fold, Term each, TableQuestions rules) {
     Set<Variable> bound = Variables.bound(fold.body(), Set.of());
     List<Literal> members =
         fold.body().stream().filter(one -> bound.containsAll(Variables.of(one))).toList();
@@ -120,13 +122,8 @@ public final class FoldRanges {
             members,
             Span.NOWHERE));
     return rules
-        .rows(List.of(sum), body)
-        .map(
-            rows ->
-                rows.stream()
-                    .mapToLong(row -> ((Term.Numeric) row.getFirst()).bits())
-                    .max()
-                    .orElse(0))
+        .ranges(List.of(sum), body)
+        .map(all -> all.isEmpty() ? 0 : all.getFirst().getMax())
         .orElse(TOO_LARGE);
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
@@ -45,7 +46,7 @@ final class StampTests {
     return none(later(wait, given, time), given);
   }
 
-  private static Literal none(List<Literal> body, Collection<Variable> given) {
+  static Literal none(List<Literal> body, Collection<Variable> given) {
     List<Variable> outer = Variables.of(body).stream().filter(given::contains).toList();
     return new Literal.Negation(outer, List.copyOf(body), Span.NOWHERE);
   }
@@ -60,6 +61,19 @@ final class StampTests {
                     : copies.computeIfAbsent(
                         variable, _ -> new Variable(prefix + variables++, variable.type())))
         .body(body);
+  }
+
+  /** A copy of the body with variables of its own, in which these terms equal those values. */
+  List<Literal> instance(List<Term> terms, List<Literal> body, List<Term> values) {
+    List<Literal> copy =
+        apart(Literals.concat(List.of(new Literal.Atom("", terms, Span.NOWHERE)), body), List.of());
+    List<Term> own = ((Literal.Atom) copy.getFirst()).arguments();
+    var instance = new ArrayList<Literal>();
+    for (int i = 0; i < own.size(); i++) {
+      instance.add(Literals.equal(values.get(i), own.get(i)));
+    }
+    instance.addAll(copy.subList(1, copy.size()));
+    return instance;
   }
 
   /** Holds if the least of the times is after the limit. With no time, it always holds. */
@@ -88,7 +102,7 @@ final class StampTests {
         Literal.Operator.LESS_OR_EQUAL, greatest(lists), limit, Span.NOWHERE);
   }
 
-  private static Term greatest(List<List<Term>> lists) {
+  static Term greatest(List<List<Term>> lists) {
     int half = lists.size() / 2;
     if (half == 0) {
       return least(lists.getFirst());

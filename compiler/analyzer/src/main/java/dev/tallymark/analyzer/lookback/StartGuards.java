@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Rewrites a program so that its outputs have just the rows with a derivation that is stamped after
@@ -149,11 +148,11 @@ public final class StartGuards {
     List<List<Term>> sure = direct.stream().filter(Lateness::sure).map(Lateness::times).toList();
     boolean together = sure.size() > MAX_SEPARATE_TESTS;
     if (together) {
-      cases.add(concat(body, List.of(StampTests.anyLater(sure, start))));
+      cases.add(Literals.concat(body, List.of(StampTests.anyLater(sure, start))));
     }
     direct.stream()
         .filter(way -> !(together && way.sure))
-        .forEach(way -> cases.add(concat(body, way.test)));
+        .forEach(way -> cases.add(Literals.concat(body, way.test)));
     for (int i = 0; i < body.size(); i++) {
       if (needs.timeless(body.get(i))) {
         continue;
@@ -167,7 +166,8 @@ public final class StartGuards {
         }
       } else if (body.get(i) instanceof Literal.Point threshold && !waits.containsKey(threshold)) {
         laterCases(threshold.body())
-            .forEach(member -> cases.add(concat(body, tests.apart(member, threshold.outer()))));
+            .forEach(
+                member -> cases.add(Literals.concat(body, tests.apart(member, threshold.outer()))));
       }
     }
     return List.copyOf(cases);
@@ -305,9 +305,5 @@ public final class StartGuards {
         new Literal.Atom(head.relation() + suffix, head.arguments(), head.span()),
         body,
         rule.span());
-  }
-
-  private static List<Literal> concat(List<Literal> body, List<Literal> more) {
-    return Stream.concat(body.stream(), more.stream()).toList();
   }
 }

@@ -143,7 +143,12 @@ public final class Needs {
 
   /** Gives constants that a term is at most, for every binding of the body. */
   public Function<Linear, List<Linear>> upperBounds(List<Literal> body) {
-    return invariants.context(body, Set.of())::above;
+    return upperBounds(body, Set.of());
+  }
+
+  /** The same, with terms over the known variables. */
+  public Function<Linear, List<Linear>> upperBounds(List<Literal> body, Set<Variable> known) {
+    return invariants.context(body, ordered(known))::above;
   }
 
   /**

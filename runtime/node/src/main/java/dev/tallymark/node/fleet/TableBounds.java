@@ -94,7 +94,7 @@ public final class TableBounds {
               () ->
                   Language.check(genesis.atRevision(schemaRevision).schema(), source)
                       .then(Analyzer::analyze)
-                      .then(rules -> Result.of(FoldRanges.of(rules, tables), List.of())))
+                      .then(rules -> Result.of(FoldRanges.of(rules.program(), tables), List.of())))
           .value()
           .orElse(List.of());
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {

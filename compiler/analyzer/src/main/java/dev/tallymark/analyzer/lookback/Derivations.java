@@ -1,0 +1,223 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.rules.LateUnions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the derivations of a program rest on and wait for. A stream with a lateness counts as one
+ * stream here, whose facts can come that long after their clocks.
+ */
+final class Derivations {
+  private static final int MAX_WAYS = 512;
+
+  /** A recursion is written out this often, so that a fact is met both as its base and its step. */
+  private static final int LAPS = 2;
+
+  /** Carries a wait through the renamings of its body. */
+  private static final String WAIT = "a wait";
+
+  /**
+   * One way to derive a row, with the rules of its positive atoms written out.
+   *
+   * @param waits it is final at the latest of these. Each is the least of its times.
+   */
+  record Way(List<Term> row, List<Literal> body, List<List<Term>> waits) {}
+
+  private final Program program;
+  private final Needs needs;
+  private final Map<String, Long> lateness;
+  private final Set<Literal.Point> thresholds = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<String> withFactlessRows = new HashSet<>();
+  private final Map<Literal.Point, List<Wait>> needOf = new IdentityHashMap<>();
+  private final StampTests names = new StampTests("way");
+
+  Derivations(Analysis analysis) {
+    program = analysis.program();
+    needs = analysis.needs();
+    lateness = LateUnions.latenessIn(program);
+    for (Analysis.Verdict verdict : analysis.points()) {
+      if (verdict instanceof Analysis.Streams) {
+        thresholds.add(verdict.point());
+      }
+    }
+    for (int known = -1; known < withFactlessRows.size(); ) {
+      known = withFactlessRows.size();
+      program.rules().stream()
+          .filter(rule -> mayLackFacts(rule.body()))
+          .forEach(rule -> withFactlessRows.add(rule.head().relation()));
+    }
+  }
+
+  Program program() {
+    return program;
+  }
+
+  Needs needs() {
+    return needs;
+  }
+
+  /** An output that is a stream or a table has the rule that copies it. */
+  List<Rule> rulesOf(String name) {
+    Relation relation = program.relation(name);
+    return relation.kind() instanceof Relation.Derived
+        ? needs.dependencies().rules(name)
+        : List.of(ScopedProgram.copy(relation, name));
+  }
+
+  /** Of a fact or a tick. */
+  Optional<Term> clockOf(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        ? streamOf(atom)
+            .map(LookBackAnalysis::clockOf)
+            .or(() -> tickOf(atom).map(_ -> 0))
+            .map(atom.arguments()::get)
+        : Optional.empty();
+  }
+
+  /** The stream of which the literal is a fact. */
+  Optional<Relation> streamOf(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        ? Optional.of(program.relation(LateUnions.withoutLateFacts(atom).relation()))
+            .filter(relation -> relation.kind() instanceof Relation.Stream)
+        : Optional.empty();
+  }
+
+  /** Whether it is an atom that has rules of the program's own, and changes. */
+  boolean isDerived(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        && !needs.timeless(atom)
+        && streamOf(atom).isEmpty()
+        && tickOf(atom).isEmpty();
+  }
+
+  Optional<Relation.Tick> tickOf(Literal literal) {
+    return literal instanceof Literal.Atom atom
+            && program.relation(atom.relation()).kind() instanceof Relation.Tick tick
+        ? Optional.of(tick)
+        : Optional.empty();
+  }
+
+  /** A threshold that streams rests on the members that it has counted. */
+  boolean isThreshold(Literal literal) {
+    return literal instanceof Literal.Point point && thresholds.contains(point);
+  }
+
+  /** Whether some binding of the body may rest on tables and ticks alone. */
+  boolean mayLackFacts(List<Literal> body) {
+    return body.stream()
+        .allMatch(
+            literal ->
+                isDerived(literal)
+                    ? withFactlessRows.contains(((Literal.Atom) literal).relation())
+                    : streamOf(literal).isEmpty() && !isThreshold(literal));
+  }
+
+  /** What a subgoal waits for, over the variables that it shares with its body. */
+  List<List<Term>> waitsOf(Literal literal) {
+    if (streamOf(literal).orElse(null) instanceof Relation stream) {
+      Term clock = clockOf(literal).orElseThrow();
+      long late = lateness.getOrDefault(stream.name(), 0L);
+      return List.of(List.of(Linear.of(clock).plus(late).toTerm()));
+    }
+    List<Wait> waits =
+        literal instanceof Literal.Point point
+            ? needOf.computeIfAbsent(point, needs::need)
+            : needs.settle(List.of(literal), Variables.of(literal));
+    return waits.stream().map(Wait::through).distinct().toList();
+  }
+
+  /** Empty if there are too many. */
+  Optional<List<Way>> waysOf(String relation) {
+    return waysOf(relation, _ -> true);
+  }
+
+  /** Those that may rest on no fact. */
+  Optional<List<Way>> factlessWaysOf(String relation) {
+    return waysOf(relation, this::mayLackFacts);
+  }
+
+  private Optional<List<Way>> waysOf(String relation, Predicate<List<Literal>> isWanted) {
+    var row = new Literal.Atom(relation, RowTest.rowOf(program.relation(relation)), Span.NOWHERE);
+    return unfold(List.of(row), List.of(), isWanted)
+        .map(bodies -> bodies.stream().map(body -> wayOf(row, body)).toList());
+  }
+
+  private Optional<List<List<Literal>>> unfold(
+      List<Literal> body, List<String> within, Predicate<List<Literal>> isWanted) {
+    List<List<Literal>> ways = isWanted.test(body) ? List.of(List.of()) : List.of();
+    for (int i = 0; i < body.size() && !ways.isEmpty(); i++) {
+      Optional<List<List<Literal>>> options = unfold(body.get(i), within, isWanted);
+      if (options.isEmpty() || ways.size() * options.get().size() > MAX_WAYS) {
+        return Optional.empty();
+      }
+      ways =
+          ways.stream()
+              .flatMap(way -> options.get().stream().map(more -> Literals.concat(way, more)))
+              .toList();
+    }
+    return Optional.of(ways);
+  }
+
+  private Optional<List<List<Literal>>> unfold(
+      Literal literal, List<String> within, Predicate<List<Literal>> isWanted) {
+    if (!(literal instanceof Literal.Atom atom)
+        || !isDerived(atom)
+        || Collections.frequency(within, atom.relation()) == LAPS) {
+      var kept = new ArrayList<>(List.of(literal));
+      waitsOf(literal).forEach(wait -> kept.add(new Literal.Atom(WAIT, wait, Span.NOWHERE)));
+      return Optional.of(List.of(kept));
+    }
+    List<String> deeper = Stream.concat(within.stream(), Stream.of(atom.relation())).toList();
+    var options = new ArrayList<List<Literal>>();
+    for (Rule rule : needs.dependencies().rules(atom.relation())) {
+      Optional<List<List<Literal>>> bodies =
+          deeper.size() > MAX_WAYS ? Optional.empty() : unfold(rule.body(), deeper, isWanted);
+      if (bodies.isEmpty() || options.size() > MAX_WAYS) {
+        return Optional.empty();
+      }
+      for (List<Literal> body : bodies.get()) {
+        options.add(names.instance(rule.head().arguments(), body, atom.arguments()));
+      }
+    }
+    return Optional.of(options);
+  }
+
+  private static Way wayOf(Literal.Atom row, List<Literal> unfolded) {
+    var written = new Rule(row, unfolded, Span.NOWHERE);
+    Rule rule = UnifyEqualVariables.apply(new Clause(written, written, Optional.empty())).rule();
+    var body = new ArrayList<Literal>();
+    var waits = new LinkedHashSet<List<Term>>();
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Atom atom && atom.relation().equals(WAIT)) {
+        waits.add(atom.arguments());
+      } else {
+        body.add(literal);
+      }
+    }
+    return new Way(rule.head().arguments(), List.copyOf(body), List.copyOf(waits));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.lookback.Derivations.Way;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The tests that say whether an old version could still have been waiting on a row of one output,
+ * or on a fact. They go by its rules and tables, and never by what its runs hold.
+ */
+final class OpenWaits {
+  /** A bound as large as this follows only from the range of all clocks. */
+  private static final long NO_BOUND = LookBack.LAST_CLOCK / 8;
+
+  /**
+   * What tables and known values say of one way.
+   *
+   * @param known all the variables that the conditions give values to
+   * @param ends for each wait, terms over those that are at least its time
+   */
+  record Evaluated(List<Literal> conditions, Set<Variable> known, List<List<Term>> ends) {}
+
+  private final Derivations old;
+  private final List<Way> ways;
+
+  OpenWaits(Derivations old, List<Way> ways) {
+    this.old = old;
+    this.ways = ways;
+  }
+
+  /** A wait that these columns of the row bound ends after the change. */
+  List<RowTest> boundedByRow(Set<Integer> columns) {
+    return widest(ofRow(columns).filter(test -> !test.ends().isEmpty()));
+  }
+
+  /** The same, or they do not bound some wait. Where none of these holds, it had finished. */
+  List<RowTest> unfinished(Set<Integer> columns) {
+    return widest(ofRow(columns));
+  }
+
+  /** A wait that a fact of this stream bounds ends after the change. */
+  List<RowTest> boundedByFact(Relation stream) {
+    Linear clock = Linear.of(RowTest.rowOf(stream).get(LookBackAnalysis.clockOf(stream)));
+    var tests = new ArrayList<RowTest>();
+    for (Way way : ways) {
+      for (Literal literal : way.body()) {
+        if (old.streamOf(literal).filter(one -> one.name().equals(stream.name())).isPresent()) {
+          tests.addAll(testsOf(way, ((Literal.Atom) literal).arguments(), _ -> true));
+        }
+      }
+    }
+    // No row that is final by the change rests on a fact after it.
+    tests.removeIf(
+        test ->
+            test.ends().isEmpty()
+                || test.ends().stream().anyMatch(end -> Order.atMost(Linear.of(end), clock)));
+    return widest(tests.stream());
+  }
+
+  /** The columns that every way copies from a fact. */
+  static Set<Integer> copiedColumns(Derivations version, List<Way> ways) {
+    var copied = new TreeSet<Integer>();
+    ways.stream()
+        .limit(1)
+        .forEach(way -> IntStream.range(0, way.row().size()).forEach(copied::add));
+    for (Way way : ways) {
+      if (way.body().stream().noneMatch(version::isDerived)) {
+        Set<Variable> ofFacts =
+            Variables.of(
+                way.body().stream().filter(one -> version.streamOf(one).isPresent()).toList());
+        copied.removeIf(column -> !ofFacts.contains(way.row().get(column)));
+      }
+    }
+    return copied;
+  }
+
+  private Stream<RowTest> ofRow(Set<Integer> columns) {
+    return ways.stream().flatMap(way -> testsOf(way, way.row(), columns::contains).stream());
+  }
+
+  private List<RowTest> widest(Stream<RowTest> tests) {
+    return RowTest.widest(tests.toList(), old.needs());
+  }
+
+  /** One test for each wait of the way, given some of these values. */
+  private List<RowTest> testsOf(Way way, List<Term> values, IntPredicate isGiven) {
+    var columns = new HashMap<Variable, Term>();
+    var given = new LinkedHashSet<Variable>();
+    var matches = new ArrayList<Literal>();
+    for (int i = 0; i < values.size(); i++) {
+      Variable column = RowTest.column(i, values.get(i).type());
+      if (isGiven.test(i)) {
+        given.add(column);
+        if (values.get(i) instanceof Variable variable && !columns.containsKey(variable)) {
+          columns.put(variable, column);
+        } else {
+          matches.add(Literals.equal(column, values.get(i)));
+        }
+      }
+    }
+    Substitution named =
+        Substitution.by(
+            one -> columns.getOrDefault(one, new Variable("old " + one.name(), one.type())));
+    matches.replaceAll(
+        match ->
+            Literals.equal(
+                ((Literal.Comparison) match).left(),
+                named.apply(((Literal.Comparison) match).right())));
+    Evaluated found =
+        evaluate(
+            Literals.concat(matches, named.body(way.body())),
+            way.waits().stream().map(named::terms).toList(),
+            given,
+            old.needs());
+    return found.ends.stream().map(ends -> new RowTest(found.conditions, ends).tidied()).toList();
+  }
+
+  /** Evaluates as much of a body as needs no fact and no tick, and bounds its waits by that. */
+  static Evaluated evaluate(
+      List<Literal> body, List<List<Term>> waits, Set<Variable> given, Needs needs) {
+    List<Literal> timeless = body.stream().filter(needs::timeless).toList();
+    Set<Variable> known = Variables.bound(timeless, given);
+    Function<Linear, List<Linear>> above = needs.upperBounds(body, known);
+    return new Evaluated(
+        timeless.stream().filter(one -> known.containsAll(Variables.of(one))).toList(),
+        known,
+        waits.stream().map(wait -> ceilings(wait, known, above)).toList());
+  }
+
+  private static List<Term> ceilings(
+      List<Term> wait, Set<Variable> known, Function<Linear, List<Linear>> above) {
+    if (known.containsAll(Variables.ofTerms(wait))) {
+      return wait.stream().filter(time -> Linear.of(time).constant() < NO_BOUND).toList();
+    }
+    List<Linear> bounds =
+        wait.stream()
+            .flatMap(time -> above.apply(Linear.of(time)).stream())
+            .filter(bound -> bound.constant() < NO_BOUND)
+            .toList();
+    return Order.least(bounds).stream().map(Linear::toTerm).toList();
+  }
+}
