@@ -34,8 +34,16 @@ CATCH_UP_SECONDS = 10
 OVERDUE_SECONDS = 1.1
 QUESTION_TRIES = 3
 
-Answer = collections.namedtuple("Answer", "relation row seal")
-Answer.__doc__ = "A final answer. Its row is a dict, with times in milliseconds since 1970."
+
+class Answer(collections.namedtuple("Answer", "relation row seal")):
+    """A final answer. Its row is a dict, with times in milliseconds since 1970.
+
+    `version` is that of the program which gave it. `catch_up` says that it was final before that
+    version began, and comes because the version before could still have been waiting on it.
+    """
+
+    version: int = 1
+    catch_up: bool = False
 
 
 class Refused(Exception):
@@ -495,7 +503,10 @@ def _events(reply):
 
 
 def _answer(data):
-    return Answer(data["relation"], data["row"], data["seal"])
+    answer = Answer(data["relation"], data["row"], data["seal"])
+    answer.version = data.get("version", 1)
+    answer.catch_up = data.get("catch_up", False)
+    return answer
 
 
 def _identity(answer):

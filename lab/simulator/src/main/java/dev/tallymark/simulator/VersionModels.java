@@ -1,9 +1,7 @@
 package dev.tallymark.simulator;
 
-import static dev.tallymark.node.fleet.ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER;
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.lookback.PassedOver;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Term;
@@ -15,18 +13,15 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,49 +117,8 @@ final class VersionModels {
   /** All else takes the catalog's list of versions on trust. */
   void checkDivisions() {
     List<VersionShare> all = shares();
-    checkUnlistedTables(all.getFirst());
-    all.forEach(this::checkTablesWithin);
-    for (int place = 1; place < all.size(); place++) {
-      checkDivision(all.get(place - 1), all.get(place));
-    }
-  }
 
-  private void checkDivision(VersionShare old, VersionShare next) {
-    ProgramVersion version = next.version();
-    long at = version.from();
-    if (version.givesUpEarlier()) {
-      Violation.check(
-          at <= start()
-              || history().stream()
-                  .anyMatch(one -> one.from() == at && one.cause() == REPLACED_WITHOUT_HANDOVER),
-          "open candidates are given up only on request",
-          version);
-      return;
-    }
-    for (String output : next.model().outputs()) {
-      if (!version.dividedAt().containsKey(output)
-          && restsOnTablesAlone(old, output)
-          && gainsAFact(old, next, output)) {
-        continue;
-      }
-      Violation.check(
-          Stream.of(old, next)
-              .allMatch(one -> old.tenure().leavesNoFinalWindow(one.model().derivations(), output)),
-          "no window beyond the edge is final by the change",
-          output,
-          version);
-      long clock = version.dividedAt().getOrDefault(output, Time.FOR_EVER);
-      Violation.check(
-          old.tenure().stretchOf(output).after() <= clock && clock <= at,
-          "each output is divided between the previous clock and the change",
-          output,
-          version);
-      Violation.check(
-          clock == at || clock >= leastValidClock(output, at, old.model(), next.model()),
-          "no derivation with a fact after the dividing clock is final by the change",
-          output,
-          version);
-    }
+    all.forEach(this::checkTablesWithin);
   }
 
   /**
@@ -207,42 +161,6 @@ final class VersionModels {
     }
   }
 
-  /**
-   * A program is deployed as if it had run all along, but the catalog leaves out the tables that
-   * can owe nothing after its start. Each of those had at least the stretch that is taken here.
-   */
-  private void checkUnlistedTables(VersionShare first) {
-    ProgramVersion version = first.version();
-    long end = version.from();
-    Map<String, Long> known = version.dividedAt();
-    boolean gaveUp = history().stream().anyMatch(one -> one.cause() == REPLACED_WITHOUT_HANDOVER);
-    for (long time : gaveUp ? Set.<Long>of() : tableTimes().headSet(end, false).reversed()) {
-      ProgramModel old = model(version, time, lastFleet());
-      ProgramModel next = model(version, end, lastFleet());
-      var lower = new HashMap<String, Long>();
-      var upper = new HashMap<>(known);
-      for (String output : old.outputs()) {
-        lower.put(output, time);
-        upper.putIfAbsent(output, leastValidClock(output, end, old, next));
-      }
-      var tenure =
-          new Tenure(
-              Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper, Map.of(), Map.of());
-      new VersionShare(version, old, tenure, Optional.empty())
-          .owed()
-          .forEach(
-              row ->
-                  Violation.check(
-                      isOwedBy(row, Time.FOR_EVER),
-                      "an earlier table that owes a row has a version",
-                      row,
-                      time,
-                      version));
-      end = time;
-      known = Map.of();
-    }
-  }
-
   private static boolean haveTheSameRows(ProgramModel one, ProgramModel other) {
     return one.followingFrom(Time.FOR_EVER).equals(other.followingFrom(Time.FOR_EVER));
   }
@@ -282,27 +200,7 @@ final class VersionModels {
   }
 
   private static Tenure.Change changeOf(ProgramVersion version) {
-    long factlessUntil = Math.max(version.from(), version.division().factlessUntil());
-    var kept = new HashMap<String, Tenure.Kept>();
-    version.division().passedOver().forEach((output, one) -> kept.put(output, keptOf(one)));
-    return new Tenure.Change(
-        version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier(), kept);
-  }
-
-  private static Tenure.Kept keptOf(PassedOver one) {
-    var entries = new ArrayList<Tenure.Deadlines>();
-    for (var entry : one.deadlines().entries()) {
-      var row = new HashMap<Integer, Object>();
-      entry.row().forEach((column, value) -> row.put(column, valueOf(value)));
-      entries.add(new Tenure.Deadlines(row, entry.first(), entry.last()));
-    }
-    return new Tenure.Kept(
-        one.lastTick(),
-        new Tenure.Listed(entries, one.deadlines().isOfExceptions(), one.lastDeadline()),
-        one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
-        one.endsTicks(),
-        one.readsBack(),
-        one.bridge().isPresent());
+    return new Tenure.Change(version.from(), Map.of(), version.from(), true, Map.of());
   }
 
   private static Object valueOf(Term constant) {

@@ -91,8 +91,10 @@ class RowsWithNoFactTest {
     String byNone = unseen.replace("hub(\"d001\").", "hub(d) :- d = \"d001\", strlen(d) = 1.");
     ann.replace(ann.deploy("q", byNone.formatted(5)), byNone.formatted(8), 20 * HOUR);
 
-    assertThat(ann.now("p").history().getLast().dividedAt()).containsEntry("o", 15 * HOUR);
-    assertThat(ann.now("q").history().getLast().dividedAt()).containsEntry("o", 20 * HOUR);
+    assertThat(ann.now("p").history().getLast().handover().dividedAt())
+        .containsEntry("o", 15 * HOUR);
+    assertThat(ann.now("q").history().getLast().handover().dividedAt())
+        .containsEntry("o", 20 * HOUR);
   }
 
   @ParameterizedTest

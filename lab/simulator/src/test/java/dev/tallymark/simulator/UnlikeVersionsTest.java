@@ -87,7 +87,7 @@ class UnlikeVersionsTest {
       int old = pair / BODIES.size();
       int next = pair % BODIES.size();
       var given = ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty()));
-      Map<String, Long> clocks = ann.now("pair" + pair).history().getLast().dividedAt();
+      Map<String, Long> clocks = ann.now("pair" + pair).history().getLast().handover().dividedAt();
       var change = new Tenure.Change(CHANGE, clocks, CHANGE, false);
       List<Tenure> tenures = Tenure.of(List.of(Tenure.Change.FIRST, change), Time.NEVER);
       Set<List<Object>> owed = rowsOf(alone.get(old), tenures.getFirst());

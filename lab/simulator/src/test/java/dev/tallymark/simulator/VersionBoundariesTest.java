@@ -128,7 +128,7 @@ class VersionBoundariesTest {
     replace(rules.formatted(after), 30 * HOUR);
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(now().history().getLast().dividedAt()).containsEntry("o", 18 * HOUR);
+    assertThat(now().history().getLast().handover().dividedAt()).containsEntry("o", 18 * HOUR);
     assertThat(rowsAt("t0", program)).containsExactlyInAnyOrderElementsOf(expected);
   }
 

@@ -231,9 +231,7 @@ class VersionModelsTest {
   private void list(Cause cause, long from, Division division) {
     history.add(
         ProgramVersion.ofText(MISSING, 0)
-            .withTables(history.size() + 1, from, new TreeMap<>(), "ann", 0)
-            .madeBy(cause, from)
-            .withDivision(division));
+            .withTables(history.size() + 1, from, new TreeMap<>(), "ann", 0));
   }
 
   private void scan(long at) {

@@ -5,7 +5,6 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.replace.Workers;
@@ -208,8 +207,7 @@ final class HeldAnswers {
 
   /** A plan whose rows fix their stamps derives some from before its start, and after its end. */
   private boolean isOwed(long stamp) {
-    return tenure.includes(stamp)
-        && (stamp == Time.NEVER || stamp > planned.program().startPoint().start());
+    return planned.program().withTenure(tenure).owes(stamp);
   }
 
   private int targetOf(Item.Derived item) {

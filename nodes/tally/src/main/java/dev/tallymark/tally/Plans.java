@@ -41,7 +41,7 @@ final class Plans {
   private final Host host;
   private final Genesis genesis;
   private final TableBounds tableBounds;
-  private final Consumer<Map<Long, CompiledProgram>> replacing;
+  private final Consumer<Map<Long, Optional<CompiledProgram>>> replacing;
   private final CappedRules cappedRules;
   private final Consumer<CappedRules.Findings> forbidding;
   private final Clock node;
@@ -66,7 +66,7 @@ final class Plans {
   Plans(
       Host host,
       Genesis genesis,
-      Consumer<Map<Long, CompiledProgram>> replacing,
+      Consumer<Map<Long, Optional<CompiledProgram>>> replacing,
       Consumer<CappedRules.Findings> forbidding) {
     this.forbidding = forbidding;
     cappedRules = new CappedRules(genesis);
@@ -163,11 +163,12 @@ final class Plans {
       plans.keySet().removeIf(fleet.removed()::test);
     }
     List<Deployment> troubled = load(fleet);
-    var replacements = new TreeMap<Long, CompiledProgram>();
+    var replacements = new TreeMap<Long, Optional<CompiledProgram>>();
     for (Deployment program : troubled.stream().flatMap(Deployment::restartable).toList()) {
       of(program)
           .unusable()
-          .flatMap(Planned.Unusable::replacement)
+          .map(Planned.Unusable::replacement)
+          .filter(plan -> plan.isPresent() || !program.canBePlannedAgain())
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
     boolean someAreUnusable =

@@ -7,7 +7,9 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,15 +59,10 @@ final class ProgramRestarts {
 
   /** For a program whose plan this node cannot run, and that cannot just start again. */
   void replan(Deployment program) {
-    if (program.lacksEarlierTables()
-        && catalog.current().programs().get(program.name()) instanceof Deployment whole) {
-      attempt(
-          program,
-          (progress, done) -> replacements.addEarlierTables(whole, progress, done),
-          () -> {});
+    if (!program.canBePlannedAgain()) {
+      beginNewVersion(program);
       return;
     }
-
     attempt(
         program,
         (progress, done) ->
@@ -87,6 +84,10 @@ final class ProgramRestarts {
    * has any of its progress either, it goes on with the first answers that need no lost site.
    */
   void resume(Deployment program) {
+    if (!program.canBePlannedAgain()) {
+      beginNewVersion(program);
+      return;
+    }
     Restart restart =
         afresh(
             program,
@@ -104,6 +105,28 @@ final class ProgramRestarts {
             findStartBeyond(program, missing.through(), start -> restart.from(start, done));
           } else {
             restart.from(progress, done);
+          }
+        },
+        () -> {});
+  }
+
+  private void beginNewVersion(Deployment run) {
+    attempt(
+        run,
+        (_, done) -> {
+          if (catalog.current().programs().get(run.name()) instanceof Deployment whole
+              && !QuestionName.isQuestion(whole.name())
+              && whole.runs().anyMatch(one -> one.id() == run.id())) {
+            replacements.restart(
+                catalog,
+                whole,
+                outcome ->
+                    done.accept(
+                        outcome instanceof ReplaceOutcome.CannotStart
+                            ? Catalog.Outcome.REFUSED
+                            : Catalog.Outcome.UNKNOWN));
+          } else {
+            done.accept(Catalog.Outcome.ALREADY_SO);
           }
         },
         () -> {});

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,9 +29,7 @@ final class Replanner {
   /** Under way, done, or refused. */
   private final Set<Long> proposed = new HashSet<>();
 
-  /**
-   * Those that lack first facts or earlier tables. They may still go on from their last progress.
-   */
+  /** Those that lack first facts or a plan. They may still go on from their last progress. */
   private final Set<Long> refused = new HashSet<>();
 
   private int underWay;
@@ -42,19 +41,13 @@ final class Replanner {
     this.catalog = catalog;
   }
 
-  /** Takes the new plans for all the programs that need one now, by id. */
-  void follow(Map<Long, CompiledProgram> replacements) {
+  /** Takes all the runs that need a new plan now, by id. One with none needs a new version. */
+  void follow(Map<Long, Optional<CompiledProgram>> replacements) {
     proposed.retainAll(replacements.keySet());
     refused.retainAll(proposed);
-    if (!replacements.isEmpty()) {
-      catalog
-          .current()
-          .restartable()
-          .filter(run -> replacements.containsKey(run.id()) && run.lacksEarlierTables())
-          .forEach(run -> restartSoon(run.id()));
-    }
     waiting.clear();
-    waiting.putAll(replacements);
+    replacements.forEach(
+        (id, plan) -> plan.ifPresentOrElse(it -> waiting.put(id, it), () -> restartSoon(id)));
     waiting.keySet().removeAll(proposed);
     proposeMore();
   }

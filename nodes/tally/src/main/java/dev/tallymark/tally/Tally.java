@@ -43,7 +43,8 @@ public interface Tally {
       Need need,
       Optional<String> seal,
       String cursor,
-      int version)
+      int version,
+      boolean catchUp)
       implements Event {}
 
   /** {@code writtenOff} are the lost depots whose write-off it rests on. */

@@ -34,7 +34,6 @@ import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
-import dev.tallymark.tally.replace.EndlessRuns;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.SwitchedOffSites;
@@ -95,7 +94,6 @@ public final class TallyNode implements Tally {
   private final SiteReports sites;
   private final Lookout lookout;
   private final Questions questions;
-  private final EndlessRuns endlessRuns;
   private final RestartRecovery recovery;
   private final Witnesses witnesses;
   private final LostAdditions lostAdditions;
@@ -218,8 +216,6 @@ public final class TallyNode implements Tally {
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     questions = new Questions(host, genesis, catalog, answers, disclosures, this::checkTwin);
-    endlessRuns = new EndlessRuns(host, genesis, catalog, answers, questions);
-    endlessRuns.follow();
     plans.replanWhereNeeded(catalog.current());
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
@@ -507,7 +503,6 @@ public final class TallyNode implements Tally {
     answers.follow(fleet);
     recovery.follow(fleet);
     replacements.follow(fleet);
-    endlessRuns.follow();
     restarts.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
   }
@@ -531,7 +526,7 @@ public final class TallyNode implements Tally {
     }
   }
 
-  private void replacePlans(Map<Long, CompiledProgram> newPlans) {
+  private void replacePlans(Map<Long, Optional<CompiledProgram>> newPlans) {
     replanner.follow(newPlans);
   }
 

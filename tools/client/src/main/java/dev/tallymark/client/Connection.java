@@ -86,7 +86,8 @@ public final class Connection implements AutoCloseable {
         data.at("/seal/needs").valueStream().map(Connection::need).toList(),
         data.at("/seal/since").longValueOpt(),
         data.at("/seal/written_off").valueStream().map(JsonNode::asString).toList(),
-        data.path("version").asInt(1));
+        data.path("version").asInt(1),
+        data.path("catch_up").asBoolean(false));
   }
 
   private static Event.Need need(JsonNode json) {

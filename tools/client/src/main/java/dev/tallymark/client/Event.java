@@ -24,6 +24,8 @@ public sealed interface Event {
    * @param writtenOff the lost depots without whose facts it was decided. It may be untrue of
    *     those.
    * @param version of the program that gave it. It is no part of the answer's identity.
+   * @param catchUp whether it was final before its version began, and is given because the version
+   *     before could still have been waiting on it
    */
   record Answer(
       String relation,
@@ -33,12 +35,13 @@ public sealed interface Event {
       List<Need> needs,
       OptionalLong since,
       List<String> writtenOff,
-      int version)
+      int version,
+      boolean catchUp)
       implements Event {
     /** An answer that rests on all facts. */
     public Answer(
         String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
-      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of(), 1);
+      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of(), 1, false);
     }
 
     /** The event's data, as the HTTP interface has it. */
@@ -48,8 +51,11 @@ public sealed interface Event {
               .createObjectNode()
               .put("relation", relation)
               .set("row", row)
-              .put("version", version)
-              .put("final", isFinal);
+              .put("version", version);
+      if (catchUp) {
+        json.put("catch_up", true);
+      }
+      json.put("final", isFinal);
       ArrayNode list = json.putObject("seal").put("id", seal.orElse(null)).putArray("needs");
       for (Need need : needs) {
         ObjectNode one =

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +44,21 @@ final class PostgresTables {
   private static final long FIRST_TIME = -62_135_596_800_000L;
   private static final long LAST_TIME = 253_402_300_799_999L;
 
-  private record Output(List<JsonNode> columns, boolean storesVersion, String insert) {}
+  /** The columns that a table of an earlier release may lack. */
+  private enum Label {
+    VERSION("_version", "integer"),
+    CATCH_UP("_catch_up", "boolean not null default false");
+
+    private final String column;
+    private final String type;
+
+    Label(String column, String type) {
+      this.column = column;
+      this.type = type;
+    }
+  }
+
+  private record Output(List<JsonNode> columns, List<Label> labels, String insert) {}
 
   private final Connection database;
   private final String schema;
@@ -249,18 +264,22 @@ final class PostgresTables {
           "create table %s (%s_id uuid primary key, _seal jsonb not null, _stored_at timestamptz not null default now())"
               .formatted(table(relation), declared));
     }
-    boolean storesVersion =
-        columns.stream().noneMatch(it -> nameOf(it).equals(quoted("_version")))
-            && addColumnIfMissing(table(relation), "_version", "integer");
+    var labels = new ArrayList<Label>();
+    for (Label label : Label.values()) {
+      if (columns.stream().noneMatch(it -> nameOf(it).equals(quoted(label.column)))
+          && addColumnIfMissing(table(relation), label.column, label.type)) {
+        labels.add(label);
+      }
+    }
     String insert =
         "insert into %s (%s_id, _seal%s) values (%s?, ?::jsonb%s) on conflict (_id) do nothing"
             .formatted(
                 table(relation),
                 columns.stream().map(it -> nameOf(it) + ", ").collect(joining()),
-                storesVersion ? ", _version" : "",
+                labels.stream().map(it -> ", " + it.column).collect(joining()),
                 "?, ".repeat(columns.size()),
-                storesVersion ? ", ?" : "");
-    outputs.put(relation, new Output(columns, storesVersion, insert));
+                ", ?".repeat(labels.size()));
+    outputs.put(relation, new Output(columns, labels, insert));
   }
 
   /** Returns whether the table then has the column. Only its owner may add one. */
@@ -313,8 +332,12 @@ final class PostgresTables {
     }
     insert.setObject(position + 1, id);
     insert.setString(position + 2, answer.json().required("seal").toString());
-    if (output.storesVersion) {
-      insert.setInt(position + 3, answer.version());
+    position += 2;
+    for (Label label : output.labels) {
+      switch (label) {
+        case VERSION -> insert.setInt(++position, answer.version());
+        case CATCH_UP -> insert.setBoolean(++position, answer.catchUp());
+      }
     }
     insert.addBatch();
   }

@@ -20,6 +20,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.StartupCost;
+import dev.tallymark.tally.answers.GivenRows;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -103,7 +104,13 @@ final class Drafts {
         new TrialPeriods(genesis, schema, source, genesis.knownStatics().revisions(), poll);
     return text(
         Trial.run(
-            periods.of(plan, facts, since, through), genesis.statics(), facts, through, poll));
+            periods.of(plan, facts, since, through),
+            plan.outputs(),
+            new GivenRows(periods.keys()),
+            genesis.statics(),
+            facts,
+            through,
+            poll));
   }
 
   /** A trial refuses what the fleet would. */
@@ -194,6 +201,9 @@ final class Drafts {
           .writeStringProperty("relation", answer.relation().name())
           .writeName("row");
       text.row(answer.relation(), answer.tuple().values());
+      if (answer.catchUp()) {
+        json.writeBooleanProperty("catch_up", true);
+      }
       json.writeArrayPropertyStart("needs");
       answer.tuple().need().parts().forEach(part -> Events.need(json, schema, part));
       json.writeEndArray().writeEndObject();

@@ -79,6 +79,9 @@ final class Events {
     json.writeStringProperty("relation", answer.relation().name()).writeName("row");
     text.row(answer.relation(), answer.values());
     json.writeNumberProperty("version", answer.version());
+    if (answer.catchUp()) {
+      json.writeBooleanProperty("catch_up", true);
+    }
     json.writeBooleanProperty("final", true).writeObjectPropertyStart("seal").writeName("id");
     answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
     json.writeArrayPropertyStart("needs");

@@ -475,13 +475,20 @@ final class ProgramCalls {
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
           if (sameWork && program.requestedStart().equals(change.startPoint())) {
-            body.setAll(analysis);
-            if (program.options().versions().stored().isEmpty()
-                && outcome == Catalog.Outcome.CHANGED) {
-              exchange.reply(status, body);
-            } else {
-              replyWithPlans(exchange, status, program, body);
-            }
+            boolean isPlain =
+                program.options().versions().stored().isEmpty()
+                    && outcome == Catalog.Outcome.CHANGED;
+            RetentionCalls.addRetentionForChanges(
+                session,
+                program,
+                body.setAll(analysis),
+                () -> {
+                  if (isPlain) {
+                    exchange.reply(status, body);
+                  } else {
+                    replyWithPlans(exchange, status, program, body);
+                  }
+                });
           } else {
             replyWithAnalysis(exchange, program, body);
           }

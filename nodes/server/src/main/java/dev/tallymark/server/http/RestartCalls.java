@@ -1,7 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -12,6 +10,7 @@ import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +46,10 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 boolean stopped =
                     !usage.stops().isEmpty()
                         || ProgramCalls.summary(session, program).has("suspended");
+                if (stopped && mustBeginAgain(program)) {
+                  beginAgain(session, program, quotas.orElse(program.quotas()));
+                  return;
+                }
                 Set<Long> stale =
                     program.versionRuns().stream()
                         .filter(_ -> stopped)
@@ -74,6 +77,22 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                       resume::accept);
                 }
               });
+        });
+  }
+
+  /** A stored plan that shared its facts with other versions cannot go on from a progress. */
+  private static boolean mustBeginAgain(Deployment program) {
+    return program.versionRuns().stream().anyMatch(run -> run.startPoint().scope().isDivided())
+        && !program.isStranded();
+  }
+
+  private void beginAgain(Session<Tally> session, Deployment program, int multiple) {
+    session.<ReplaceOutcome>await(
+        (machines, done) ->
+            machines.role().replacements().restart(machines.catalog(), program, done),
+        outcome -> {
+          var _ = ReplaceProblems.requireDone(session.exchange(), outcome, "start");
+          resumeRuns(session, program, Set.of(), multiple, (_, _) -> {});
         });
   }
 
@@ -180,11 +199,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
   }
 
   private static String advice(Deployment run, String adviceOnExpiry) {
-    RunScope scope = run.startPoint().scope();
-    boolean isReplaced =
-        run.tenure().until() != Time.FOR_EVER
-            || scope.stretches().values().stream().anyMatch(Stretch::ends);
-    return !isReplaced && scope.embedded().isEmpty()
+    return run.tenure().until() == Time.FOR_EVER && run.canBePlannedAgain()
         ? adviceOnExpiry
         : "It also reads for the rows that earlier versions were still waiting on. To give those up,"
             + " put its text again with `replace=true&handover=false`. "
@@ -196,7 +211,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     session.<Long>await(
         (machines, done) -> machines.role().savedProgress(program, done),
         progress -> {
-          if (progress <= program.startPoint().start()) {
+          if (progress <= program.startPoint().start() || !program.canBePlannedAgain()) {
             then.accept(Optional.empty());
             return;
           }

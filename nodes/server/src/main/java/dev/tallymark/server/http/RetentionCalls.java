@@ -122,4 +122,25 @@ final class RetentionCalls {
     }
     return OptionalLong.of(value.longValue());
   }
+
+  /** Says in a deploy's reply how long facts must be kept for an edit or a new table. */
+  static void addRetentionForChanges(
+      Session<Tally> session, Deployment program, ObjectNode body, Runnable then) {
+    OptionalLong kept =
+        session.ask(machines -> machines.catalog().current().retention().factsMillis());
+    session.<OptionalLong>await(
+        (machines, done) -> machines.role().replacements().findRetentionForChanges(program, done),
+        needed -> {
+          body.put("retention_for_changes", needed.isPresent() ? (Long) needed.getAsLong() : null);
+          if (kept.isPresent() && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {
+            body.withArrayProperty("warnings")
+                .add(
+                    needed.isPresent()
+                        ? "an edit or a new table would read %d ms of facts, and the fleet keeps %d. It is refused once those have expired"
+                            .formatted(needed.getAsLong(), kept.getAsLong())
+                        : "an edit or a new table would read all facts, and the fleet lets them expire. It can then be refused, or give up rows that wait on expired facts. Bound the rules in time to avoid that");
+          }
+          then.run();
+        });
+  }
 }

@@ -11,13 +11,11 @@ import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
-import java.nio.ByteBuffer;
+import dev.tallymark.tally.answers.GivenRows;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -37,36 +35,43 @@ final class Trial {
 
   record Fact(int stream, byte[] values) {}
 
-  record Answer(Relation relation, Tuple tuple) {}
+  record Answer(Relation relation, Tuple tuple, boolean catchUp) {}
 
   /** With a reason in {@code stopped}, the answers are right, but may not be all. */
   record Outcome(List<Answer> answers, long undefinedResults, Optional<String> stopped) {}
 
-  /** A plan for the answers of the time in which the tables that the draft reads stay the same. */
-  record Period(Plan plan, long since, Tenure tenure) {}
-
-  private record Identity(String relation, ByteBuffer values) {}
+  /**
+   * A plan for the answers of the time in which the tables that the draft reads stay the same, or
+   * for its catch-up.
+   */
+  record Period(Plan plan, long since, Tenure tenure, boolean isCatchUp) {}
 
   private final long start = System.nanoTime();
   private final List<Answer> answers = new ArrayList<>();
-  private final Set<Identity> given = new HashSet<>();
+  private final List<Relation> outputs;
+  private final GivenRows given;
   private long answerBytes;
   private long undefinedResults;
 
-  private Trial() {}
+  private Trial(List<Relation> outputs, GivenRows given) {
+    this.outputs = outputs;
+    this.given = given;
+  }
 
   /** The answers that are final once every depot has closed through a time. */
   static Outcome run(
-      List<Supplier<Period>> periods,
+      List<Supplier<Optional<Period>>> periods,
+      List<Relation> outputs,
+      GivenRows given,
       Map<String, List<byte[]>> statics,
       List<Fact> facts,
       long through,
       Runnable poll) {
-    var trial = new Trial();
+    var trial = new Trial(outputs, given);
     try {
-      for (Supplier<Period> period : periods) {
+      for (Supplier<Optional<Period>> period : periods) {
         trial.requireTime();
-        trial.evaluate(period.get(), statics, facts, through, poll);
+        period.get().ifPresent(one -> trial.evaluate(one, statics, facts, through, poll));
       }
       return new Outcome(trial.answers, trial.undefinedResults, Optional.empty());
     } catch (Runaway e) {
@@ -126,18 +131,19 @@ final class Trial {
     Plan plan = period.plan;
     if (plan.stages().getFirst().sends().get(send) instanceof Send.Answer answer
         && period.tenure.includes(tuple.stamp())
-        && given.add(
-            new Identity(
-                plan.outputs().get(answer.output()).name(), ByteBuffer.wrap(tuple.values())))) {
-      answerBytes +=
-          tuple.values().length
-              + tuple.need().nameBytes()
-              + JsonText.nameBytes(plan.outputs().get(answer.output()));
+        && !(period.isCatchUp && tuple.stamp() == Time.NEVER)) {
+      Relation output = outputs.get(answer.output());
+      int version = period.tenure.version();
+      if (!given.isNew(output.name(), tuple.values(), version, tuple.stamp() != Time.NEVER)) {
+        return;
+      }
+      given.add(output.name(), tuple.values(), version);
+      answerBytes += tuple.values().length + tuple.need().nameBytes() + JsonText.nameBytes(output);
       if (answers.size() == MAX_ANSWERS || answerBytes > MAX_ANSWER_BYTES) {
         throw new Runaway(
             "it has more than " + MAX_ANSWERS + " answers, or more than 1 MiB of them");
       }
-      answers.add(new Answer(plan.outputs().get(answer.output()), tuple));
+      answers.add(new Answer(output, tuple, period.isCatchUp));
     }
   }
 }

@@ -19,8 +19,12 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.replace.VersionDivider;
+import dev.tallymark.tally.replace.Timeline;
+import dev.tallymark.tally.replace.VersionAnalyses;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -32,10 +36,11 @@ import java.util.function.Supplier;
 record TrialPeriods(
     Genesis genesis, Schema schema, Source source, Revisions revisions, Runnable poll) {
   /** Each is planned when its turn comes. {@code whole} is the plan for the founding tables. */
-  List<Supplier<Trial.Period>> of(Plan whole, List<Trial.Fact> facts, long since, long through) {
+  List<Supplier<Optional<Trial.Period>>> of(
+      Plan whole, List<Trial.Fact> facts, long since, long through) {
     Set<String> reads = revisions.mayConcern(source.text()) ? staticsRead() : Set.of();
     if (reads.stream().allMatch(name -> revisions.tablesOf(name).isEmpty())) {
-      return List.of(() -> new Trial.Period(whole, since, Tenure.FIRST));
+      return List.of(() -> Optional.of(new Trial.Period(whole, since, Tenure.FIRST, false)));
     }
     long[] clocks = facts.stream().mapToLong(this::clockOf).sorted().toArray();
     long first = clocks.length > 0 ? clocks[0] : Math.min(through, System.currentTimeMillis());
@@ -44,48 +49,66 @@ record TrialPeriods(
     }
     // A fact beyond the closes can give an answer at once.
     long last = clocks.length > 0 ? Math.max(through, clocks[clocks.length - 1]) : through;
-    var divider = new VersionDivider(genesis, revisions, since);
-    var text = ProgramVersion.ofText(source.text(), schema.revision());
     long after = first - 1;
-    return dividing(() -> divider.underEachTable(text, reads, after, Math.max(last, after + 1) - 1))
-        .periods()
-        .stream()
-        .<Supplier<Trial.Period>>map(
-            one ->
-                () ->
-                    plan(
-                        dividing(() -> divider.scopeOf(one, one.tenure().from(), List.of())),
-                        one.tenure(),
-                        since))
-        .toList();
-  }
-
-  private static <T> T dividing(Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (VersionDivider.Refused refused) {
-      throw new Problem(422, "The trial spans several tables, and " + refused.getMessage() + ".");
+    Timeline timeline =
+        Timeline.underEachTable(text(), reads, revisions, after, Math.max(last, after + 1) - 1);
+    var analyses = new VersionAnalyses(genesis, revisions);
+    var periods = new ArrayList<Supplier<Optional<Trial.Period>>>();
+    for (Timeline.Period one : timeline.periods()) {
+      if (one.tenure().from() != Time.NEVER && one.tenure().from() <= through) {
+        periods.add(() -> catchUp(analyses, timeline, one, since));
+      }
+      periods.add(() -> Optional.of(plan(one, since)));
     }
+    return periods;
   }
 
-  private Trial.Period plan(RunScope scope, Tenure tenure, long since) {
+  /** For each output that is a report, the columns of its key. */
+  Map<String, List<Integer>> keys() {
+    return revisions.mayConcern(source.text())
+        ? new VersionAnalyses(genesis, revisions).keys(text())
+        : Map.of();
+  }
+
+  private ProgramVersion text() {
+    return ProgramVersion.ofText(source.text(), schema.revision());
+  }
+
+  private Trial.Period plan(Timeline.Period period, long since) {
+    StartPoint start = startOf(period, since, period.tenure().until());
+    Compiler.Compiled compiled =
+        within(3, () -> Compiler.compile(schema, source, new Layout.OneProcess(), start));
+    long reads =
+        start.start() == Time.NEVER ? since : Math.max(since, compiled.lookBack().earliest());
+    return new Trial.Period(compiled.plan(), reads, period.tenure(), false);
+  }
+
+  private Optional<Trial.Period> catchUp(
+      VersionAnalyses analyses, Timeline timeline, Timeline.Period period, long since) {
+    StartPoint start = startOf(period, since, Time.FOR_EVER);
+    var earlier = new Tenure(period.tenure().version(), Time.NEVER, period.tenure().from());
+    return within(
+            8,
+            () ->
+                analyses.catchUp(
+                    timeline, period.version(), start, Time.NEVER, new Layout.OneProcess()))
+        .map(
+            made ->
+                new Trial.Period(
+                    made.plan(), Math.max(since, made.lookBack().earliest()), earlier, true));
+  }
+
+  private StartPoint startOf(Timeline.Period period, long since, long until) {
+    var scope = new RunScope(until, period.version().tables(), List.of());
     if (revisions.hasDroppedAny(scope.allTables())) {
       throw new Problem(
           422,
           "A table of that time has expired with its facts. Give the trial later facts, or a later `since`.");
     }
-    var start =
-        new StartPoint(
-            tenure.from(),
-            since == Time.NEVER ? OptionalLong.empty() : OptionalLong.of(since),
-            scope);
-    Compiler.Compiled compiled =
-        within(
-            scope.stretches().isEmpty() ? 3 : 6,
-            () -> Compiler.compile(schema, source, new Layout.OneProcess(), start));
-    long reads =
-        tenure.from() == Time.NEVER ? since : Math.max(since, compiled.lookBack().earliest());
-    return new Trial.Period(compiled.plan(), reads, tenure);
+    return new StartPoint(
+        period.tenure().from(),
+        since == Time.NEVER ? OptionalLong.empty() : OptionalLong.of(since),
+        scope);
   }
 
   private Set<String> staticsRead() {

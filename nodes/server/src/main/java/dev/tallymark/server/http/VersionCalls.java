@@ -160,10 +160,11 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           422, "A replacement keeps the program's `since`. For another, add it under a new name.");
     }
     OptionalLong at = StartJson.time(exchange, "start");
-    // `handover=false` frees a replacement from the rules and facts of the earlier versions. It is
-    // not the default because the rows that they still wait on are then never given. Use it if the
-    // old rules run away, or if a change gets 422 because of them. The gain was not measured. See
-    // journal/bugs/w3-rows-were-given-up-after-eight-versions.md.
+    // `handover=false` spares a replacement the catch-up, and the facts that it reads. It is not
+    // the
+    // default because the rows that the earlier versions wait on may then never be given. Use it if
+    // a change gets 422 for those facts. The gain was not measured. See
+    // journal/a-change-stops-the-old-version.md.
     boolean handover = flag(exchange, "handover", true);
     boolean same = source.equals(program.source());
     exchange.conditional().requireTagIfNameIsReused(program);
@@ -251,14 +252,18 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
           body.set("divided_at", dividedAt(now, done.at()));
           done.warnings().forEach(body.withArrayProperty("warnings")::add);
-          programs.replyWithPlans(
-              session.exchange(), 200, now, body.put("start", StartJson.orNull(done.at())));
+          body.put("start", StartJson.orNull(done.at()));
+          RetentionCalls.addRetentionForChanges(
+              session,
+              now,
+              body,
+              () -> programs.replyWithPlans(session.exchange(), 200, now, body));
         });
   }
 
-  /** The clock of each output, for the change that the program has had at this time. */
+  /** For each output, when the version began that is in force after this time. */
   static JsonNode dividedAt(Deployment program, long at) {
-    return Json.tree(new Timeline(program.history()).inForceAfter(at).dividedAt());
+    return Json.tree(new Timeline(program.history()).inForceAfter(at).handover().dividedAt());
   }
 
   private static ObjectNode json(Deployment program, Revisions revisions) {
@@ -281,7 +286,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   version.cause().isReplacement()
                       ? "replaced"
                       : version.cause().name().toLowerCase(Locale.ROOT))
-              .put("handover", version.cause() != ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER)
+              .put("handover", version.number() == 1 || version.handover().catchesUp())
               .put("author", version.author())
               .put("made_at", version.madeAt() == 0 ? null : (Long) version.madeAt())
               .put("from", StartJson.orNull(version.from()))
@@ -289,7 +294,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               .put("running", running.contains(version.number()))
               .setAll(ModuleCalls.sourceAndImports(version.source()))
               .put("diff", before.map(old -> diff(old, version)).orElse(""));
-      json.set("divided_at", Json.tree(version.dividedAt()));
+      json.set("divided_at", Json.tree(version.handover().dividedAt()));
       ObjectNode tables = json.putObject("tables");
       version
           .tables()

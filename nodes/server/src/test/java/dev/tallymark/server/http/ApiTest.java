@@ -225,7 +225,8 @@ class ApiTest {
       // There is always more.
       wake.run();
       return Collections.nCopies(
-          max, new Answer(FactLinesTest.READING, ROW, 0, Need.NOTHING, Optional.empty(), "c", 1));
+          max,
+          new Answer(FactLinesTest.READING, ROW, 0, Need.NOTHING, Optional.empty(), "c", 1, false));
     }
 
     @Override

@@ -331,7 +331,7 @@ public final class AnswerLane {
         run.release();
       }
     }
-    holding.releaseDue();
+    holding.releaseAll();
   }
 
   /** To be called once the logs of this version have been attached. */
@@ -389,7 +389,7 @@ public final class AnswerLane {
    * after the answers that they describe have been written (I4).
    */
   Optional<Runnable> notePlaces() {
-    holding.releaseOverdue();
+
     if (!listening || !holding.isEmpty()) {
       return Optional.empty();
     }
@@ -565,7 +565,6 @@ public final class AnswerLane {
               }
             });
       }
-      holding.releaseDue();
       if (suspensions.reported(shard, node, report.suspended())) {
         noteSuspensions();
       }

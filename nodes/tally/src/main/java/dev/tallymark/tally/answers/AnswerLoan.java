@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -31,8 +30,8 @@ public final class AnswerLoan {
     ANSWERS,
     TOMBSTONES,
     END,
-    /** It comes before each log, and is sent as answers. */
-    EARLY
+    /** The answers that wait. They come before each log. */
+    PARKED
   }
 
   /**
@@ -136,14 +135,14 @@ public final class AnswerLoan {
     if (!(logs.get(at.origin) instanceof AnswerLog log)) {
       return after(at.origin, logs);
     }
-    if (at.part == Part.EARLY) {
-      return writeEarly(at, log, out);
+    if (at.part == Part.PARKED) {
+      return writeParked(at, log, out);
     }
     // An answer that expires before its turn is among the tombstones, or below this time.
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     if (at.part == Part.ANSWERS) {
       List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
-      out.list(entries, AnswerLoan::writeEntry);
+      out.list(entries, AnswerLog.Entry::writeCopy);
       return entries.isEmpty()
           ? at.inSameLog(Part.TOMBSTONES, 0, START)
           : at.inSameLog(at.part, entries.getLast().position() + 1, START);
@@ -154,30 +153,21 @@ public final class AnswerLoan {
   }
 
   /** Those that leave for the log meanwhile are before its end, which is taken afterwards. */
-  private static Cursor writeEarly(Cursor at, AnswerLog log, Out out) {
-    List<Disk.Item> items = log.earlyAnswers().itemsAfter(at.key);
+  private static Cursor writeParked(Cursor at, AnswerLog log, Out out) {
+    List<Disk.Item> items = log.parkedAfter(at.key);
     if (items.isEmpty()) {
       return new Cursor(Part.ANSWERS, at.origin, 0, log.length(), log.progress(), START);
     }
-    out.octet(Part.ANSWERS.ordinal()).natural(at.origin).signed(log.expiredThrough());
-    out.list(items.stream().map(EarlyAnswers::entryOf).toList(), AnswerLoan::writeEntry);
+    out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
+    out.list(items.stream().map(ParkedAnswers::entryOf).toList(), AnswerLog.Entry::writeCopy);
     return at.inSameLog(at.part, 0, items.getLast().key());
-  }
-
-  private static void writeEntry(AnswerLog.Entry entry, Out out) {
-    entry.tuple().write(out.natural(entry.version()).natural(entry.output()));
-  }
-
-  private static AnswerLog.Entry readEntry(In in) {
-    int version = in.index();
-    return new AnswerLog.Entry(0, in.index(), Tuple.read(in), version);
   }
 
   private static Cursor after(long origin, NavigableMap<Long, AnswerLog> logs) {
     Map.Entry<Long, AnswerLog> next = logs.higherEntry(origin);
     return next == null
         ? Cursor.at(Part.END, START)
-        : new Cursor(Part.EARLY, next.getKey(), 0, 0, Time.NEVER, START);
+        : new Cursor(Part.PARKED, next.getKey(), 0, 0, Time.NEVER, START);
   }
 
   private final class Borrower implements Fetch.Taker {
@@ -218,7 +208,7 @@ public final class AnswerLoan {
           case EVIDENCE -> evidence.addAll(in.list(_ -> new Disk.Item(in.bytes(), in.bytes())));
           case ANSWERS -> {
             Optional<AnswerLog> log = logAt(in, logs);
-            var entries = in.list(AnswerLoan::readEntry);
+            var entries = in.list(AnswerLog.Entry::readCopy);
             log.ifPresent(it -> it.addCopies(entries));
           }
           case TOMBSTONES -> {
@@ -230,7 +220,12 @@ public final class AnswerLoan {
             log.filter(it -> !skipped.contains(it.program()))
                 .ifPresent(it -> takeProgress(it, progress));
           }
-          case END, EARLY -> throw new In.Malformed("not a part of the answers");
+          case PARKED -> {
+            Optional<AnswerLog> log = logAt(in, logs);
+            var entries = in.list(AnswerLog.Entry::readCopy);
+            log.ifPresent(it -> it.addParkedCopies(entries));
+          }
+          case END -> throw new In.Malformed("not a part of the answers");
         }
       }
       return true;

@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
@@ -35,23 +36,45 @@ import org.jspecify.annotations.Nullable;
 /** One program's answers at one node: each once, in the order in which they came. */
 final class AnswerLog {
   /** {@code sum} is the {@linkplain #sumOfFirst sum} of the log up to and including it. */
-  record Stored(long position, Relation relation, Tuple tuple, int version, long sum) {}
+  record Stored(
+      long position, Relation relation, Tuple tuple, int version, boolean catchUp, long sum) {}
 
   /** The same, without a need for the plan. */
-  record Entry(long position, int output, Tuple tuple, int version, long sum) {
+  record Entry(long position, int output, Tuple tuple, int version, boolean catchUp, long sum) {
     /** For one that has no place in a log yet. */
-    Entry(long position, int output, Tuple tuple, int version) {
-      this(position, output, tuple, version, NO_SUM);
+    Entry(int output, Tuple tuple, int version, boolean catchUp) {
+      this(0, output, tuple, version, catchUp, NO_SUM);
+    }
+
+    Entry placed(long at, long sumSoFar) {
+      return new Entry(at, output, tuple, version, catchUp, sumSoFar);
+    }
+
+    byte[] toBytes() {
+      var out = new Out().natural(output);
+      tuple.write(out);
+      out.natural(version).fixed(sum);
+      return (catchUp ? out.flag(true) : out).toBytes();
     }
 
     static Entry read(long position, byte[] stored) {
       var in = new In(stored);
-      return new Entry(
-          position,
-          in.index(),
-          Tuple.read(in),
-          in.hasMore() ? in.index() : 1,
-          in.hasMore() ? in.fixed() : NO_SUM);
+      int output = in.index();
+      Tuple tuple = Tuple.read(in);
+      int version = in.hasMore() ? in.index() : 1;
+      long sum = in.hasMore() ? in.fixed() : NO_SUM;
+      return new Entry(position, output, tuple, version, in.hasMore() && in.flag(), sum);
+    }
+
+    /** Without its place. */
+    void writeCopy(Out out) {
+      tuple.write(out.natural(version).natural(output));
+      out.flag(catchUp);
+    }
+
+    static Entry readCopy(In in) {
+      int version = in.index();
+      return new Entry(in.index(), Tuple.read(in), version, in.hasMore() && in.flag());
     }
   }
 
@@ -78,7 +101,12 @@ final class AnswerLog {
   private final long name;
 
   private final Tail tail;
-  private final EarlyAnswers early;
+
+  /** The answers that follow from tables alone, and whose versions have not begun. */
+  private final ParkedAnswers early;
+
+  private final VersionGate gate;
+  private final Alarm releasing;
 
   private final AnswerWriter writer;
 
@@ -96,7 +124,10 @@ final class AnswerLog {
   private long savedResumption = Time.NEVER;
   private long durableLength;
   private long durableProgress = Time.NEVER;
-  private int version;
+
+  /** The progress that it will have once the answers at its gate have come in. */
+  private long offered = Time.NEVER;
+
   private VersionStarts starts = VersionStarts.NONE;
 
   /** How far each run has come, by its id. */
@@ -113,7 +144,9 @@ final class AnswerLog {
     this.plan = plan;
     this.name = name;
     tail = new Tail(writer, this::keyOf, name);
-    early = new EarlyAnswers(disk, keyOf(EARLY).toBytes());
+    early = new ParkedAnswers(disk, keyOf(EARLY).toBytes());
+    gate = new VersionGate(this, disk, this::keyOf);
+    releasing = writer.alarm(this::giveParkedAnswers);
 
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
@@ -195,7 +228,7 @@ final class AnswerLog {
     starts = VersionStarts.of(program);
     coverage = Optional.of(new RunCoverage(program));
     resumedFrom = coverage.get().endOfLastGap();
-    version = program.tenure().version();
+    gate.follow(program);
     reachedByRun.keySet().retainAll(program.runs().map(Deployment::id).toList());
     saveIfResumed();
   }
@@ -206,8 +239,12 @@ final class AnswerLog {
   }
 
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
-  boolean add(int output, Tuple tuple, int ofVersion) {
-    return !hasExpired(tuple.stamp()) && !isSecondGuess(tuple) && offer(output, tuple, ofVersion);
+  boolean add(Entry answer) {
+    return !hasExpired(answer.tuple.stamp()) && !isSecondGuess(answer.tuple) && offer(answer);
+  }
+
+  List<Relation> outputs() {
+    return planned().plan().outputs();
   }
 
   /**
@@ -241,27 +278,27 @@ final class AnswerLog {
     return Math.max(newest, starts.heldThroughBy(Math.max(newest, writer.latestPresentTime())));
   }
 
-  /** Gives the answers from tables alone whose versions have begun meanwhile. */
-  void giveEarlyAnswers() {
-    giveEarlyAnswers(progress());
+  /** Gives the answers that need wait no longer. */
+  void giveParkedAnswers() {
+    if (!removed) {
+      giveEarlyAnswers(progress());
+      advance(offered);
+    }
   }
 
-  /** For a copy of this log. */
-  EarlyAnswers earlyAnswers() {
-    return early;
+  /**
+   * For a copy of this log: the next answers that wait, after a key that it gave or an empty one.
+   */
+  List<Disk.Item> parkedAfter(byte[] key) {
+    List<Disk.Item> items = early.itemsAfter(key);
+    return items.isEmpty() ? gate.waiting().itemsAfter(key) : items;
   }
 
   private void giveEarlyAnswers(long through) {
     for (int waiting : early.versions()) {
       if (hasBegun(waiting, through)) {
-        early.read(
-            waiting,
-            entries -> {
-              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version));
-              tail.write();
-            });
+        early.read(waiting, this::appendAll);
         early.remove(waiting);
-        wake();
       } else if (starts.overridden().contains(waiting)) {
         early.remove(waiting);
       }
@@ -281,7 +318,23 @@ final class AnswerLog {
 
   /** From another node's log. One that has expired is taken too, for its identity. */
   void addCopies(List<Entry> copies) {
-    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version));
+    for (Entry copy : copies) {
+      // That node has held its totals against all the earlier ones.
+      var _ = copy.tuple.stamp() == Time.NEVER ? offer(copy) : append(copy);
+    }
+    tail.write();
+    wake();
+  }
+
+  /** Those that wait at another node. */
+  void addParkedCopies(List<Entry> copies) {
+    copies.forEach(this::offer);
+    tail.write();
+    wake();
+  }
+
+  private void appendAll(List<Entry> answers) {
+    answers.forEach(this::append);
     tail.write();
     wake();
   }
@@ -375,35 +428,35 @@ final class AnswerLog {
         batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
       } else if (last <= expiredThrough) {
         batch.delete(keyAt(entry.position)).delete(identityOf(entry.output, entry.tuple));
+        gate.totals().forget(entry, batch);
       }
     }
     disk.write(batch);
   }
 
-  private boolean offer(int output, Tuple tuple, int ofVersion) {
-    if (tuple.stamp() == Time.NEVER && !hasBegun(ofVersion, progress())) {
-      early.add(output, tuple, ofVersion);
+  private boolean offer(Entry answer) {
+    if (answer.tuple.stamp() != Time.NEVER) {
+      boolean isAdmitted = gate.admits(answer);
+      if (!isAdmitted) {
+        releasing.within(0);
+      }
+      return isAdmitted && append(answer);
+    }
+    if (!hasBegun(answer.version, progress())) {
+      early.add(answer);
       return false;
     }
-    if (tuple.stamp() == Time.NEVER) {
-      giveEarlyAnswers(); // A row bears the first version that gives it.
-    }
-    return append(output, tuple, ofVersion);
+    giveEarlyAnswers(progress()); // A row bears the first version that gives it.
+    return append(answer);
   }
 
-  private boolean append(int output, Tuple tuple, int ofVersion) {
-    boolean isNew =
-        tail.offer(
-            identityOf(output, tuple),
-            output,
-            planned().plan().outputs().get(output),
-            tuple,
-            ofVersion,
-            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
-    if (!isNew && ofVersion < version) {
-      tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
-    }
-    return isNew;
+  private boolean append(Entry answer) {
+    long stamp = answer.tuple.stamp();
+    return tail.offer(
+        identityOf(answer.output, answer.tuple),
+        answer,
+        outputs().get(answer.output),
+        stamp == Time.NEVER ? heldThrough(answer.version) : stamp);
   }
 
   /** The log has all that this run gives up to a time. */
@@ -412,14 +465,23 @@ final class AnswerLog {
     progressed(progress());
   }
 
-  /** The log has every answer that a progress through this time covers. */
+  /** The log has every answer that a progress through this time covers, or they are at its gate. */
   void progressed(long through) {
-    long reached =
-        coverage.isPresent()
-            ? coverage.get().progress(Math.max(through, progress()), reachedByRun)
-            : through;
+    long before = Math.max(through, Math.max(offered, progress()));
+    advance(coverage.isPresent() ? coverage.get().progress(before, reachedByRun) : before);
+  }
+
+  private void advance(long through) {
+    offered = Math.max(through, progress());
+    if (offered > progress()) {
+      giveEarlyAnswers(offered);
+    }
+    boolean isFenced = writer.isFenced(origin);
+    long reached = gate.release(offered, isFenced, this::appendAll);
+    if (gate.isPreparing()) {
+      releasing.within(1);
+    }
     if (reached > progress()) {
-      giveEarlyAnswers(reached);
       tail.progressed(reached);
       saveIfResumed();
       wake();
@@ -516,7 +578,7 @@ final class AnswerLog {
 
   private Stored stored(Entry entry) {
     Relation output = planned().plan().outputs().get(entry.output);
-    return new Stored(entry.position, output, entry.tuple, entry.version, entry.sum);
+    return new Stored(entry.position, output, entry.tuple, entry.version, entry.catchUp, entry.sum);
   }
 
   /** The answer at a position that is written, unless it has been erased. */

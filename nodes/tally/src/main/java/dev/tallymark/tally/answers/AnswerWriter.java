@@ -86,6 +86,10 @@ final class AnswerWriter {
     fenced = fences.stream().flatMap(one -> one.origins().stream()).collect(Collectors.toSet());
   }
 
+  Alarm alarm(Runnable task) {
+    return new Alarm(clock, task);
+  }
+
   /** Those that hold answers back. */
   List<AnswerFence> fences() {
     return fences;

@@ -150,18 +150,11 @@ public final class Answers {
     lanes.values().forEach(AnswerLane::listen);
   }
 
-  /** The runs of earlier versions whose answers are all here. */
+  /** The catch-ups and the runs of earlier versions whose answers are all here. */
   public List<Deployment> finishedRuns() {
     return inTransition.values().stream()
         .flatMap(program -> program.earlierRuns().stream())
         .filter(run -> progress(run) >= run.tenure().until())
-        .toList();
-  }
-
-  /** The runs of all programs' earlier versions. */
-  public List<Deployment> earlierRuns() {
-    return inTransition.values().stream()
-        .flatMap(program -> program.earlierRuns().stream())
         .toList();
   }
 
@@ -170,7 +163,7 @@ public final class Answers {
     var marks = new ArrayList<LogMark>();
     for (long origin : origins) {
       if (byOrigin.get(origin) instanceof AnswerLog log) {
-        log.giveEarlyAnswers();
+        log.giveParkedAnswers();
         log.save();
         marks.add(new LogMark(log.progress(), log.highWater()));
       } else {
@@ -370,7 +363,8 @@ public final class Answers {
     }
     if (changed) {
       log.runsAs(program, () -> plans.apply(program));
-      log.runsBeside(() -> program.earlierRuns().stream().map(plans).toList());
+      log.runsBeside(
+          () -> program.earlierRuns().stream().filter(run -> !run.isCatchUp()).map(plans).toList());
       log.setSuspended(
           runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
       log.setLane(program.priority());
@@ -394,7 +388,7 @@ public final class Answers {
 
   /** After the answers that they describe, and confirmed to the twins only once durable (I4). */
   private void savePlaces() {
-    byOrigin.values().forEach(AnswerLog::giveEarlyAnswers);
+    byOrigin.values().forEach(AnswerLog::giveParkedAnswers);
     lanes.values().forEach(AnswerLane::confirm);
     List<Runnable> saves =
         lanes.values().stream().flatMap(lane -> lane.notePlaces().stream()).toList();

@@ -19,6 +19,7 @@ public final class LookupAnswers {
     var id = new SealId(NO_PROGRAM, tuple.need(), tuple.stamp(), OptionalLong.of(fleetIdentity));
     Optional<String> seal =
         tuple.need().parts().isEmpty() ? Optional.empty() : Optional.of(id.encode());
-    return new Tally.Answer(relation, tuple.values(), tuple.stamp(), tuple.need(), seal, "", 1);
+    return new Tally.Answer(
+        relation, tuple.values(), tuple.stamp(), tuple.need(), seal, "", 1, false);
   }
 }

@@ -111,11 +111,6 @@ final class ProgramRun {
     return held.size();
   }
 
-  /** Whether an earlier version may still give a row that this one has too. */
-  boolean awaitsEarlierVersion() {
-    return log.progress() < tenure.from();
-  }
-
   /** Passes on its answers and its progress, unless there is a fence. */
   void release() {
     if (fenceLimit.isEmpty()) {
@@ -137,11 +132,11 @@ final class ProgramRun {
 
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {
-    if (fenceLimit.isEmpty() && !awaitsEarlierVersion()) {
+    if (fenceLimit.isEmpty()) {
       addToLog(answers);
       return;
     }
-    long limit = awaitsEarlierVersion() ? Time.NEVER : fenceLimit.getAsLong();
+    long limit = fenceLimit.getAsLong();
     var passing = new ArrayList<Item.Derived>();
     answers.forEach(answer -> (timeOf(answer.tuple()) > limit ? held : passing).add(answer));
     addToLog(passing);
@@ -149,18 +144,24 @@ final class ProgramRun {
 
   /** An answer that follows from no fact counts as the first of its version. */
   private long timeOf(Tuple answer) {
-    return answer.stamp() == Time.NEVER ? log.heldThrough(tenure.version()) : answer.stamp();
+    return answer.stamp() == Time.NEVER
+        ? log.heldThrough(tenure.version())
+        : program.isCatchUp() ? Math.max(answer.stamp(), tenure.from() + 1) : answer.stamp();
   }
 
   private void addToLog(List<Item.Derived> answers) {
     boolean added = false;
     for (Item.Derived answer : answers) {
-      if (!tenure.includes(answer.tuple().stamp())) {
+      Tuple derived = answer.tuple();
+      boolean catchesUp = program.isCatchUp() && tenure.isCatchingUp(derived.stamp());
+      Tuple tuple =
+          catchesUp ? new Tuple(derived.values(), tenure.from() + 1, derived.need()) : derived;
+      if (!tenure.includes(tuple.stamp())) {
         continue;
       }
       int output = planned().outputOf(answer.stage(), answer.send());
-      if (log.add(output, answer.tuple(), tenure.version())) {
-        checkIsAboveProgress(answer.tuple());
+      if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
+        checkIsAboveProgress(tuple);
         added = true;
       }
     }

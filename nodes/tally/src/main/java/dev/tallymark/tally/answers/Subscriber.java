@@ -275,7 +275,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
         need,
         seal,
         cursor,
-        stored.version());
+        stored.version(),
+        stored.catchUp());
   }
 
   @Override

@@ -39,9 +39,6 @@ final class Tail {
   private List<Unwritten> unwritten = new ArrayList<>();
   private int unwrittenWeight;
 
-  /** The latest version among the unwritten answers. */
-  private int newestUnwritten;
-
   private long length;
   private long lastMilestone;
 
@@ -97,12 +94,12 @@ final class Tail {
   }
 
   /** Says whether the answer was new. It is taken for a repeat only if its identity is found. */
-  boolean offer(
-      byte[] identity, int output, Relation relation, Tuple tuple, int version, long time) {
+  boolean offer(byte[] identity, Entry answer, Relation relation, long time) {
+    Tuple tuple = answer.tuple();
     long hash = Sightings.hash(identity);
     if (writer.recent.find(identity, hash) instanceof Recent.Arrival first) {
       if (tuple.stamp() != Time.NEVER && tuple.stamp() < first.stamp()) {
-        preferEarlierStamp(first.position(), output, tuple, version);
+        preferEarlierStamp(first.position(), answer);
       }
       return false;
     }
@@ -114,8 +111,8 @@ final class Tail {
     sightings.add(hash, date);
     generation = unwritten.isEmpty() ? writer.recent.generation() : generation;
     sum += hash;
-    unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple, version, sum)));
-    newestUnwritten = Math.max(newestUnwritten, version);
+    unwritten.add(new Unwritten(identity, answer.placed(length++, sum)));
+
     latestStamp = Math.max(latestStamp, time);
     coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
     int weight = 1 + (identity.length + (int) tuple.need().nameBytes()) / BYTES_AN_ANSWER;
@@ -229,10 +226,7 @@ final class Tail {
   }
 
   private void put(Entry entry, Batch batch) {
-    var value = new Out().natural(entry.output());
-    entry.tuple().write(value);
-    value.natural(entry.version()).fixed(entry.sum());
-    batch.put(positionKey(entry.position()), value.toBytes());
+    batch.put(positionKey(entry.position()), entry.toBytes());
   }
 
   private static void putIdentity(byte[] identity, Entry entry, Batch batch) {
@@ -260,40 +254,26 @@ final class Tail {
     return keyOf.apply(AnswerLog.BY_POSITION).fixed(position).toBytes();
   }
 
-  /** If it has this row from a later version, it keeps this version's answer in that place. */
-  void preferEarlier(byte[] identity, int output, Tuple tuple, int version) {
-    if (newestUnwritten > version) {
-      write();
-    }
-    if (writer.disk.get(identity) instanceof byte[] place && place.length > 0) {
-      long position = new In(place).natural();
-      if (writer.disk.get(positionKey(position)) instanceof byte[] stored
-          && Entry.read(position, stored) instanceof Entry later
-          && later.version() > version) {
-        var batch = new Batch();
-        put(new Entry(position, output, tuple, version, later.sum()), batch);
-        writer.disk.write(batch);
-      }
-    }
-  }
-
   /**
    * Keeps the derivation that an earlier progress covers, as if that had come first. A subscriber
    * that had such a progress at another node is then not sent the row again.
    */
-  private void preferEarlierStamp(long position, int output, Tuple tuple, int version) {
+  private void preferEarlierStamp(long position, Entry answer) {
+    Tuple tuple = answer.tuple();
     if (position >= written()) {
       write();
     }
     if (writer.disk.get(positionKey(position)) instanceof byte[] stored
         && Entry.read(position, stored) instanceof Entry later
-        && later.output() == output
-        && later.version() == version
+        && later.output() == answer.output()
+        && later.version() == answer.version()
         && Arrays.equals(later.tuple().values(), tuple.values())
         && later.tuple().stamp() > tuple.stamp()
         && later.tuple().need().equals(tuple.need())) {
       var batch = new Batch();
-      put(new Entry(position, output, tuple, version, later.sum()), batch);
+      put(
+          new Entry(position, later.output(), tuple, later.version(), later.catchUp(), later.sum()),
+          batch);
       writer.disk.write(batch);
     }
   }
@@ -308,7 +288,7 @@ final class Tail {
     writtenProgress = progress;
     writer.clear(this, unwrittenWeight);
     unwrittenWeight = 0;
-    newestUnwritten = 0;
+
     unwritten = new ArrayList<>();
     milestones.clear();
   }

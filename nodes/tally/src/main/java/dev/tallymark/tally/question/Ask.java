@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
@@ -31,12 +32,11 @@ import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.answers.GivenRows;
 import dev.tallymark.tally.replace.Timeline;
-import dev.tallymark.tally.replace.VersionDivider;
+import dev.tallymark.tally.replace.VersionAnalyses;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +45,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * A one-off question over history, under way. It gives the answers of a program that has run all
- * along, so it is asked once for each period in which its static tables stayed the same.
+ * along, so it is asked once for each period in which its static tables stayed the same, and once
+ * for the catch-up at each new table.
  */
 public final class Ask {
   /** A depot that is slow to reply must not make a question fail at once. */
@@ -70,8 +72,6 @@ public final class Ask {
     static final Options NONE = new Options(Optional.empty(), Optional.empty(), Optional.empty());
   }
 
-  private record Identity(String relation, ByteBuffer values) {}
-
   private record Fetched(LookupPlan plan, DepotReplies replies) {}
 
   /** Enough to outlast an election. */
@@ -91,12 +91,13 @@ public final class Ask {
   private final Set<String> statics;
   private final long through;
 
-  private final VersionDivider divider;
+  private final VersionAnalyses analyses;
+  private final Timeline timeline;
 
   /** The versions that its tables make of it, and that are still to be asked after this one. */
   private final ArrayDeque<Timeline.Period> later = new ArrayDeque<>();
 
-  private final Set<Identity> given = new HashSet<>();
+  private final GivenRows given;
   private final SortedMap<String, Integer> guesses;
 
   /** What a cap would charge or refuse. One may be set while the question waits for later facts. */
@@ -117,7 +118,11 @@ public final class Ask {
 
   private long rememberedBytes;
   private OptionalLong undefinedResults = OptionalLong.of(0);
-  private Tenure period;
+  private Timeline.Period version;
+
+  /** Whether the run is the version's catch-up, which its own run follows. */
+  private boolean isCatchingUp;
+
   private QuestionRun run;
 
   /**
@@ -173,21 +178,27 @@ public final class Ask {
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     StartPoint asked = start.orElse(StartPoint.BEGINNING);
-    divider = new VersionDivider(caller.genesis(), revisions, asked.firstFact());
+    analyses = new VersionAnalyses(caller.genesis(), revisions);
     var text = ProgramVersion.ofText(source.text(), schema.revision());
     long lastChange = through > asked.start() ? through - 1 : asked.start();
-    List<Timeline.Period> versions =
-        dividing(() -> divider.underEachTable(text, statics, Time.NEVER, lastChange)).periods();
+    timeline = Timeline.underEachTable(text, statics, revisions, Time.NEVER, lastChange);
+    List<Timeline.Period> versions = timeline.periods();
+    given = new GivenRows(versions.size() > 1 ? analyses.keys(text) : Map.of());
     StartPoint wanted =
         start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
     boolean wantsAll = wanted.equals(StartPoint.BEGINNING);
     StartPoint from = wantsAll ? firstTick(versions.getFirst().version()) : wanted;
-    versions.stream().filter(one -> divider.owesAfter(one, from.start())).forEach(later::add);
-    period = tenureOf(later.element());
-    run = run(startOf(later.remove(), from), ahead);
-    first = run.covered();
+    versions.stream().filter(one -> from.start() < one.replacedAt()).forEach(later::add);
+    version = later.remove();
+    Optional<QuestionRun> catchUp = catchUp(from);
+    isCatchingUp = catchUp.isPresent();
+    run = catchUp.orElseGet(() -> run(startOf(version, from), ahead));
+    first = isCatchingUp ? from : run.covered();
     covered = from.equals(wanted) ? first : wanted;
-    outputs = run.outputs();
+    outputs =
+        isCatchingUp
+            ? analysis.program().outputs().stream().map(analysis.program()::relation).toList()
+            : run.outputs();
   }
 
   /**
@@ -308,24 +319,62 @@ public final class Ask {
       caller.charge(underACap);
     }
     List<Tally.Answer> answers =
-        batch.answers().stream().filter(it -> isOwed(it.stamp()) && isNew(it)).toList();
+        batch.answers().stream()
+            .filter(it -> isOwed(it.stamp()))
+            .map(it -> isCatchingUp ? caughtUp(it) : it)
+            .filter(this::isNew)
+            .toList();
     if (batch.state() instanceof Question.Running(long reached)) {
       if (!answers.isEmpty()) {
         awaitFences();
       }
       requireSameTables();
-      long next = later.isEmpty() ? Time.FOR_EVER : later.element().tenure().from();
+      long next = isCatchingUp ? version.tenure().from() : version.replacedAt();
       return new Question.Batch(answers, new Question.Running(Math.min(reached, next)));
     }
     run.close();
     awaitComingTables();
     requireSameTables();
-    if (later.isEmpty()) {
+    if (later.isEmpty() && !isCatchingUp) {
       return new Question.Batch(answers, batch.state());
     }
-    period = tenureOf(later.element());
-    run = run(startOf(later.remove(), first), Optional.empty());
-    return new Question.Batch(answers, new Question.Running(period.from()));
+    Optional<QuestionRun> catchUp = Optional.empty();
+    if (!isCatchingUp) {
+      version = later.remove();
+      catchUp = catchUp(first);
+    }
+    isCatchingUp = catchUp.isPresent();
+    run = catchUp.orElseGet(() -> run(startOf(version, first), Optional.empty()));
+    return new Question.Batch(answers, new Question.Running(version.tenure().from()));
+  }
+
+  /** Its rows are stamped just after the version's beginning, so only an earlier start has them. */
+  private Optional<QuestionRun> catchUp(StartPoint start) {
+    long from = version.tenure().from();
+    return from == Time.NEVER || from < start.start() || through <= from
+        ? Optional.empty()
+        : plans.catchUp(catchUpOf(version, start)).map(plan -> deploy(plan, from));
+  }
+
+  private Function<Layout, Result<Optional<Compiler.Compiled>>> catchUpOf(
+      Timeline.Period period, StartPoint start) {
+    var scope = new RunScope(Time.FOR_EVER, period.version().tables(), List.of());
+    var own = new StartPoint(period.tenure().from(), start.since(), scope);
+    return layout -> analyses.catchUp(timeline, period.version(), own, Time.NEVER, layout);
+  }
+
+  /** A catch-up has its own name for an output that is a stream. */
+  private Tally.Answer caughtUp(Tally.Answer answer) {
+    Relation output = outputs.get(run.outputs().indexOf(answer.relation()));
+    return new Tally.Answer(
+        output,
+        answer.values(),
+        version.tenure().from() + 1,
+        answer.need(),
+        answer.seal(),
+        answer.cursor(),
+        answer.version(),
+        true);
   }
 
   /** A table that is not yet fenced after this will find that the depots have closed so far. */
@@ -339,7 +388,7 @@ public final class Ask {
 
   /** A fence that this node has not heard of yet will find the answers so far in its log. */
   private void awaitFences() {
-    long until = period.until();
+    long until = tenureOf(version).until();
     if (!statics.isEmpty()
         && !caller.<Boolean>await(
             (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
@@ -373,12 +422,22 @@ public final class Ask {
   private StartPoint firstKept(List<Timeline.Period> versions, long expiredThrough) {
     StartPoint first = StartPoint.BEGINNING;
     for (Timeline.Period version : versions) {
-      if (expiredThrough != Time.NEVER && divider.owesAfter(version, first.start())) {
-        StartPoint own = plans.covered(startOf(version, first), expiredThrough);
-        boolean isWhole = own.start() == Math.max(first.start(), version.tenure().from());
-        long over = Math.max(version.tenure().until(), expiredThrough);
-        first = new StartPoint(isWhole ? first.start() : Math.min(own.start(), over), own.since());
+      if (expiredThrough == Time.NEVER || version.replacedAt() <= first.start()) {
+        continue;
       }
+      long from = version.tenure().from();
+      if (from != Time.NEVER
+          && first.start() <= from
+          && plans
+              .lookBackOf(catchUpOf(version, first))
+              .filter(reads -> reads.earliest() <= expiredThrough)
+              .isPresent()) {
+        first = new StartPoint(from + 1, first.since());
+      }
+      StartPoint own = plans.covered(startOf(version, first), expiredThrough);
+      boolean isWhole = own.start() == Math.max(first.start(), from);
+      long over = Math.max(version.tenure().until(), expiredThrough);
+      first = new StartPoint(isWhole ? first.start() : Math.min(own.start(), over), own.since());
     }
     return first;
   }
@@ -386,31 +445,21 @@ public final class Ask {
   /** Where a run begins and ends that gives the version's answers after a start point. */
   private StartPoint startOf(Timeline.Period version, StartPoint first) {
     long from = Math.max(first.start(), version.tenure().from());
-    RunScope scope =
-        dividing(() -> divider.scopeOf(version, from, List.of()))
-            .endingAt(Math.max(tenureOf(version).until(), -LookBack.LAST_CLOCK - 1));
+    long until = Math.max(tenureOf(version).until(), -LookBack.LAST_CLOCK - 1);
+    var scope = new RunScope(until, version.version().tables(), List.of());
     return new StartPoint(from, first.since(), scope);
   }
 
-  private static <T> T dividing(Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (VersionDivider.Refused refused) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.REFUSED,
-          "The question spans several tables, and " + refused.getMessage() + ".");
-    }
-  }
-
   private QuestionRun run(StartPoint start, Optional<Fetched> ahead) {
-    Supplier<QuestionRun> deploy = () -> deploy(plans.deployable(start, Time.NEVER));
+    Supplier<QuestionRun> deploy =
+        () -> deploy(plans.deployable(start, Time.NEVER), tenureOf(version).until());
     if (!switchedOff.isEmpty()
         || !account.equals(QuestionName.ASK)
         || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
       return deploy.get();
     }
     chargeFor(plan.lookBack());
-    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(period.until()));
+    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(tenureOf(version).until()));
     Optional<DepotReplies> replies =
         ahead
             .filter(
@@ -420,7 +469,7 @@ public final class Ask {
     return new RunningLookup(caller, kept, lookup, replies, deploy);
   }
 
-  private RunningQuestion deploy(Caller.Accepted plan) {
+  private RunningQuestion deploy(Caller.Accepted plan, long until) {
     Compiler.Compiled compiled = plan.plan().compiled();
     Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
     List<String> needed =
@@ -433,29 +482,29 @@ public final class Ask {
     }
     chargeFor(plan.compiled().lookBack());
     return RunningQuestion.start(
-        caller, kept, account, source.text(), plan, OptionalLong.of(period.until()));
+        caller, kept, account, source.text(), plan, OptionalLong.of(until));
   }
 
-  /** A table that was replaced by the start gave its answers from tables alone before that. */
   private boolean isOwed(long stamp) {
-    return stamp == Time.NEVER
-        ? later.isEmpty() || first.start() < later.element().tenure().from()
-        : period.includes(stamp);
+    return isCatchingUp ? version.tenure().isCatchingUp(stamp) : tenureOf(version).includes(stamp);
   }
 
   private boolean isNew(Tally.Answer answer) {
-    var identity = new Identity(answer.relation().name(), ByteBuffer.wrap(answer.values()));
-    if (later.isEmpty()) {
-      return !given.contains(identity);
+    String relation = answer.relation().name();
+    int number = version.version().number();
+    boolean isNew = given.isNew(relation, answer.values(), number, answer.stamp() != Time.NEVER);
+    if (!isNew || (later.isEmpty() && !isCatchingUp)) {
+      return isNew;
     }
     rememberedBytes += OVERHEAD_BYTES + answer.values().length;
     if (rememberedBytes > MAX_REMEMBERED_BYTES) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
           "A static relation got a new table at %d, and there are too many answers before that. Ask about the times before and after it separately."
-              .formatted(later.element().tenure().from()));
+              .formatted(isCatchingUp ? version.tenure().from() : version.replacedAt()));
     }
-    return given.add(identity);
+    given.add(relation, answer.values(), number);
+    return true;
   }
 
   /** Those whose closes its {@code progress} goes by. */

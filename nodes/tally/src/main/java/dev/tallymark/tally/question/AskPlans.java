@@ -1,7 +1,9 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
@@ -12,6 +14,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Plans one question's rules. Each plan gives the answers after a start point that read no fact up
@@ -59,6 +62,32 @@ final class AskPlans {
   Caller.Accepted deployable(StartPoint start, long expiredThrough) {
     var settings = new Settings(start, expiredThrough, isDeployed);
     return caller.accept(source, localWork, layout -> settings.plan(program, layout));
+  }
+
+  /** For a version's catch-up. Empty if no row can catch up. */
+  Optional<Caller.Accepted> catchUp(Function<Layout, Result<Optional<Compiler.Compiled>>> planner) {
+    if (lookBackOf(planner).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        caller.accept(
+            source,
+            localWork,
+            layout ->
+                planner
+                    .apply(layout)
+                    .then(made -> new Result<>(made, List.of()))
+                    .then(
+                        made ->
+                            Result.of(
+                                new QuestionPlan(made, made.lookBack().startPoint()), List.of()))));
+  }
+
+  /** What that would read. */
+  Optional<LookBack> lookBackOf(Function<Layout, Result<Optional<Compiler.Compiled>>> planner) {
+    return caller
+        .compute(source, () -> planner.apply(new Layout.OneProcess()))
+        .map(Compiler.Compiled::lookBack);
   }
 
   /**

@@ -8,10 +8,10 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Replacements.Added;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /** Adds programs, each with a version for every table that is in force after its start. */
@@ -87,11 +87,7 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
         genesis,
         planner ->
             planner.plan(
-                program,
-                divider -> firstVersions(program, fleet, planner, divider),
-                List.of(),
-                Time.NEVER,
-                fleet),
+                program, firstVersions(program, fleet, planner), List.of(), Time.NEVER, fleet),
         draft ->
             propose.accept(
                 new Change.AddProgram(
@@ -115,14 +111,23 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
   }
 
   /** Each begins with the tables that it reads, so that no early answer comes from them. */
-  private static Timeline firstVersions(
-      Deployment program, Fleet fleet, RunPlanner planner, VersionDivider divider) {
+  private static Timeline firstVersions(Deployment program, Fleet fleet, RunPlanner planner) {
     ProgramVersion plain = program.history().getFirst();
     Set<String> reads = planner.reads(plain);
-    var versions =
-        new ArrayList<>(divider.beginning(plain, reads, program.requestedStart().start()));
-    versions.set(0, versions.getFirst().madeBy(plain.cause(), versions.getFirst().from()));
-    ProgramVersion atStart = versions.removeLast();
-    return new Timeline(versions).with(atStart, reads, fleet.revisions());
+    SortedMap<String, String> tables =
+        fleet.revisions().tablesAfter(program.requestedStart().start(), reads);
+    var first =
+        new ProgramVersion(
+            1,
+            Time.NEVER,
+            plain.cause(),
+            plain.source(),
+            plain.schemaRevision(),
+            plain.localWork(),
+            tables,
+            plain.author(),
+            plain.madeAt());
+    return new Timeline(List.of())
+        .with(first, reads, fleet.revisions(), program.requestedStart().start());
   }
 }

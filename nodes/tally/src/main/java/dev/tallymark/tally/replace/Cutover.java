@@ -72,9 +72,6 @@ final class Cutover {
 
   private record Outlook(RunPlanner.Verdict verdict, List<String> awaitedDepots) {}
 
-  private static final String HOW_TO_ACCEPT =
-      ". To accept the loss of those rows, make this call with `handover=false`";
-
   private static final long POLL_MILLIS = 5_000;
 
   /** Every node replied a moment ago, and answers are being held back meanwhile. */
@@ -476,6 +473,8 @@ final class Cutover {
               program,
               runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
               new RunCoverage(program).endOfGapAt(saved),
+              furthest,
+              closed,
               context.answers.mayHaveExpired(program, furthest)));
     }
     Fleet basis = fleet;
@@ -495,15 +494,7 @@ final class Cutover {
             switch (verdicts.get(i).verdict) {
               case RunPlanner.Failure(String reason) ->
                   failures.put(programs.get(i).name(), reason);
-              case RunPlanner.Draft(
-                      Deployment draft,
-                      List<String> itsWarnings,
-                      List<String> doubts) -> {
-                if (revision.handover() && !doubts.isEmpty()) {
-                  failures.put(draft.name(), doubts.getFirst() + HOW_TO_ACCEPT);
-                }
-                doubts.forEach(
-                    doubt -> warnings.add("`%s` may lose rows: %s".formatted(draft.name(), doubt)));
+              case RunPlanner.Draft(Deployment draft, List<String> itsWarnings) -> {
                 schedules.add(new Change.Schedule(programs.get(i).id(), draft));
                 warnings.addAll(itsWarnings);
               }
@@ -524,7 +515,7 @@ final class Cutover {
    * worker's thread.
    */
   private Outlook withDepots(Revision.Subject subject, RunPlanner.Verdict verdict, List<Site> off) {
-    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _, _))) {
+    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _))) {
       return new Outlook(verdict, List.of());
     }
     List<Debt> debts =

@@ -2,16 +2,15 @@ package dev.tallymark.tally.replace;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -28,8 +28,7 @@ import java.util.stream.Collectors;
  *
  * @param origin of the program, so that a later one of the same name is left alone
  * @param at empty if the fleet is to choose
- * @param handover false if the author gives up the candidates that earlier versions have yet to
- *     decide
+ * @param handover false if nothing is to catch up
  */
 public record NewSource(
     String name,
@@ -83,7 +82,7 @@ public record NewSource(
   private static boolean hasNothingToGiveUp(Deployment program) {
     long lastMade = program.history().getLast().madeAt();
     return (program.earlierRuns().isEmpty()
-            && program.runs().allMatch(run -> run.startPoint().scope().embedded().isEmpty()))
+            && program.runs().noneMatch(run -> run.startPoint().scope().isDivided()))
         || program.history().reversed().stream()
             .filter(version -> version.cause().isReplacement())
             .limit(1)
@@ -91,21 +90,6 @@ public record NewSource(
                 version ->
                     version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER
                         && version.madeAt() == lastMade);
-  }
-
-  /** The runs that go on after their versions have been replaced, by this time at the latest. */
-  private static List<Deployment> outlasting(Deployment program, long replacedBy) {
-    Set<Integer> versions =
-        new Timeline(program.history())
-            .periods().stream()
-                .filter(
-                    one ->
-                        one.replacedAt() <= replacedBy && one.replacedAt() < one.tenure().until())
-                .map(one -> one.version().number())
-                .collect(Collectors.toSet());
-    return program.earlierRuns().stream()
-        .filter(run -> versions.contains(run.tenure().version()))
-        .toList();
   }
 
   @Override
@@ -152,89 +136,83 @@ public record NewSource(
     Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
     ProgramVersion next = version(last, time, fleet.revisions().tablesAfter(time, reads));
 
+    if (makesNoVersion(subject, next, fleet, planner)) {
+      return withNewText(program, fleet);
+    }
     if (planner.repeatsExpiredAnswers(program, next, subject.expiredThrough()).orElse(null)
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
-    long covered = Math.min(subject.covered(), time);
-    RunPlanner.Verdict verdict = planWith(next, subject, fleet, planner);
-    // Replaced versions go on up to the time if they can. One that cannot must not bar the way out.
-    if (!handover
-        && (verdict instanceof RunPlanner.Failure
-            || !subject.healthy().containsAll(outlasting(program, time)))) {
-      verdict = planWith(next.withDivision(Division.givingUp(covered)), subject, fleet, planner);
+    boolean isSuspended = subject.isSuspendedBefore(time);
+    RunPlanner.Verdict verdict = planWith(next, isSuspended, subject, fleet, planner);
+    if (verdict instanceof RunPlanner.Failure
+        && !isSuspended
+        && (at.isEmpty() || !handover || time <= subject.furthest())) {
+      // The old rules may lack the facts to be evaluated again, for the moment that is left to
+      // them.
+      verdict =
+          planWith(next, true, subject, fleet, planner) instanceof RunPlanner.Draft draft
+              ? draft
+              : verdict;
     }
-    if (!handover && covered < time && !canReach(verdict, subject)) {
-      return warnOfGap(
-          planWith(next.withDivision(Division.skipping(covered, time)), subject, fleet, planner),
-          covered,
-          time);
+    if (!handover && verdict instanceof RunPlanner.Draft draft) {
+      long stop = new Timeline(draft.program().history()).inForceAfter(time).stoppedAt();
+      return stop == time
+          ? draft
+          : draft.warning(
+              "`%s` was stopped, and has given up the answers that it still owed %sup to %d"
+                  .formatted(name, stop == Time.NEVER ? "" : "after " + stop + " and ", time));
     }
-    return subject.healthy().size() < program.versionRuns().size()
-            && verdict instanceof RunPlanner.Draft draft
-        ? warnOfOldRules(draft)
-        : verdict;
+    return verdict;
   }
 
-  /** Whether the time of the change can be reached without rules that have been suspended. */
-  private static boolean canReach(RunPlanner.Verdict verdict, Subject subject) {
-    Set<Integer> stopped =
-        subject.program().versionRuns().stream()
-            .filter(run -> !subject.healthy().contains(run))
-            .map(run -> run.tenure().version())
-            .collect(Collectors.toSet());
-    return verdict instanceof RunPlanner.Draft draft
-        ? draft.program().earlierRuns().stream()
-            .noneMatch(run -> stopped.contains(run.tenure().version()))
-        : stopped.isEmpty();
-  }
-
-  private RunPlanner.Verdict warnOfGap(RunPlanner.Verdict verdict, long covered, long time) {
-    if (!(verdict instanceof RunPlanner.Draft draft)) {
-      return verdict;
-    }
-    var warnings = new ArrayList<>(draft.warnings());
-    warnings.add(
-        "`%s` was suspended, and has given up the answers that it still owed %sup to %d"
-            .formatted(name, covered == Time.NEVER ? "" : "after " + covered + " and ", time));
-    return new RunPlanner.Draft(draft.program(), List.copyOf(warnings), draft.doubts());
-  }
-
-  private RunPlanner.Verdict planWith(
-      ProgramVersion next, Subject subject, Fleet fleet, RunPlanner planner) {
+  /** An edit of comments or layout changes no answer. */
+  private boolean makesNoVersion(
+      Subject subject, ProgramVersion next, Fleet fleet, RunPlanner planner) {
     Deployment program = subject.program();
-    Set<String> reads = planner.reads(next);
+    return (handover || hasNothingToGiveUp(program))
+        && subject.healthy().size() == program.versionRuns().size()
+        && !program.isStranded()
+        && Math.max(program.sourceInForceFrom(), program.requestedStart().start()) <= next.from()
+        && planner.isSame(next, program.history().getLast(), fleet);
+  }
+
+  private RunPlanner.Draft withNewText(Deployment program, Fleet fleet) {
+    UnaryOperator<String> edited = text -> text.equals(program.source()) ? source : text;
+    return new RunPlanner.Draft(
+        Deployment.of(
+            program.versionRuns().stream()
+                .map(run -> run.forDepots().withSource(edited.apply(run.source())))
+                .toList(),
+            program.history().stream()
+                .map(one -> one.withSource(edited.apply(one.source())))
+                .toList(),
+            fleet.revisions().tables().size()),
+        List.of());
+  }
+
+  /** {@code stopsAtProgress} has the earlier versions go no further than they have come. */
+  private RunPlanner.Verdict planWith(
+      ProgramVersion next,
+      boolean stopsAtProgress,
+      Subject subject,
+      Fleet fleet,
+      RunPlanner planner) {
+    Deployment program = subject.program();
     StartPoint asked = program.requestedStart();
     var widened = new StartPoint(Math.min(asked.start(), next.from()), asked.since());
     var timeline = new Timeline(program.history());
+    long stop = timeline.stopFor(next.from(), stopsAtProgress ? subject.progress() : Time.FOR_EVER);
     return planner.plan(
         program.with(program.options().withRequested(widened)),
-        divider -> {
-          if (!handover || asked.start() < next.from()) {
-            return timeline.with(next, reads, fleet.revisions());
-          }
-          // The old text was never in force, so the new one begins as if it were deployed now.
-          var versions = new ArrayList<>(divider.beginning(next, reads, next.from()));
-          ProgramVersion atStart = versions.removeLast().madeBy(next.cause(), next.from());
-          return timeline.with(versions).with(atStart, reads, fleet.revisions());
-        },
+        timeline.with(
+            next.with(Handover.asked(stop, handover)),
+            planner.reads(next),
+            fleet.revisions(),
+            next.from()),
         subject.healthy(),
-        Math.min(subject.covered(), next.from()),
+        Math.min(stopsAtProgress ? subject.progress() : subject.covered(), next.from()),
         fleet);
-  }
-
-  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft) {
-    Deployment program = draft.program();
-    if (program.earlierRuns().isEmpty()) {
-      return draft;
-    }
-    var warnings = new ArrayList<>(draft.warnings());
-    warnings.add(
-        ("`%s` was suspended, and its earlier rules must still be evaluated for the rows that they"
-                + " owe. If they get it suspended again, resume it with larger `quotas`, or"
-                + " give those rows up: make this call again with `handover=false`")
-            .formatted(name));
-    return new RunPlanner.Draft(program, List.copyOf(warnings), draft.doubts());
   }
 
   private ProgramVersion version(ProgramVersion last, long from, SortedMap<String, String> tables) {

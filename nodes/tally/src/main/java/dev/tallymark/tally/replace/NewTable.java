@@ -1,9 +1,9 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
@@ -18,7 +18,7 @@ import java.util.OptionalLong;
  *
  * @param at empty if the fleet is to choose
  * @param wallClock whether event time is the time of day
- * @param handover false if readers that cannot be shown to lose no row are to take it all the same
+ * @param handover false if no reader is to catch up
  */
 public record NewTable(
     StaticTable.Rows rows,
@@ -98,50 +98,38 @@ public record NewTable(
 
   /**
    * No reader may bar a table. One that needs all facts, of which some are gone, is suspended. One
-   * that is suspended and cannot take the table stays so until it is replaced. One whose old
-   * versions cannot go on gives their rows up, if the caller accepts that.
+   * that is suspended and cannot take the table stays so until it is replaced.
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
-    RunPlanner.Verdict whole = plan(subject, time, fleet, planner, Division.NONE);
+    // A suspended reader may yet be resumed, and go on up to a table that is only scheduled.
+    boolean isDue = at.isEmpty() || time <= Math.max(subject.closed(), subject.furthest());
+    boolean isSuspended = isDue && subject.isSuspendedBefore(time);
+    RunPlanner.Verdict whole = plan(subject, time, fleet, planner, isSuspended);
     if (whole instanceof RunPlanner.Draft) {
       return whole;
     }
-    if (!handover
-        && plan(
-                subject,
-                time,
-                fleet,
-                planner.with(RunPlanner.Stranding.ROWS_OF_MISSING_FACTS),
-                Division.NONE)
-            instanceof RunPlanner.Draft draft
-        && draft.doubts().isEmpty()) {
-      return warned(draft, "has given up the open rows of facts that are gone", whole);
+    // The old tables may lack the facts to be evaluated again, for the moment that is left to them.
+    if (isDue
+        && !isSuspended
+        && handover
+        && plan(subject, time, fleet, planner, true) instanceof RunPlanner.Draft draft) {
+      return draft;
     }
-    Division givingUp = Division.givingUp(Math.min(subject.covered(), time));
-    if (!handover
-        && plan(subject, time, fleet, planner, givingUp) instanceof RunPlanner.Draft draft) {
-      return warned(
-          draft, "has given up the rows that its earlier versions were waiting on", whole);
-    }
-    if (subject.healthy().size() < subject.program().versionRuns().size()) {
-      var stopped =
-          new Subject(subject.program(), List.of(), subject.covered(), subject.expiredThrough());
-      if (plan(stopped, time, fleet, planner.with(RunPlanner.Stranding.ALL), Division.NONE)
-          instanceof RunPlanner.Draft draft) {
+    boolean hasStopped = subject.healthy().size() < subject.program().versionRuns().size();
+    if (plan(
+            subject,
+            time,
+            fleet,
+            planner.with(RunPlanner.Stranding.WHERE_FACTS_ARE_GONE),
+            isSuspended)
+        instanceof RunPlanner.Draft draft) {
+      if (hasStopped) {
         return warned(draft, "is suspended, and can no longer be resumed", whole);
       }
-    }
-    if (plan(
-                subject,
-                time,
-                fleet,
-                planner.with(RunPlanner.Stranding.WHERE_FACTS_ARE_GONE),
-                Division.NONE)
-            instanceof RunPlanner.Draft draft
-        && draft.program().isStranded()
-        && (!handover || maySuspendUnasked(draft.program()))) {
-      return warned(draft, "is suspended", whole);
+      if (!handover || (draft.program().isStranded() && maySuspendUnasked(draft.program()))) {
+        return warned(draft, "is suspended", whole);
+      }
     }
     return whole;
   }
@@ -163,41 +151,26 @@ public record NewTable(
   }
 
   private RunPlanner.Verdict plan(
-      Subject subject, long time, Fleet fleet, RunPlanner planner, Division division) {
+      Subject subject, long time, Fleet fleet, RunPlanner planner, boolean stopsAtProgress) {
     StaticTable table = table(time, fleet).orElseThrow();
     Deployment program = subject.program();
     Fleet with = fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table));
     var timeline = new Timeline(program.history());
-    List<ProgramVersion> made =
-        timeline.versionsFor(table, version -> planner.reads(version).contains(relation())).stream()
-            .map(version -> version.from() == time ? version.withDivision(division) : version)
-            .toList();
+    var made =
+        new ArrayList<>(
+            timeline.versionsFor(table, version -> planner.reads(version).contains(relation())));
+    long progress = stopsAtProgress ? subject.progress() : Time.FOR_EVER;
+    if (!made.isEmpty()) {
+      ProgramVersion first = made.getFirst();
+      boolean catchesUp = first.handover().catchesUp() && (handover || first.from() > time);
+      made.set(0, first.with(Handover.asked(timeline.stopFor(first.from(), progress), catchesUp)));
+    }
     return planner.plan(
         program,
-        divider ->
-            timeline.with(fromStart(made, program.requestedStart().start(), divider, planner)),
+        timeline.with(made),
         subject.healthy(),
-        Math.min(subject.covered(), time),
+        Math.min(stopsAtProgress ? progress : subject.covered(), time),
         with);
-  }
-
-  /** If the table begins by the program's start, the program begins as if it were deployed now. */
-  private static List<ProgramVersion> fromStart(
-      List<ProgramVersion> made, long start, VersionDivider divider, RunPlanner planner) {
-    List<ProgramVersion> early = made.stream().filter(one -> one.from() <= start).toList();
-    if (early.isEmpty()) {
-      return made;
-    }
-    ProgramVersion text = renumbered(early.getLast(), made.getFirst().number());
-    var versions = new ArrayList<>(divider.beginning(text, planner.reads(text), start));
-    for (ProgramVersion later : made.subList(early.size(), made.size())) {
-      versions.add(renumbered(later, versions.getLast().number() + 1));
-    }
-    return versions;
-  }
-
-  private static ProgramVersion renumbered(ProgramVersion one, int number) {
-    return one.withTables(number, one.from(), one.tables(), one.author(), one.madeAt());
   }
 
   private boolean isReadBy(Deployment run) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -57,6 +58,9 @@ public final class Replacements {
   private final Catalog catalog;
   private final NameGuard names;
 
+  /** A deploy's reply must not wait while a change of other programs is planned. */
+  private final Workers lookBackWorkers;
+
   /** For each run that has finished here, by id, how many looks ago that was. */
   private Map<Long, Integer> finished = Map.of();
 
@@ -75,6 +79,7 @@ public final class Replacements {
       Predicate<Lane> hasCaughtUp,
       BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
+    lookBackWorkers = new Workers(host, "look-backs");
     names = new NameGuard(host, genesis.fleet(), catalog, witnesses);
     var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
     context =
@@ -252,24 +257,23 @@ public final class Replacements {
   }
 
   /**
-   * Plans a program that {@linkplain Deployment#lacksEarlierTables lacks earlier tables}. Calls
-   * back once.
+   * Gives a program that has a run which {@linkplain Deployment#canBePlannedAgain cannot be planned
+   * again} a new version, which catches up from its progress. Calls back once.
    */
-  public void addEarlierTables(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
-    Fleet fleet = catalog.current();
-    RunPlanner.inBackground(
-        context.workers(),
-        context.genesis(),
-        planner -> planner.planWithEarlierTables(program, progress, fleet),
-        draft ->
-            catalog.propose(
-                new Change.ScheduleRuns(
-                    Optional.empty(),
-                    Optional.empty(),
-                    List.of(new Change.Schedule(program.id(), draft)),
-                    List.of()),
-                done),
-        _ -> done.accept(Catalog.Outcome.REFUSED));
+  public void restart(Catalog asCaller, Deployment program, Consumer<ReplaceOutcome> done) {
+    new Cutover(context, asCaller, new Restart(program, context.host().clock().wallMillis()), done)
+        .start();
+  }
+
+  /** Calls back once, with the retention that a change would need now, unless that is all facts. */
+  public void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
+    Revisions revisions = catalog.current().revisions();
+    long now =
+        Math.min(Math.max(progress(program), context.answers().timeOfDay()), LookBack.LAST_CLOCK);
+    lookBackWorkers.map(
+        List.of(new RunPlanner(context.genesis())),
+        planner -> planner.lookBackOfChange(program, now, revisions),
+        found -> done.accept(found.getFirst()));
   }
 
   private void goBack(

@@ -17,7 +17,7 @@ interface Revision {
   /** The static relation that gets a new table, or nothing. */
   String relation();
 
-  /** False if the caller accepts that rows which are open at the change may be lost. */
+  /** False if the caller gives up the rows that are open at the change. */
   boolean handover();
 
   /** Whether event time is known to be the time of day. */
@@ -56,7 +56,30 @@ interface Revision {
    *
    * @param healthy its runs that may go on
    * @param covered a progress that every tally node has saved, or that the runs go on from
+   * @param furthest the furthest progress at any tally node
+   * @param closed how far the depots have closed, if they were asked
    * @param expiredThrough its answers up to this time may have expired
    */
-  record Subject(Deployment program, List<Deployment> healthy, long covered, long expiredThrough) {}
+  record Subject(
+      Deployment program,
+      List<Deployment> healthy,
+      long covered,
+      long furthest,
+      long closed,
+      long expiredThrough) {
+    /** Whether a run has stopped that would have to go on, up to a change at this time. */
+    boolean isSuspendedBefore(long at) {
+      return program.versionRuns().stream()
+          .anyMatch(
+              run ->
+                  !healthy.contains(run)
+                      && run.tenure().from() < at
+                      && furthest < run.tenure().until());
+    }
+
+    /** Where it stops if it is to go no further than it has come. */
+    long progress() {
+      return Math.max(Math.max(covered, furthest), program.requestedStart().start());
+    }
+  }
 }

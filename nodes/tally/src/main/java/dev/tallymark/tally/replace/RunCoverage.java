@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Which answers of a program its present runs give. Versions overlap in time, since an old one goes
- * on deciding its candidates beside the next. So a progress needs every version that has begun and
- * not ended. Where no run gives a version's answers any more there is a <i>gap</i>: two nodes have
- * saved those answers, and a log that lacks them must get them before it goes on (I4).
+ * Which answers of a program its present runs give. A progress needs every version and every
+ * catch-up that has begun and not ended. Where no run gives a version's answers any more there is a
+ * <i>gap</i>: two nodes have saved those answers, and a log that lacks them must get them before it
+ * goes on (I4).
  */
 public final class RunCoverage {
   /** It gives its version's answers that a progress through {@code from} does not cover. */
@@ -37,27 +37,35 @@ public final class RunCoverage {
       versions.add(new Version(Time.NEVER, forgottenUntil, forgottenUntil, List.of()));
     }
     var byVersion = new HashMap<Integer, List<Deployment>>();
+    var catchUps = new HashMap<Integer, List<Deployment>>();
     program
         .restartable()
         .forEach(
             run ->
-                byVersion.put(
-                    run.tenure().version(),
-                    Stream.concat(run.previousRun().stream(), Stream.of(run)).toList()));
+                (run.isCatchUp() ? catchUps : byVersion)
+                    .put(
+                        run.tenure().version(),
+                        Stream.concat(run.previousRun().stream(), Stream.of(run)).toList()));
     for (Timeline.Period period : timeline.periods()) {
-      Tenure tenure = period.tenure();
-      List<Deployment> runs = byVersion.getOrDefault(tenure.version(), List.of());
-      if (start < tenure.until()) {
-        versions.add(
-            new Version(
-                tenure.from() <= start ? Time.NEVER : tenure.from(),
-                tenure.until(),
-                runs.isEmpty() ? tenure.until() : runs.getLast().resumedFrom(),
-                runs.stream()
-                    .map(run -> new Run(run.id(), run.resumedFrom()))
-                    .sorted(Comparator.comparingLong(Run::from))
-                    .toList()));
+      int number = period.version().number();
+      add(period.tenure(), start, byVersion.getOrDefault(number, List.of()));
+      if (period.hasCatchUpRun()) {
+        add(Tenure.ofCatchUp(period.version()), start, catchUps.getOrDefault(number, List.of()));
       }
+    }
+  }
+
+  private void add(Tenure tenure, long start, List<Deployment> runs) {
+    if (start < tenure.until()) {
+      versions.add(
+          new Version(
+              tenure.from() <= start ? Time.NEVER : tenure.from(),
+              tenure.until(),
+              runs.isEmpty() ? tenure.until() : runs.getLast().resumedFrom(),
+              runs.stream()
+                  .map(run -> new Run(run.id(), run.resumedFrom()))
+                  .sorted(Comparator.comparingLong(Run::from))
+                  .toList()));
     }
   }
 

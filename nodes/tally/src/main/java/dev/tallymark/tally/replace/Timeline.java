@@ -1,19 +1,22 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A program's versions, as they share out event time. A later one overrides from its time on. */
 public record Timeline(List<ProgramVersion> versions) {
@@ -21,31 +24,91 @@ public record Timeline(List<ProgramVersion> versions) {
    * A version, and the answers that are left to it.
    *
    * @param replacedAt when the next version begins
-   * @param end the division with which that one does
    */
-  public record Period(ProgramVersion version, Tenure tenure, long replacedAt, Division end) {}
+  public record Period(ProgramVersion version, Tenure tenure, long replacedAt) {
+    /** One that is stopped before it has begun leaves its catch-up to the next. */
+    public boolean hasCatchUpRun() {
+      return version.handover().hasCatchUpRun() && tenure.from() < tenure.until();
+    }
+  }
+
+  /**
+   * The versions that a text would have, had it run all along: one with the tables just after a
+   * time, and one for each change of those up to another.
+   */
+  public static Timeline underEachTable(
+      ProgramVersion text, Set<String> reads, Revisions revisions, long after, long through) {
+    var changes = new TreeSet<Long>();
+    reads.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
+    var versions = new ArrayList<ProgramVersion>();
+    versions.add(text.withTables(1, Time.NEVER, revisions.tablesAfter(after, reads), "", 0));
+    for (long time : changes.subSet(after, false, Math.max(after, through), true)) {
+      SortedMap<String, String> tables = revisions.tablesAfter(time, reads);
+      if (!tables.equals(versions.getLast().tables())) {
+        versions.add(text.withTables(versions.size() + 1, time, tables, "", 0));
+      }
+    }
+    return new Timeline(List.copyOf(versions));
+  }
 
   /** In the order of time. A version that was overridden before it began has none. */
   public List<Period> periods() {
     var periods = new ArrayList<Period>();
     long replacedAt = Time.FOR_EVER;
-    long givenUpAt = Time.FOR_EVER;
-    long skippedFrom = Time.FOR_EVER;
-    Division end = Division.NONE;
+    long stoppedAt = Time.FOR_EVER;
+    long overlapUntil = Time.NEVER;
+    long overlapsEnd = Time.FOR_EVER;
     for (ProgramVersion version : versions.reversed()) {
       if (version.from() < replacedAt) {
-        long until =
-            Math.min(skippedFrom, Math.max(replacedAt, Math.min(end.previousUntil(), givenUpAt)));
+        long until = Math.min(stoppedAt, Math.max(replacedAt, Math.min(overlapUntil, overlapsEnd)));
         periods.add(
-            new Period(
-                version, new Tenure(version.number(), version.from(), until), replacedAt, end));
+            new Period(version, new Tenure(version.number(), version.from(), until), replacedAt));
+        Handover handover = version.handover();
         replacedAt = version.from();
-        end = version.division();
-        givenUpAt = Math.min(givenUpAt, end.olderUntil());
-        skippedFrom = Math.min(skippedFrom, end.skipsFrom());
+        stoppedAt = Math.min(stoppedAt, handover.stoppedAt());
+        overlapUntil = handover.overlap().previousUntil();
+        overlapsEnd = Math.min(overlapsEnd, handover.overlap().olderUntil());
       }
     }
     return periods.reversed();
+  }
+
+  /**
+   * The earlier versions whose waits this one takes over, oldest first. A version that did not
+   * catch up has given up those of all before it.
+   *
+   * @param start of the program
+   */
+  List<Period> mayHaveBeenWaiting(ProgramVersion next, long start) {
+    var earlier = new ArrayList<Period>();
+    boolean isHandedOn = next.handover().catchesUp();
+    for (Period period : periods().reversed()) {
+      if (period.version.from() < next.from()
+          && start < period.replacedAt
+          && isHandedOn
+          && earlier.size() < TableVersions.LISTED) {
+        earlier.add(period);
+        isHandedOn = period.version.handover().catchesUp();
+      }
+    }
+    return earlier.reversed();
+  }
+
+  /**
+   * Where the earlier versions stop, for a change at a time. A version that has not caught up by
+   * then, or that the change overrides, passes on the stop that it took over from.
+   *
+   * @param progress how far they are to go, if that is earlier
+   */
+  long stopFor(long at, long progress) {
+    long stop = Math.min(at, progress);
+    for (Period period : periods()) {
+      ProgramVersion version = period.version;
+      if (version.from() >= at || (version.from() >= progress && version.handover().catchesUp())) {
+        stop = Math.min(stop, version.stoppedAt());
+      }
+    }
+    return stop;
   }
 
   /** The version that has begun last by a time, or else the first. */
@@ -57,53 +120,36 @@ public record Timeline(List<ProgramVersion> versions) {
         .version();
   }
 
-  /** With a replaced version whose last wait has been found. */
-  Timeline ending(int version, long lastWait) {
-    ProgramVersion next =
-        periods().stream()
-            .map(Period::version)
-            .filter(one -> one.number() > version)
-            .findFirst()
-            .orElseThrow();
-    ProgramVersion changed = next.withDivision(next.division().withLastWait(lastWait));
-    return new Timeline(versions.stream().map(one -> one.equals(next) ? changed : one).toList());
-  }
-
   /** The last stamp of the versions before the oldest that is remembered, if there were any. */
   long forgottenUntil() {
     if (versions.getFirst().number() == 1 || periods().getFirst().tenure().from() == Time.NEVER) {
       return Time.NEVER;
     }
     var withForgotten = new Timeline(List.of(ProgramVersion.ofText("", 0))).with(versions);
-    return withForgotten.periods().getFirst().tenure().until();
+    // Its catch-up is stamped just after that, and cannot be planned without them.
+    return withForgotten.periods().getFirst().tenure().until()
+        + (periods().getFirst().hasCatchUpRun() ? 1 : 0);
   }
 
-  /** What a version has given up stays so, even if another takes its place at the same time. */
   Timeline with(List<ProgramVersion> later) {
-    var givenUp = new HashMap<Long, Division>();
-    periods().stream()
-        .map(Period::version)
-        .filter(ProgramVersion::givesUpEarlier)
-        .forEach(version -> givenUp.put(version.from(), version.division()));
-    var all = new ArrayList<>(versions);
-    for (ProgramVersion version : later) {
-      all.add(
-          version.division().equals(Division.NONE)
-              ? version.withDivision(givenUp.getOrDefault(version.from(), Division.NONE))
-              : version);
-    }
-    return new Timeline(List.copyOf(all));
+    return new Timeline(Stream.concat(versions.stream(), later.stream()).toList());
+  }
+
+  /** With each version replaced by what the function makes of it. */
+  Timeline map(UnaryOperator<ProgramVersion> change) {
+    return new Timeline(versions.stream().map(change).toList());
   }
 
   /**
-   * With a new source, and a further version of it at each later change of a table that it reads.
+   * With a new source, and a further version of it at each change, after a time, of a table that it
+   * reads.
    */
-  Timeline with(ProgramVersion first, Set<String> reads, Revisions revisions) {
+  Timeline with(ProgramVersion first, Set<String> reads, Revisions revisions, long after) {
     var all = new ArrayList<>(List.of(first));
     List<StaticTable> later =
         reads.stream()
             .flatMap(relation -> revisions.tablesOf(relation).stream())
-            .filter(table -> table.from() > first.from())
+            .filter(table -> table.from() > after)
             .sorted(Comparator.comparingLong(StaticTable::from))
             .toList();
     for (StaticTable table : later) {
@@ -113,8 +159,7 @@ public record Timeline(List<ProgramVersion> versions) {
         all.add(first.withTables(number, table.from(), tables, table.author(), first.madeAt()));
       }
     }
-    // What the first overrides has given nothing up, so the others must not inherit that.
-    return with(List.of(first)).with(all.subList(1, all.size()));
+    return with(all);
   }
 
   /** The versions that a new table makes. There is none if no version from then on reads it. */
@@ -129,11 +174,14 @@ public record Timeline(List<ProgramVersion> versions) {
         }
         made.add(
             old.withTables(
-                versions.getLast().number() + 1 + made.size(),
-                Math.max(old.from(), table.from()),
-                RunScope.byRelation(tables),
-                table.author(),
-                table.madeAt()));
+                    versions.getLast().number() + 1 + made.size(),
+                    Math.max(old.from(), table.from()),
+                    RunScope.byRelation(tables),
+                    table.author(),
+                    table.madeAt())
+                .with(
+                    Handover.asked(
+                        Time.FOR_EVER, old.from() < table.from() || old.handover().catchesUp())));
       }
     }
     return made;

@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
@@ -608,18 +607,9 @@ public final class Twin {
   private void send(Planned planned, Item.Derived item) {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, links.sending(planned, item));
-    } else if (!isBeforeStart(planned, item.tuple())
-        && planned.program().tenure().includes(item.tuple().stamp())) {
+    } else if (planned.program().owes(item.tuple().stamp())) {
       notary.add(item);
     }
-  }
-
-  /**
-   * Nobody has asked for an answer that was final at the start. The plan sees to it that this holds
-   * for every derivation of a row or for none, so it does not matter which came first.
-   */
-  private static boolean isBeforeStart(Planned planned, Tuple answer) {
-    return answer.stamp() != Time.NEVER && answer.stamp() <= planned.program().startPoint().start();
   }
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,28 +56,27 @@ final class Candidates {
 
   private final Rule rule;
   private final List<PhaseRows> phases = new ArrayList<>();
-  private final Optional<Share.OfRule> own;
-  private boolean leavesAny;
+  private final Subject subject;
+  private final VersionSpan span;
+  private final Set<VersionSpan.Place> places = EnumSet.noneOf(VersionSpan.Place.class);
 
   /** Adds what it has to know to the probe. */
   Candidates(
       Subject subject,
       TickArithmetic ticks,
       ProbeProgram probe,
-      Share share,
+      VersionSpan span,
       Rule rule,
       boolean inWindows,
       Set<Variable> withheld) {
     this.rule = rule;
+    this.subject = subject;
+    this.span = span;
     for (Phase phase : phasesOf(subject, ticks, rule, withheld)) {
       Phase searched =
           inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
       phases.add(new PhaseRows(subject, ticks, probe, searched));
     }
-    own =
-        phases.stream()
-            .findFirst()
-            .map(first -> share.new OfRule(subject, probe, rule, first.phase));
   }
 
   static List<Phase> phasesOf(
@@ -97,16 +97,16 @@ final class Candidates {
       phase.load(rows, parentKey);
       parentKey = phase.phase.key().size();
     }
-    Share.OfRule share = own.orElseThrow();
-    share.load(rows);
+
     var fates = new ArrayList<>(fates(0, List.of(), Set.of(), closes));
-    leavesAny = fates.removeIf(fate -> !share.has(fate));
+    fates.forEach(fate -> places.add(span.placeOf(subject, rule, fate)));
+    fates.removeIf(fate -> span.placeOf(subject, rule, fate) != VersionSpan.Place.WITHIN);
     return fates;
   }
 
-  /** Whether {@link #judge} has left out a candidate of another version's time. */
-  boolean leavesAny() {
-    return leavesAny;
+  /** Where {@link #judge} has found candidates. */
+  Set<VersionSpan.Place> places() {
+    return places;
   }
 
   /** The times that a binding has had to wait for, up to this phase. */

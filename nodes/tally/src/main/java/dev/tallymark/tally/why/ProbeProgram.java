@@ -1,7 +1,6 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -42,7 +41,7 @@ final class ProbeProgram {
   private final List<Rule> rules = new ArrayList<>();
   private final List<String> outputs = new ArrayList<>();
   private final Map<String, List<Variable>> variablesOf = new LinkedHashMap<>();
-  private final SortedMap<String, Stretch> stretches = new TreeMap<>();
+
   private final Set<Variable> namingDepots = new HashSet<>();
   private final Map<Selection, String> copies = new HashMap<>();
   private final Deque<Selection> unwritten = new ArrayDeque<>();
@@ -69,18 +68,6 @@ final class ProbeProgram {
       add(head, body, Span.NOWHERE);
     }
     return name;
-  }
-
-  /** The same, with only the rows that have a derivation in the stretch, or one from no fact. */
-  String output(List<Variable> columns, List<Literal> body, Stretch stretch) {
-    String name = output(columns, body);
-    stretches.put(name, stretch);
-    return name;
-  }
-
-  /** The probe must be run with these. */
-  SortedMap<String, Stretch> stretches() {
-    return stretches;
   }
 
   private Literal.Atom declare(String name, List<Variable> columns) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** What a probe has given so far, by output. Each value is a constant term. */
@@ -48,10 +47,6 @@ final class ProbeRows {
 
   int size() {
     return size;
-  }
-
-  int sizeWithout(Set<String> outputs) {
-    return size - outputs.stream().mapToInt(this::count).sum();
   }
 
   int count(String output) {

@@ -1,9 +1,7 @@
 package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.QuestionPlan;
-import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.plan.Layout;
@@ -37,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -61,11 +58,6 @@ record Probes(
 
   Probes over(StartPoint other) {
     return new Probes(caller, program, source, other, hidden, allowed, conventions);
-  }
-
-  Probes within(SortedMap<String, Stretch> stretches) {
-    var scope = new RunScope(Time.FOR_EVER, facts.scope().tables(), List.of(), stretches);
-    return over(new StartPoint(facts.start(), facts.since(), scope));
   }
 
   /**

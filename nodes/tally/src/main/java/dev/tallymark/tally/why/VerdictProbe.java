@@ -2,7 +2,6 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -18,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 
 /**
  * The probe that finds the verdict on a row: the answers that match it, and else its candidates.
@@ -28,7 +26,7 @@ import java.util.SortedMap;
  */
 final class VerdictProbe {
   private final Subject subject;
-  private final Share share;
+  private final VersionSpan span;
   private final List<String> answers = new ArrayList<>();
   private final List<List<Literal>> answerBodies = new ArrayList<>();
   private final List<Rule> alternatives = new ArrayList<>();
@@ -41,25 +39,23 @@ final class VerdictProbe {
   /**
    * @param row the values that are given, by column
    * @param inWindows whether to leave out candidates that lie outside their rule's windows
-   * @param byRules whether answers get the relation's own rules, so that guards see their columns
    */
   VerdictProbe(
       Subject subject,
       TickArithmetic ticks,
-      Share share,
+      VersionSpan span,
       String relation,
       Map<Integer, Term> row,
-      boolean inWindows,
-      boolean byRules) {
+      boolean inWindows) {
     this.subject = subject;
-    this.share = share;
+    this.span = span;
     List<Variable> columns = subject.freshColumns(relation);
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
     var given = new ArrayList<Literal>();
     row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
     askedRow = Subject.join(List.of(asked), given);
     probe = new ProbeProgram(subject);
-    for (List<Literal> body : byRules ? instances(asked) : sourcesOf(asked)) {
+    for (List<Literal> body : sourcesOf(asked)) {
       answers.add(probe.output(columns, Subject.join(body, given)));
       answerBodies.add(Subject.join(body, given));
     }
@@ -67,8 +63,7 @@ final class VerdictProbe {
     this.inWindows = inWindows;
     alternatives.forEach(
         rule ->
-            candidates.add(
-                new Candidates(subject, ticks, probe, share, rule, inWindows, Set.of())));
+            candidates.add(new Candidates(subject, ticks, probe, span, rule, inWindows, Set.of())));
     if (!subject.isDerived(relation)) {
       alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
     }
@@ -77,7 +72,7 @@ final class VerdictProbe {
 
   private VerdictProbe(VerdictProbe exact, TickArithmetic ticks, Set<Variable> withheld) {
     subject = exact.subject;
-    share = exact.share;
+    span = exact.span;
     askedRow = exact.askedRow;
     inWindows = exact.inWindows;
     alternatives.addAll(exact.alternatives);
@@ -86,8 +81,7 @@ final class VerdictProbe {
     exact.answerBodies.forEach(body -> answers.add(probe.output(columns, body)));
     alternatives.forEach(
         rule ->
-            candidates.add(
-                new Candidates(subject, ticks, probe, share, rule, inWindows, withheld)));
+            candidates.add(new Candidates(subject, ticks, probe, span, rule, inWindows, withheld)));
     program = probe.build();
   }
 
@@ -130,13 +124,9 @@ final class VerdictProbe {
     return program;
   }
 
-  SortedMap<String, Stretch> stretches() {
-    return probe.stretches();
-  }
-
-  /** Whether it has found a candidate of another version's time. Call it after judging. */
-  boolean leavesCandidates() {
-    return candidates.stream().anyMatch(Candidates::leavesAny);
+  /** Whether it has found a candidate there. Call it after judging. */
+  boolean hasCandidates(VersionSpan.Place place) {
+    return candidates.stream().anyMatch(one -> one.places().contains(place));
   }
 
   /** The same without the candidates. */

@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
@@ -28,8 +27,9 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.replace.Timeline;
-import dev.tallymark.tally.replace.VersionDivider;
+import dev.tallymark.tally.replace.VersionAnalyses;
 import dev.tallymark.tally.why.Explanation.Verdict;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,15 +63,18 @@ public final class Why {
   private final Subject subject;
   private final Fleet fleet;
   private final TreeSet<String> unreachable = new TreeSet<>();
-  private final VersionDivider versionDivider;
+  private final VersionAnalyses analyses;
 
   /** By the probes of all versions in this call. */
   private final Set<Guesses> charged;
 
   private StartPoint covered;
 
-  /** Whether a probe of this version has found a candidate of another's time. */
-  private boolean leavesCandidates;
+  /** Whether a probe of this version has found a candidate from before its time. */
+  private boolean leavesEarlier;
+
+  /** Or one that it was still waiting on when it was stopped. */
+  private boolean leavesLater;
 
   /** The stamp of the row, if a probe of this version has derived it. */
   private long derivedAt = Time.NEVER;
@@ -104,7 +107,7 @@ public final class Why {
     probes = new Probes(caller, deployment, source, covered, hidden, allowed, conventions);
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
-    versionDivider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
+    analyses = new VersionAnalyses(caller.genesis(), fleet.revisions());
   }
 
   /** Only the newest version's plan is stored. */
@@ -153,8 +156,8 @@ public final class Why {
 
   /**
    * A row is ruled out only if no version can give it whose rows are not all in the log, and has no
-   * candidate only if no version has refuted one of its own. Where one derives it from facts that
-   * are not its own, the verdict is that of the version before.
+   * candidate only if no version has refuted one of its own. Where one derives it before its time,
+   * the verdict is that of the version before, unless that was stopped while it waited.
    */
   private Explanation probeEachVersion(
       Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
@@ -165,10 +168,10 @@ public final class Why {
     OptionalLong leftAt = OptionalLong.empty();
     boolean leftCandidates = false;
     var timesByText = new HashMap<String, FactTimes>();
-    List<Timeline.Period> periods =
-        new Timeline(
-                dividing(divider -> JudgingVersions.of(deployment, fleet.revisions(), divider)))
-            .periods();
+    List<Timeline.Period> periods = new Timeline(judgingVersions()).periods();
+    // The versions that have candidates from before their time, the oldest first.
+    var heirs = new ArrayDeque<Timeline.Period>();
+    Optional<Timeline.Period> heir = Optional.empty();
     for (Timeline.Period period : periods.reversed()) {
       boolean isNewest = period.replacedAt() == Time.FOR_EVER;
       boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
@@ -181,13 +184,19 @@ public final class Why {
       }
       Why why = by(period);
       Optional<Explanation> found =
-          why.probe(period, output, row, log, mayRefute)
+          why.probe(spanOf(period, log), output, row, log, mayRefute)
               .filter(one -> mayDerive || one.verdict() != Verdict.DERIVED);
       if (found.isPresent() && !isRuledOut(found.get())) {
         return found.get();
       }
       refuted = refuted.or(() -> found.filter(one -> one.verdict() == Verdict.REFUTED));
-      leftCandidates = why.leavesCandidates;
+      leftCandidates = why.leavesEarlier;
+      if (why.leavesLater && heir.isEmpty()) {
+        heir = Optional.ofNullable(heirs.peekFirst());
+      }
+      if (why.leavesEarlier && period.version().handover().catchesUp()) {
+        heirs.addFirst(period);
+      }
       if (mayGive) {
         if (found.isEmpty() && ruledOut.isEmpty()) {
           leftAt = OptionalLong.of(why.derivedAt);
@@ -195,6 +204,13 @@ public final class Why {
           leftAt = OptionalLong.empty();
         }
         ruledOut = ruledOut.or(() -> found);
+      }
+    }
+    if (refuted.isEmpty() && heir.orElse(null) instanceof Timeline.Period period) {
+      var whole = new VersionSpan(Time.NEVER, period.tenure().until(), false);
+      Optional<Explanation> caughtUp = by(period).probe(whole, output, row, log, true);
+      if (caughtUp.filter(one -> one.verdict() != Verdict.NO_CANDIDATE).isPresent()) {
+        return caughtUp.get();
       }
     }
     Timeline.Period oldest = periods.getFirst();
@@ -211,10 +227,52 @@ public final class Why {
                 remembersAll
                     ? new QuestionFailed(
                         QuestionFailed.Kind.REFUSED,
-                        "Each version derives this row only from facts that belong to another, so it is not among the answers.")
+                        "Each version derives this row only for a time at which another was in force, and it did not catch up. So it is not among the answers.")
                     : new QuestionFailed(
                         QuestionFailed.Kind.EXPIRED,
                         "This row is of the time of a version that is no longer remembered."));
+  }
+
+  /** The first version is there once for each set of tables that came before its own. */
+  private List<ProgramVersion> judgingVersions() {
+    List<ProgramVersion> history = deployment.fullHistory(fleet.revisions());
+    ProgramVersion first = history.getFirst();
+    if (first.number() != 1 || first.tables().isEmpty()) {
+      return history;
+    }
+    var earlier =
+        new ArrayList<>(
+            Timeline.underEachTable(
+                    first,
+                    first.tables().keySet(),
+                    fleet.revisions(),
+                    Time.NEVER,
+                    first.from() == Time.NEVER ? deployment.requestedStart().start() : first.from())
+                .versions());
+    while (!earlier.isEmpty() && !earlier.getLast().tables().equals(first.tables())) {
+      earlier.removeLast();
+    }
+    return earlier.size() < 2
+        ? history
+        : Stream.concat(
+                earlier.stream()
+                    .map(
+                        one ->
+                            first.withTables(
+                                1, one.from(), one.tables(), first.author(), first.madeAt())),
+                history.stream().skip(1))
+            .toList();
+  }
+
+  /** After a suspended version, the next takes over from its progress. */
+  private static VersionSpan spanOf(Timeline.Period period, LoggedAnswers log) {
+    long until = period.tenure().until();
+    return new VersionSpan(
+        period.version().handover().catchesUp()
+            ? period.version().stoppedAt()
+            : period.tenure().from(),
+        until,
+        until != Time.FOR_EVER && until <= log.progress());
   }
 
   /** So a row that shows its time takes few probes, however many tables there have been. */
@@ -228,9 +286,12 @@ public final class Why {
     }
     FactTimes times = timesOf(period, output, row, byText);
     long from = period.tenure().from();
-    return times.first() <= Share.endOf(period)
+    return times.first() <= Math.max(period.tenure().until(), period.replacedAt())
         && (from < times.last()
-            || from < dividing(divider -> divider.lastWait(period.version(), times.last())));
+            || from
+                < probes
+                    .conventions()
+                    .during(() -> analyses.lastWait(period.version(), times.last())));
   }
 
   private FactTimes timesOf(
@@ -273,42 +334,35 @@ public final class Why {
    * @param explainsAbsence if not, it is also empty if this version does not derive the row
    */
   private Optional<Explanation> probe(
-      Timeline.Period period,
+      VersionSpan span,
       Relation output,
       SortedMap<Integer, Term> row,
       LoggedAnswers log,
       boolean explainsAbsence) {
     try {
-      return probe(period, output, row, log, explainsAbsence, false, false);
+      return probe(span, output, row, log, explainsAbsence, false);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;
       }
-      return probe(period, output, row, log, explainsAbsence, true, false);
+      return probe(span, output, row, log, explainsAbsence, true);
     }
   }
 
   private Optional<Explanation> probe(
-      Timeline.Period period,
+      VersionSpan span,
       Relation output,
       SortedMap<Integer, Term> row,
       LoggedAnswers log,
       boolean explainsAbsence,
-      boolean inWindows,
-      boolean locatesFacts) {
+      boolean inWindows) {
     TickArithmetic ticks = ticks();
     var tree = new ProofTree(subject, ticks);
     List<List<Term>> answers;
     try {
-      RunScope scope = scopeOf(period);
-      Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
-      boolean byWindows = stretch.filter(Stretch::hasWindowGuards).isPresent();
-      var share = new Share(period, output.name(), stretch, log.progress(), locatesFacts);
       VerdictProbe exact =
           probes.compute(
-              () ->
-                  new VerdictProbe(
-                      subject, ticks, share, output.name(), row, inWindows, byWindows));
+              () -> new VerdictProbe(subject, ticks, span, output.name(), row, inWindows));
       asked = exact.asked();
       Guesses guesses = probes.compute(() -> guessesOf(exact));
       // A second try makes the same guesses.
@@ -318,31 +372,25 @@ public final class Why {
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
       VerdictProbe probe = exact.withinLimits(probes, ticks, expired);
       Predicate<ProbeRows> isItsOwn =
-          rows ->
-              stretch.isEmpty()
-                  && probe.isDerived(rows)
-                  && period.tenure().includes(probe.stamp(rows));
-      Predicate<ProbeRows> enough =
-          rows ->
-              isItsOwn.test(rows)
-                  || rows.sizeWithout(probe.stretches().keySet()) > MAX_VERDICT_ROWS;
-      Probes guarded = probes.within(probe.stretches());
+          rows -> probe.isDerived(rows) && span.includes(probe.stamp(rows));
+      Predicate<ProbeRows> enough = rows -> isItsOwn.test(rows) || rows.size() > MAX_VERDICT_ROWS;
+
       Optional<QuestionFailed> looseTicks = Optional.empty();
       Probes.Outcome ran;
       try {
-        ran = guarded.run(probe.program(), expired, enough);
+        ran = probes.run(probe.program(), expired, enough);
       } catch (QuestionFailed failed) {
         if (failed.diagnostics().stream().noneMatch(it -> it.code().equals("tick-without-need"))) {
           throw failed;
         }
         looseTicks = Optional.of(failed);
-        ran = guarded.runWithLooseTicks(probe.program(), expired, enough);
+        ran = probes.runWithLooseTicks(probe.program(), expired, enough);
       }
       Probes.Outcome outcome = ran;
       answers = probe.answers(outcome.rows());
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
       if (!answers.isEmpty() && !isItsOwn.test(outcome.rows())) {
-        ProbeRows own = ownAnswers(probe, scope, stretch, looseTicks.isPresent());
+        ProbeRows own = ownAnswers(probe, span, looseTicks.isPresent());
         answers = probe.answers(own);
         if (probe.isDerived(own)) {
           derivedAt = probe.stamp(own);
@@ -368,10 +416,9 @@ public final class Why {
             outcome.rows().replaceAll(probes.hidden()::disclose);
           }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
-          if (share.isInDoubt()) {
-            return probe(period, output, row, log, explainsAbsence, inWindows, true);
-          }
-          leavesCandidates = probe.leavesCandidates();
+          boolean derivesEarlier = derivedAt != Time.NEVER && derivedAt <= span.from();
+          leavesEarlier = derivesEarlier || probe.hasCandidates(VersionSpan.Place.BEFORE);
+          leavesLater = derivedAt > span.until() || probe.hasCandidates(VersionSpan.Place.AFTER);
           if (fates.isEmpty() && probe.isDerived(outcome.rows()) && unreachable.isEmpty()) {
             return Optional.empty();
           }
@@ -418,35 +465,16 @@ public final class Why {
   }
 
   /** The first probe has shown only the derivation that it met first. */
-  private ProbeRows ownAnswers(
-      VerdictProbe probe, RunScope scope, Optional<Stretch> stretch, boolean hasLooseTicks) {
+  private ProbeRows ownAnswers(VerdictProbe probe, VersionSpan span, boolean hasLooseTicks) {
     Program rules = probe.programOfAnswers();
-    var stretches = new TreeMap<String, Stretch>();
-    stretch.ifPresent(own -> rules.outputs().forEach(output -> stretches.put(output, own)));
     var own =
         new StartPoint(
-            version.from(),
-            covered.since(),
-            new RunScope(scope.until(), scope.tables(), List.of(), stretches));
+            span.from(), covered.since(), new RunScope(span.until(), version.tables(), List.of()));
     var guarded = probes.over(own);
     return (hasLooseTicks
             ? guarded.runWithLooseTicks(rules, Time.NEVER, probe::isDerived)
             : guarded.run(rules, Time.NEVER, probe::isDerived))
         .rows();
-  }
-
-  private RunScope scopeOf(Timeline.Period period) {
-    return dividing(divider -> divider.scopeOf(period, version.from(), List.of()));
-  }
-
-  private <T> T dividing(Function<VersionDivider, T> work) {
-    try {
-      return probes.conventions().during(() -> work.apply(versionDivider));
-    } catch (VersionDivider.Refused refused) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.REFUSED,
-          "It is not known whose row this is, since " + refused.getMessage() + ".");
-    }
   }
 
   /**

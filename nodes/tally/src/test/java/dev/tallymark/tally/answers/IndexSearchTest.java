@@ -108,7 +108,9 @@ class IndexSearchTest {
   @Test
   void anotherNodesTombstoneDoesNotHideAnAnswerThatIsStillKeptHere() {
     addAnswers(2_000, 100);
-    log.add(1, new Tuple(Values.encode(List.of("Q", "d")), ++time, Need.NOTHING), 1);
+    log.add(
+        new AnswerLog.Entry(
+            1, new Tuple(Values.encode(List.of("Q", "d")), ++time, Need.NOTHING), 1, false));
     log.addTombstones(List.of(identity(1, "Q", "d")));
     assertThat(byPages("ever", "Q", 10)).hasSize(1);
   }
@@ -164,7 +166,7 @@ class IndexSearchTest {
       int output = random.nextInt(2);
       Object second = output == 0 ? (Object) (time + 1) : "d" + random.nextInt(50);
       byte[] values = Values.encode(List.of(parcel(parcels), second));
-      log.add(output, new Tuple(values, ++time, Need.NOTHING), 1);
+      log.add(new AnswerLog.Entry(output, new Tuple(values, ++time, Need.NOTHING), 1, false));
     }
   }
 

@@ -2,16 +2,17 @@ package dev.tallymark.tally.replace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.Analyzer;
-import dev.tallymark.analyzer.lookback.ClockBounds;
-import dev.tallymark.analyzer.lookback.Division;
-import dev.tallymark.analyzer.lookback.Sequel;
-import dev.tallymark.analyzer.lookback.TableChange;
-import dev.tallymark.analyzer.lookback.TableRanges;
+import dev.tallymark.analyzer.Changes;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.VersionRules;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.TableProbe;
@@ -23,10 +24,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,23 +67,16 @@ class OrdinaryChangesTest {
 
   @ParameterizedTest(name = "{index} of {0}")
   @MethodSource("programs")
-  void nothingIsInDoubt(String example, String text) throws IOException {
+  void eachChangeIsPlannedRowByRow(String example, String text) throws IOException {
     Schema schema =
         Language.schema(new Source("schema", read("examples/" + example + "/schema.dl")))
             .orElseThrow();
-    Set<String> all = schema.statics().stream().map(Relation::name).collect(Collectors.toSet());
-    divide(
-        schema,
-        text,
-        text,
-        new TableChange(
-            all, tablesOn(0, schema), tablesOn(1, schema), new Sequel(text, List.of())));
-    var same =
-        new TableChange(
-            Set.of(), tablesOn(0, schema), tablesOn(0, schema), new Sequel(text, List.of()));
+    var daily = new TreeMap<String, String>();
+    schema.statics().forEach(one -> daily.put(one.name(), RunScope.tableName(one.name(), 1)));
+    plan(schema, text, text, daily);
     for (UnaryOperator<String> edit : EDITS) {
-      divide(schema, text, edit.apply(text), same);
-      divide(schema, edit.apply(text), text, same);
+      plan(schema, text, edit.apply(text), new TreeMap<>());
+      plan(schema, edit.apply(text), text, new TreeMap<>());
     }
   }
 
@@ -95,38 +90,49 @@ class OrdinaryChangesTest {
         slow(p, x) :- scan{parcel: p, status: "pickup", at: t, due: y}, x = t + (y - t) / 2,
             !{ scan{parcel: p, status: "depart", at: u}, u <= x }.
         """;
-    divide(
+    plan(
         Language.schema(new Source("schema", scan)).orElseThrow(),
         text,
         text.replace("depart", "load"),
-        TableChange.none(text));
+        new TreeMap<>());
   }
 
-  private static void divide(Schema schema, String old, String next, TableChange tables) {
-    var doubts = new ArrayList<String>();
-    var _ =
-        Division.between(
-            bounds(schema, old),
-            Division.NONE,
-            bounds(schema, next),
-            new TableChange(
-                tables.changed(), tables.before(), tables.after(), new Sequel(next, List.of())),
-            AT,
+  private static void plan(
+      Schema schema, String old, String next, SortedMap<String, String> tables) {
+    var run =
+        new StartPoint(AT, OptionalLong.empty(), new RunScope(Time.FOR_EVER, tables, List.of()));
+    var stopped =
+        new VersionRules.Stopped(new VersionRules(check(schema, old), new TreeMap<>()), AT);
+    Result<?> catchUp =
+        Changes.catchUp(
+            check(schema, next),
+            run,
+            List.of(stopped),
             Time.NEVER,
-            doubts::add);
-    assertThat(doubts).as("%s%nto%n%s", old, next).isEmpty();
+            tablesOf(schema),
+            new Layout.Fleet(2));
+    assertThat(catchUp.value()).as("%s%nto%n%s", old, next).isPresent();
+    assertThat(catchUp.diagnostics())
+        .as("%s%nto%n%s", old, next)
+        .map(Diagnostic::code)
+        .doesNotContain("wide-catch-up");
   }
 
-  /** Each day's tables drop the rows of the oldest day, and add those of another. */
-  private static TableChange.Probe tablesOn(int today, Schema schema) {
+  /** The new tables drop the rows of the oldest day, and add those of another. */
+  private static TableProbe tablesOf(Schema schema) {
     return new TableProbe(
         name ->
             Optional.of(
-                IntStream.range(today - 3, today + 4)
+                IntStream.range(-3, 4)
+                    .map(day -> name.contains("@") ? day + 1 : day)
                     .mapToObj(
                         day ->
                             Values.encode(
-                                schema.find(name).orElseThrow().columns().stream()
+                                schema
+                                    .find(RunScope.relationOf(name))
+                                    .orElseThrow()
+                                    .columns()
+                                    .stream()
                                     .map(column -> valueOn(day, column))
                                     .toList()))
                     .toList()));
@@ -140,10 +146,8 @@ class OrdinaryChangesTest {
     };
   }
 
-  private static ClockBounds bounds(Schema schema, String text) {
-    return new ClockBounds(
-        Language.check(schema, new Source("p", text)).then(Analyzer::analyze).orElseThrow(),
-        TableRanges.UNKNOWN);
+  private static Program check(Schema schema, String text) {
+    return Language.check(schema, new Source("p", text)).orElseThrow();
   }
 
   private static String read(String file) throws IOException {

@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,27 +28,25 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
   private static final int MAX_PLAN_BYTES = 2 << 20;
 
-  /** The guards of a stretch copy the rules, as its larger budget of steps allows. */
-  private static final int MAX_DIVIDED_PLAN_BYTES = 3 * MAX_PLAN_BYTES;
+  /** A catch-up copies the rules for each of its tests. */
+  private static final int MAX_CATCH_UP_BYTES = 3 * MAX_PLAN_BYTES;
 
-  /**
-   * The guards of a start or an end may cost several times a draft, and so may those of a stretch.
-   */
+  /** The guards of a start or an end may cost several times a draft. */
   public static final long STEPS_FOR_A_VERSION = 8L * CompileBudget.STEPS;
 
   /** The compiler's budget for a run of a program whose draft was accepted. */
   public static long stepsFor(StartPoint startPoint) {
     return startPoint.equals(StartPoint.BEGINNING)
         ? CompileBudget.STEPS
-        : STEPS_FOR_A_VERSION * (startPoint.scope().stretches().isEmpty() ? 1 : 3);
+        : STEPS_FOR_A_VERSION * (startPoint.scope().keptFrom() == Time.NEVER ? 1 : 3);
   }
 
   /** Refuses a plan that the nodes could not read back. */
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
     var stored = StoredPlan.ofThisBuild(encoded, plan);
-    boolean isDivided = !lookBack.startPoint().scope().stretches().isEmpty();
-    if (encoded.length > (isDivided ? MAX_DIVIDED_PLAN_BYTES : MAX_PLAN_BYTES)
+    boolean isCatchUp = lookBack.startPoint().scope().catchUp().isPresent();
+    if (encoded.length > (isCatchUp ? MAX_CATCH_UP_BYTES : MAX_PLAN_BYTES)
         || stored.decode(plan.schema()).isEmpty()) {
       var start = new Span(source, 0, 0);
       return Result.refused(

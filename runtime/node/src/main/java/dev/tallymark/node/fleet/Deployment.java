@@ -45,7 +45,7 @@ public record Deployment(
 
   /** Why such a run is suspended, and what its author can do. */
   public static final String WHY_STRANDED =
-      "it could not go on under its new table, for facts that are gone or tables that had piled up while it was suspended. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
+      "it could not go on under its new table, since facts that it needs are gone. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
 
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
@@ -80,7 +80,9 @@ public record Deployment(
 
   /** The progress of earlier runs that this run goes on from, or {@link Time#NEVER}. */
   public long resumedFrom() {
-    return startPoint().start() > requestedStart().start() ? startPoint().start() : Time.NEVER;
+    return startPoint().start() > requestedStart().start() && !isCatchUp()
+        ? startPoint().start()
+        : Time.NEVER;
   }
 
   /** Where a run begins that is to give the answers which a progress does not cover. */
@@ -89,9 +91,27 @@ public record Deployment(
     long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
     long first = Math.max(asked.start(), tenure().from());
     return new StartPoint(
-        Math.max(first, covered),
-        asked.since(),
-        startPoint().scope().endingAt(tenure().until()).after(covered));
+        Math.max(first, covered), asked.since(), startPoint().scope().endingAt(tenure().until()));
+  }
+
+  /** Whether this run gives only what the earlier versions were waiting on. */
+  public boolean isCatchUp() {
+    return startPoint().scope().catchUp().isPresent();
+  }
+
+  /** If not, its stored plan can run again, but only a new version can begin from its progress. */
+  public boolean canBePlannedAgain() {
+    return !isCatchUp() && !startPoint().scope().isDivided();
+  }
+
+  /**
+   * Whether a row of this stamp is this run's to give. Nobody has asked for one that was final at
+   * its start. The plan sees to it that this holds for every derivation of a row or for none.
+   */
+  public boolean owes(long stamp) {
+    return stamp == Time.NEVER
+        || (startPoint().start() < stamp
+            && (isCatchUp() ? stamp <= startPoint().scope().until() : tenure().includes(stamp)));
   }
 
   public Tenure tenure() {
@@ -123,17 +143,6 @@ public record Deployment(
         : options.versions().withSources(source);
   }
 
-  /**
-   * Whether an untrusted planner began this run under a later table, with no version for the tables
-   * before it. Those may still have been waiting on rows at the start.
-   */
-  public boolean lacksEarlierTables() {
-    return options.plan().filter(plan -> plan.unpackedBytes() > 0 && !plan.isTrusted()).isPresent()
-        && tenure().version() == 1
-        && !QuestionName.isQuestion(name)
-        && !startPoint().scope().tables().isEmpty();
-  }
-
   /** False only if no version of it reads this static relation. */
   public boolean mayRead(String relation) {
     return !QuestionName.isQuestion(name)
@@ -151,7 +160,7 @@ public record Deployment(
         .orElse(requestedStart().start());
   }
 
-  /** The runs of earlier versions that still owe answers, in the order of their tenures. */
+  /** The catch-ups and the runs of earlier versions, in the order of their tenures. */
   public List<Deployment> earlierRuns() {
     return earlierWithMoves().stream().map(Deployment::currentRun).toList();
   }
@@ -198,6 +207,11 @@ public record Deployment(
     return with(
         options.withVersions(
             options.versions().withEarlier(runs.stream().map(PreviousRun::withItsMove).toList())));
+  }
+
+  /** The same run, under a text that has the same rules. */
+  public Deployment withSource(String text) {
+    return new Deployment(id, name, text, since, origin, quotas, author, reign, options);
   }
 
   Deployment withId(long newId, long newReign) {

@@ -76,7 +76,6 @@ final class PlanLoader {
         .map(CompiledProgram::plan)
         .filter(own -> isStored(own) || untrusted.filter(old -> isRenamed(own, old)).isPresent())
         .or(this::storedPlanByLastValues)
-        .filter(_ -> !program.lacksEarlierTables())
         .map(
             own ->
                 runnable(
@@ -120,6 +119,9 @@ final class PlanLoader {
   }
 
   private Result<CompiledProgram> compile(StartPoint startPoint, PlanConventions conventions) {
+    if (startPoint.scope().catchUp().isPresent() || startPoint.scope().isDivided()) {
+      return Result.refused(List.of());
+    }
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(

@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.seal.In;
@@ -16,7 +15,6 @@ import java.util.SortedMap;
  * @param from it gives no answer that a progress through this time covers
  * @param tables as in {@link RunScope}
  * @param madeAt the time of day, for people. It is 0 if unknown.
- * @param division how it shares the derivations with the versions before it
  */
 public record ProgramVersion(
     int number,
@@ -28,11 +26,12 @@ public record ProgramVersion(
     SortedMap<String, String> tables,
     String author,
     long madeAt,
-    Division division) {
+    Handover handover) {
   /** Added to the cause, where tagged fields follow the others. */
   private static final int HAS_TAGGED_FIELDS = 64;
 
-  private static final int DIVISION_TAG = 1;
+  private static final int DIVISION_TAG = 1; // formats 4 to 9
+  private static final int HANDOVER_TAG = 2;
 
   /** Why a version was made. The order is part of the stored format. */
   public enum Cause {
@@ -48,7 +47,7 @@ public record ProgramVersion(
     }
   }
 
-  /** One whose division is yet to be worked out, unless its cause says that it needs none. */
+  /** One whose handover is yet to be planned. */
   public ProgramVersion(
       int number,
       long from,
@@ -69,7 +68,7 @@ public record ProgramVersion(
         tables,
         author,
         madeAt,
-        cause == Cause.REPLACED_WITHOUT_HANDOVER ? Division.givingUp(from) : Division.NONE);
+        cause == Cause.REPLACED_WITHOUT_HANDOVER ? Handover.asked(from, false) : Handover.NONE);
   }
 
   /** The text of a question or a trial, which the catalog does not keep. */
@@ -86,30 +85,14 @@ public record ProgramVersion(
         0);
   }
 
-  /** For each output, the clock after which its stretch begins. It is empty if there is none. */
-  public SortedMap<String, Long> dividedAt() {
-    return division.clocks();
+  /** The earlier versions give nothing that is final later, unless they overlap with it. */
+  public long stoppedAt() {
+    return Math.min(from, handover.stoppedAt());
   }
 
-  /** Whether no version before it gives an answer that is final after it has begun. */
-  public boolean givesUpEarlier() {
-    return division.givesUpEarlier();
-  }
-
-  public ProgramVersion withNumber(int other) {
-    return new ProgramVersion(
-        other, from, cause, source, schemaRevision, localWork, tables, author, madeAt, division);
-  }
-
-  public ProgramVersion withDivision(Division made) {
+  public ProgramVersion with(Handover made) {
     return new ProgramVersion(
         number, from, cause, source, schemaRevision, localWork, tables, author, madeAt, made);
-  }
-
-  /** The same version, as the change of this cause and time has made it. */
-  public ProgramVersion madeBy(Cause change, long at) {
-    return new ProgramVersion(
-        number, at, change, source, schemaRevision, localWork, tables, author, madeAt, division);
   }
 
   /** The same source from another time on, with other tables. */
@@ -119,16 +102,16 @@ public record ProgramVersion(
         next, at, Cause.NEW_TABLE, source, schemaRevision, localWork, others, by, now);
   }
 
-  ProgramVersion withSource(String text) {
+  public ProgramVersion withSource(String text) {
     return new ProgramVersion(
-        number, from, cause, text, schemaRevision, localWork, tables, author, madeAt, division);
+        number, from, cause, text, schemaRevision, localWork, tables, author, madeAt, handover);
   }
 
   void write(Out out) {
     out.natural(number).signed(from).octet(HAS_TAGGED_FIELDS + cause.ordinal()).text(source);
     out.natural(schemaRevision).octet(localWork.ordinal());
     out.list(tables.values(), (table, o) -> o.text(table)).text(author).signed(madeAt);
-    new TaggedFields().put(DIVISION_TAG, division, Division::write).write(out);
+    new TaggedFields().put(HANDOVER_TAG, handover, Handover::write).write(out);
   }
 
   static ProgramVersion read(In in) {
@@ -150,11 +133,11 @@ public record ProgramVersion(
             RunScope.byRelation(in.list(In::text)),
             in.text(),
             in.signed());
-    return kind == cause
-        ? version
-        : TaggedFields.read(in)
-            .get(DIVISION_TAG, Division::read)
-            .map(version::withDivision)
-            .orElse(version);
+    TaggedFields fields = kind == cause ? new TaggedFields() : TaggedFields.read(in);
+    return fields
+        .get(HANDOVER_TAG, Handover::read)
+        .or(() -> fields.get(DIVISION_TAG, Handover::readDivision))
+        .map(version::with)
+        .orElse(version);
   }
 }

@@ -49,14 +49,7 @@ public final class TableBounds {
    * are gone.
    */
   public StartPoint startAfter(Deployment run, long progress, Fleet fleet) {
-    StartPoint later = run.startAfter(progress);
-    StartPoint start =
-        MissingFacts.ofRun(fleet, run).isEmpty()
-            ? later
-            : new StartPoint(
-                later.start(),
-                later.since(),
-                later.scope().withFactsFrom(MissingFacts.firstKept(fleet, run.origin())));
+    StartPoint start = run.startAfter(progress);
     return run.since() <= start.firstFact() && MissingFacts.ofRun(fleet, run).isPresent()
         ? withRanges(start, run.source(), run.schemaRevision(), fleet.revisions())
         : start;

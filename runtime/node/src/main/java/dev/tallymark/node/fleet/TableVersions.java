@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,8 +35,9 @@ public final class TableVersions {
           i > 0
               && version.number() < firstKept
               && version.cause() == ProgramVersion.Cause.NEW_TABLE
-              && version.division().previousUntil() <= keptFrom
-              && !version.givesUpEarlier()
+              && version.handover().overlap().previousUntil() <= keptFrom
+              && version.handover().catchesUp()
+              && version.stoppedAt() == version.from()
               && history.get(i + 1).number() == version.number() + 1
               && followsFrom(stored.getLast(), version, revisions);
       if (!follows) {
@@ -65,9 +65,9 @@ public final class TableVersions {
       return false;
     }
     ProgramVersion last = made.getLast();
-    // The time of day is only for people, and the division can be worked out again.
+    // The time of day is only for people, and the handover can be worked out again.
     return version
-        .withDivision(Division.NONE)
+        .with(Handover.NONE)
         .equals(
             last.withTables(
                 last.number(), last.from(), last.tables(), last.author(), version.madeAt()));

@@ -135,7 +135,7 @@ final class VersionChanges {
               : running.stream()
                   .filter(held -> held.id() == run.id())
                   .findFirst()
-                  .map(held -> held.withTenure(run.tenure()));
+                  .map(held -> held.withTenure(run.tenure()).withSource(run.source()));
       if (made.isEmpty()) {
         return Optional.empty();
       }

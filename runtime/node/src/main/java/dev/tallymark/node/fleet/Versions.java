@@ -110,8 +110,9 @@ public record Versions(
     return stored.source().length()
         + stored.author().length()
         + 10L * (1 + stored.tables().size())
-        + stored.dividedAt().keySet().stream().mapToLong(output -> 10L + output.length()).sum()
-        + stored.division().bytesOfDeadlines();
+        + stored.handover().dividedAt().keySet().stream()
+            .mapToLong(output -> 10L + output.length())
+            .sum();
   }
 
   void write(Out out) {

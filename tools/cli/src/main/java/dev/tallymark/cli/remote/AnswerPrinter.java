@@ -84,9 +84,10 @@ final class AnswerPrinter {
                 .map(column -> column.path("name").asString())
                 .toList();
         String label =
-            answer.writtenOff().isEmpty()
-                ? ""
-                : "  (WRITTEN OFF: " + String.join(", ", answer.writtenOff()) + ")";
+            (answer.catchUp() ? "  (catch-up)" : "")
+                + (answer.writtenOff().isEmpty()
+                    ? ""
+                    : "  (WRITTEN OFF: " + String.join(", ", answer.writtenOff()) + ")");
         out.println(Table.printable(answer.relation() + "  " + text(answer.row(), times) + label));
       }
     }

@@ -85,13 +85,13 @@ public final class DeployCommand extends RemoteCommand {
   private boolean replace;
 
   // This frees a replacement from the rules and facts of the earlier versions. It is off because
-  // the rows that they still wait on are then never given. Turn it on if the old rules run away, or
-  // if a change gets 422 because of them. The gain was not measured. See
-  // journal/bugs/w3-rows-were-given-up-after-eight-versions.md.
+  // the rows that they still wait on are then never given. Turn it on if a change gets 422 for the
+  // facts that its catch-up reads. The gain was not measured. See
+  // journal/a-change-stops-the-old-version.md.
   @Option(
       names = "--no-handover",
       description =
-          "With --replace: gives up the rows that the earlier versions are still waiting on.")
+          "With --replace: nothing catches up on the rows that the old version was waiting on.")
   private boolean noHandover;
 
   @Override

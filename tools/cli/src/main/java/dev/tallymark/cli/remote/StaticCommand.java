@@ -48,8 +48,7 @@ public final class StaticCommand extends RemoteCommand {
 
   @Option(
       names = "--no-handover",
-      description =
-          "Take the table although some readers may lose rows that are open. The reply names them.")
+      description = "No reader catches up, and one that lacks the facts to go on is suspended.")
   private boolean noHandover;
 
   private String query(String file) {

@@ -193,6 +193,9 @@ public final class TailCommand extends RemoteCommand {
                   .append(
                       isTime ? Times.show(value.asLong()) : Table.unambiguous(value.asString()));
             });
+    if (answer.catchUp()) {
+      line.append("  (catch-up)");
+    }
     if (!answer.writtenOff().isEmpty()) {
       line.append("  (WRITTEN OFF: " + String.join(", ", answer.writtenOff()) + ")");
     }

@@ -1,22 +1,22 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The answers of one program that follow from tables alone, and whose versions have not begun. They
- * are kept on disk, apart from the log, since a version may be weeks away and no twin sends them
- * again. Until it begins it can be overridden, and then no subscriber has had them.
+ * Answers of one program that must wait, by version. They are kept on disk, apart from the log,
+ * since a version may be weeks away and no twin sends them again. Until it begins it can be
+ * overridden, and then no subscriber has had them.
  */
-final class EarlyAnswers {
+final class ParkedAnswers {
   private static final int ITEMS_A_READ = 512;
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -24,7 +24,7 @@ final class EarlyAnswers {
   private final byte[] prefix;
   private final SortedSet<Integer> versions = new TreeSet<>();
 
-  EarlyAnswers(Disk disk, byte[] prefix) {
+  ParkedAnswers(Disk disk, byte[] prefix) {
     this.disk = disk;
     this.prefix = prefix;
     for (List<Disk.Item> next = scan(prefix, Space.after(prefix), 1); !next.isEmpty(); ) {
@@ -39,12 +39,17 @@ final class EarlyAnswers {
     return versions.isEmpty() ? List.of() : List.copyOf(versions);
   }
 
-  void add(int output, Tuple tuple, int version) {
-    versions.add(version);
-    var value = new Out().natural(version).natural(output);
-    tuple.write(value);
-    byte[] key = keyOf(version).natural(output).raw(tuple.values()).toBytes();
-    disk.write(new Batch().put(key, value.toBytes()));
+  /** Of two derivations of a row it keeps the earlier, which no later end can take from it. */
+  void add(AnswerLog.Entry answer) {
+    versions.add(answer.version());
+    byte[] key =
+        keyOf(answer.version()).natural(answer.output()).raw(answer.tuple().values()).toBytes();
+    if (!(disk.get(key) instanceof byte[] kept)
+        || AnswerLog.Entry.readCopy(new In(kept)).tuple().stamp() > answer.tuple().stamp()) {
+      var value = new Out();
+      answer.writeCopy(value);
+      disk.write(new Batch().put(key, value.toBytes()));
+    }
   }
 
   /** Hands on the answers of a version, some at a time. */
@@ -52,16 +57,19 @@ final class EarlyAnswers {
     byte[] end = keyOf(version + 1).toBytes();
     List<Disk.Item> items = scan(keyOf(version).toBytes(), end, ITEMS_A_READ);
     while (!items.isEmpty()) {
-      reader.accept(items.stream().map(EarlyAnswers::entryOf).toList());
+      reader.accept(items.stream().map(ParkedAnswers::entryOf).toList());
       items = scan(after(items.getLast().key()), end, ITEMS_A_READ);
     }
   }
 
   /** The next of any version, after a key that an earlier call gave, or after an empty one. */
   List<Disk.Item> itemsAfter(byte[] key) {
-    return versions.isEmpty()
+    return versions.isEmpty() || Arrays.compareUnsigned(key, Space.after(prefix)) >= 0
         ? List.of()
-        : scan(key.length == 0 ? prefix : after(key), Space.after(prefix), ITEMS_A_READ);
+        : scan(
+            Arrays.compareUnsigned(key, prefix) < 0 ? prefix : after(key),
+            Space.after(prefix),
+            ITEMS_A_READ);
   }
 
   void remove(int version) {
@@ -70,9 +78,7 @@ final class EarlyAnswers {
   }
 
   static AnswerLog.Entry entryOf(Disk.Item item) {
-    var in = new In(item.value());
-    int version = in.index();
-    return new AnswerLog.Entry(0, in.index(), Tuple.read(in), version);
+    return AnswerLog.Entry.readCopy(new In(item.value()));
   }
 
   private List<Disk.Item> scan(byte[] from, byte[] to, int max) {

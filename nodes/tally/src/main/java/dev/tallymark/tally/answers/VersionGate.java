@@ -1,0 +1,151 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.answers.AnswerLog.Entry;
+import dev.tallymark.tally.answers.FirstTotals.Report;
+import dev.tallymark.tally.replace.Timeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps some answers of a version out of the log until the earlier versions have given all of
+ * theirs. So the order of messages picks neither a key's total, nor the version that a row bears.
+ *
+ * <p>Totals wait, and so do rows that catch up. So does a row that has waited for every depot to
+ * close past the change, since the earlier versions then need no further close. All others pass at
+ * once: they must not wait for a silent depot (I5).
+ */
+final class VersionGate {
+  private static final int WAITING = 17;
+
+  private final AnswerLog log;
+  private final ParkedAnswers waiting;
+  private final FirstTotals totals;
+
+  /** By their numbers, the versions that follow another after the program's start. */
+  private final Map<Integer, Timeline.Period> successors = new HashMap<>();
+
+  private int newest;
+  private boolean isPreparing;
+
+  VersionGate(AnswerLog log, Disk disk, IntFunction<Out> keyOf) {
+    this.log = log;
+    waiting = new ParkedAnswers(disk, keyOf.apply(WAITING).toBytes());
+    totals = new FirstTotals(disk, keyOf);
+  }
+
+  void follow(Deployment program) {
+    successors.clear();
+    new Timeline(program.history())
+        .periods().stream()
+            .filter(period -> period.tenure().from() > program.requestedStart().start())
+            .forEach(period -> successors.put(period.version().number(), period));
+    newest = program.tenure().version();
+  }
+
+  ParkedAnswers waiting() {
+    return waiting;
+  }
+
+  FirstTotals totals() {
+    return totals;
+  }
+
+  /**
+   * Whether the answer may enter the log now. If not, it is kept for later, or is a second total.
+   */
+  boolean admits(Entry answer) {
+    if (!(successors.get(answer.version()) instanceof Timeline.Period period)) {
+      return true;
+    }
+    long from = period.tenure().from();
+    Report report = reportOf(period, answer.output());
+    boolean waits =
+        log.progress() < from
+            ? report != null || answer.catchUp() || hasWaitedForAll(answer, from)
+            : report != null && !totals.isReady(report, answer.version());
+    if (waits) {
+      waiting.add(answer);
+    }
+    return !waits && !isSecondTotal(answer, period);
+  }
+
+  /**
+   * Hands on the answers that have waited for a progress through this time, with a bounded effort.
+   *
+   * @param isFenced whether a change is being agreed on, so that no answer may come out
+   * @return the progress that the log then has.
+   */
+  long release(long through, boolean isFenced, Consumer<List<Entry>> taker) {
+    isPreparing = false;
+    for (int version : waiting.versions()) {
+      if (!(successors.get(version) instanceof Timeline.Period period)) {
+        if (version <= newest) {
+          waiting.remove(version); // it was overridden before it began
+        }
+        continue;
+      }
+      if (period.tenure().from() > through) {
+        break;
+      }
+      isPreparing = !isFenced && !prepare(period);
+      if (isFenced || isPreparing) {
+        return period.tenure().from();
+      }
+      waiting.read(
+          version,
+          entries ->
+              taker.accept(
+                  entries.stream()
+                      .filter(one -> one.tuple().stamp() <= period.replacedAt())
+                      .filter(one -> !isSecondTotal(one, period))
+                      .toList()));
+      waiting.remove(version);
+    }
+    return through;
+  }
+
+  /** Whether {@link #release} has more to do at once. */
+  boolean isPreparing() {
+    return isPreparing;
+  }
+
+  /** Takes a step, and says whether the earlier totals of all the version's reports are known. */
+  private boolean prepare(Timeline.Period period) {
+    int version = period.version().number();
+    for (int output = 0; output < log.outputs().size(); output++) {
+      if (reportOf(period, output) instanceof Report report && !totals.isReady(report, version)) {
+        log.save();
+        totals.prepare(report, version, log);
+        if (!totals.isReady(report, version)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isSecondTotal(Entry answer, Timeline.Period period) {
+    return reportOf(period, answer.output()) instanceof Report report
+        && totals.hasEarlierTotal(report, answer.tuple().values(), answer.version());
+  }
+
+  private @Nullable Report reportOf(Timeline.Period period, int output) {
+    return period.version().handover().keys().get(log.outputs().get(output).name())
+            instanceof List<Integer> key
+        ? new Report(output, key)
+        : null;
+  }
+
+  private static boolean hasWaitedForAll(Entry answer, long time) {
+    return answer.tuple().need().parts().stream()
+        .anyMatch(part -> part.through() >= time && !(part.depots() instanceof Depots.Named));
+  }
+}

@@ -1,0 +1,241 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.TableBounds;
+import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.RunPlanner.Stranding;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Plans single runs of one program, on the facts that are kept.
+ *
+ * @param outputs in the order that all its runs must have
+ * @param warnings takes what the caller should know of the plans
+ */
+record NewRuns(
+    Genesis genesis,
+    Fleet fleet,
+    Deployment program,
+    List<String> outputs,
+    VersionAnalyses analyses,
+    Stranding stranding,
+    Set<String> warnings) {
+  /** A run cannot be had. The message is for whoever asked for the change. */
+  static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Refused(String reason) {
+      super(reason);
+    }
+  }
+
+  private static final String HOW_TO_GIVE_UP =
+      ". To go without the catch-up, make this call with `handover=false`";
+
+  /** A window may begin before its fact, so the first clock that will do takes a few tries. */
+  private static final int TRIES = 4;
+
+  /** The run that gives a version's answers after a time. */
+  Deployment ofVersion(Timeline.Period period, long from) {
+    ProgramVersion version = period.version();
+    long until = period.tenure().until();
+    String subject =
+        period.replacedAt() == Time.FOR_EVER
+            ? "the new version must be evaluated from " + timeText(from)
+            : "version %d must be evaluated from %s %s"
+                .formatted(
+                    version.number(),
+                    timeText(from),
+                    until == Time.FOR_EVER ? "on" : "to " + until);
+    Function<StartPoint, Result<Optional<Compiler.Compiled>>> compile =
+        start ->
+            Compiler.compile(
+                    genesis.atRevision(version.schemaRevision()).schema(),
+                    sourceOf(version),
+                    layoutOf(version),
+                    start)
+                .then(made -> Result.of(Optional.of(made), List.of()));
+    Deployment run =
+        plan(version, startOf(version, from, until), compile, subject, "").orElseThrow();
+    warnOfExpiredWaits(version, run.startPoint().scope().keptFrom(), from);
+    return run.withTenure(period.tenure());
+  }
+
+  /** The run that gives what the earlier versions were waiting on, unless that can be nothing. */
+  Optional<Deployment> catchUp(Timeline timeline, ProgramVersion version) {
+    long requested = program.requestedStart().start();
+    Optional<Deployment> run =
+        plan(
+            version,
+            startOf(version, version.from(), Time.FOR_EVER),
+            start -> analyses.catchUp(timeline, version, start, requested, layoutOf(version)),
+            "version %d must catch up on what was open at %d"
+                .formatted(version.number(), version.stoppedAt()),
+            HOW_TO_GIVE_UP);
+    long keptFrom = run.map(it -> it.startPoint().scope().keptFrom()).orElse(Time.NEVER);
+    warnOfExpiredWaits(timeline.inForceAfter(version.from() - 1), keptFrom, version.from());
+    return run.map(it -> it.withTenure(Tenure.ofCatchUp(version)));
+  }
+
+  /** A new run cannot see a wait whose fact is gone, so that is never left unsaid. */
+  private void warnOfExpiredWaits(ProgramVersion version, long keptFrom, long after) {
+    if (keptFrom != Time.NEVER && analyses.lastWait(version, keptFrom - 1) > after) {
+      warnings.add(
+          ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
+                  + " before %d, that row is given up. Keep facts for longer than its longest wait")
+              .formatted(program.name(), keptFrom));
+    }
+  }
+
+  private StartPoint startOf(ProgramVersion version, long from, long until) {
+    return new StartPoint(
+        from, program.requestedStart().since(), new RunScope(until, version.tables(), outputs));
+  }
+
+  private Optional<Deployment> plan(
+      ProgramVersion version,
+      StartPoint start,
+      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes,
+      String subject,
+      String wayOut) {
+    Source source = sourceOf(version);
+    Function<StartPoint, Result<Optional<CompiledProgram>>> compile =
+        one ->
+            RunPlanner.bounded(
+                source,
+                3 * CompiledProgram.STEPS_FOR_A_VERSION,
+                () -> passes.apply(one).then(made -> toStore(source, made)));
+    Result<Optional<CompiledProgram>> result = withinKeptFacts(version, start, compile);
+    if (result.value().isEmpty()) {
+      throw new Refused(
+          subject + ", which cannot be planned" + RunPlanner.firstError(result) + wayOut);
+    }
+    result.diagnostics().stream()
+        .filter(found -> found.code().equals("wide-catch-up"))
+        .forEach(found -> warnings.add("`%s`: %s".formatted(program.name(), found.message())));
+    return result.orElseThrow().map(compiled -> deployed(version, compiled, subject, wayOut));
+  }
+
+  private static Result<Optional<CompiledProgram>> toStore(
+      Source source, Optional<Compiler.Compiled> made) {
+    return made.map(
+            one ->
+                CompiledProgram.of(source, one.plan(), one.lookBack())
+                    .then(stored -> Result.of(Optional.of(stored), List.of())))
+        .orElseGet(() -> Result.of(Optional.empty(), List.of()));
+  }
+
+  /**
+   * A run that would read facts that are gone first bounds its windows by its tables. If it still
+   * reads all facts, as a wait for each fact's own deadline does, it leaves out the rows of those.
+   */
+  private Result<Optional<CompiledProgram>> withinKeptFacts(
+      ProgramVersion version,
+      StartPoint start,
+      Function<StartPoint, Result<Optional<CompiledProgram>>> compile) {
+    long kept = MissingFacts.firstKept(fleet, program.origin());
+    Result<Optional<CompiledProgram>> whole = compile.apply(start);
+    if (firstRead(whole) >= kept) {
+      return whole;
+    }
+    StartPoint bounded =
+        new TableBounds(genesis)
+            .withRanges(start, version.source(), version.schemaRevision(), fleet.revisions());
+    whole = bounded.equals(start) ? whole : compile.apply(bounded);
+    if (firstRead(whole) >= kept
+        || !readsAll(firstRead(whole))
+        || program.id() == Deployment.NO_ID) {
+      return whole;
+    }
+    long first = kept;
+    for (int tries = 0; tries < TRIES; tries++) {
+      Result<Optional<CompiledProgram>> part =
+          compile.apply(
+              new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(first)));
+      if (part.value().isEmpty() || readsAll(firstRead(part)) && firstRead(part) < kept) {
+        break;
+      }
+      if (firstRead(part) >= kept) {
+        return part;
+      }
+      first += kept - firstRead(part);
+    }
+    return whole;
+  }
+
+  private boolean readsAll(long firstRead) {
+    return firstRead <= Math.max(-LookBack.LAST_CLOCK / 2, program.requestedStart().firstFact());
+  }
+
+  private static long firstRead(Result<Optional<CompiledProgram>> result) {
+    return result
+        .value()
+        .flatMap(Function.identity())
+        .map(it -> it.lookBack().earliest())
+        .orElse(Time.FOR_EVER);
+  }
+
+  private Deployment deployed(
+      ProgramVersion version, CompiledProgram compiled, String subject, String wayOut) {
+    if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
+      throw new Refused(
+          subject + ", and a table of that time has expired with its facts. Give a later `start`");
+    }
+
+    long since = compiled.lookBack().earliest();
+    if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
+        instanceof MissingFacts missing) {
+      if (stranding == Stranding.NEVER) {
+        throw new Refused(
+            "%s, which reads the facts from %s on, but those %s%s"
+                .formatted(subject, timeText(since), missing.describe(), wayOut));
+      }
+      since = Deployment.STRANDED;
+    }
+    ProgramOptions options =
+        ProgramOptions.DEFAULT
+            .withPriority(program.priority())
+            .withLocalWork(version.localWork())
+            .withRequested(program.requestedStart())
+            .withCompiled(compiled);
+    return new Deployment(
+        Deployment.NO_ID,
+        program.name(),
+        version.source(),
+        since,
+        program.origin(),
+        program.quotas(),
+        program.author(),
+        0,
+        options);
+  }
+
+  private Source sourceOf(ProgramVersion version) {
+    return new Source(program.name(), version.source());
+  }
+
+  private Layout layoutOf(ProgramVersion version) {
+    return new Layout.Fleet(fleet.shards().size(), version.localWork());
+  }
+
+  private static String timeText(long time) {
+    return time == Time.NEVER ? "the beginning" : Long.toString(time);
+  }
+}

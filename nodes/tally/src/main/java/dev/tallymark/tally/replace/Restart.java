@@ -1,0 +1,101 @@
+package dev.tallymark.tally.replace;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Handover;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Stops all of a program's runs, since one {@linkplain Deployment#canBePlannedAgain cannot be
+ * planned again}. The text that is in force becomes a new version, and catches up from the
+ * progress.
+ *
+ * @param asked the program as it was found
+ */
+record Restart(Deployment asked, long madeAt) implements Revision {
+  @Override
+  public OptionalLong at() {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public String relation() {
+    return "";
+  }
+
+  @Override
+  public boolean handover() {
+    return true;
+  }
+
+  @Override
+  public Optional<ReplaceOutcome> settledBy(Fleet fleet) {
+    if (!(fleet.programs().get(asked.name()) instanceof Deployment program)
+        || program.origin() != asked.origin()) {
+      return Optional.of(new ReplaceOutcome.Gone());
+    }
+    return program.tenure().version() == asked.tenure().version()
+        ? Optional.empty()
+        : Optional.of(new ReplaceOutcome.Done(Time.NEVER, List.of(asked.name())));
+  }
+
+  @Override
+  public List<Deployment> candidates(Fleet fleet) {
+    return List.of(requireNonNull(fleet.programs().get(asked.name())));
+  }
+
+  @Override
+  public boolean concerns(Deployment program, RunPlanner planner) {
+    return true;
+  }
+
+  @Override
+  public long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet) {
+    return Math.max(highWater, asked.requestedStart().start());
+  }
+
+  @Override
+  public Optional<StaticTable> table(long at, Fleet fleet) {
+    return Optional.empty();
+  }
+
+  /**
+   * The versions that are scheduled for later are made again too, since this one overrides them.
+   */
+  @Override
+  public RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner) {
+    Deployment program = subject.program();
+    var timeline = new Timeline(program.history());
+    var made = new ArrayList<ProgramVersion>();
+    for (Timeline.Period period : timeline.periods()) {
+      ProgramVersion old = period.version();
+      if (at < period.replacedAt()) {
+        boolean isFirst = made.isEmpty();
+        boolean catchesUp = old.from() < at || old.handover().catchesUp();
+        made.add(
+            new ProgramVersion(
+                program.tenure().version() + 1 + made.size(),
+                isFirst ? at : old.from(),
+                isFirst ? ProgramVersion.Cause.REPLACED : old.cause(),
+                old.source(),
+                old.schemaRevision(),
+                old.localWork(),
+                old.tables(),
+                old.author(),
+                madeAt,
+                Handover.asked(
+                    isFirst ? timeline.stopFor(at, subject.progress()) : old.from(), catchesUp)));
+      }
+    }
+    return planner.plan(
+        program, timeline.with(made), List.of(), Math.min(subject.progress(), at), fleet);
+  }
+}

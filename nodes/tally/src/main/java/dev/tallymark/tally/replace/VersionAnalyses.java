@@ -1,0 +1,133 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.Changes;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.ReportKeys;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.VersionRules;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.TableBounds;
+import dev.tallymark.node.fleet.TableProbe;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Asks the compiler about the versions of one program, question or trial. It is for one thread. */
+public final class VersionAnalyses {
+  private record Text(String source, int schemaRevision) {}
+
+  private final Genesis genesis;
+  private final Revisions revisions;
+  private final TableProbe tables;
+  private final Map<Text, Result<Program>> checked = new HashMap<>();
+
+  public VersionAnalyses(Genesis genesis, Revisions revisions) {
+    this.genesis = genesis;
+    this.revisions = revisions;
+    var bounds = new TableBounds(genesis);
+    tables = new TableProbe(name -> bounds.rowsOf(name, revisions));
+  }
+
+  /**
+   * Plans the catch-up of a version, within the caller's budget. It is empty if no row can catch
+   * up.
+   *
+   * @param run of the version itself
+   * @param start of the program
+   */
+  public Result<Optional<Compiler.Compiled>> catchUp(
+      Timeline timeline, ProgramVersion version, StartPoint run, long start, Layout layout) {
+    var earlier = new ArrayList<VersionRules.Stopped>();
+    for (Timeline.Period period : timeline.mayHaveBeenWaiting(version, start)) {
+      if (!revisions.hasDroppedAny(period.version().tables().values())) {
+        Result<Program> rules = check(period.version());
+        if (rules.value().isEmpty()) {
+          return Result.refused(rules.diagnostics());
+        }
+        earlier.add(
+            new VersionRules.Stopped(
+                new VersionRules(rules.orElseThrow(), period.version().tables()),
+                Math.min(period.tenure().until(), version.stoppedAt())));
+      }
+    }
+    return earlier.isEmpty()
+        ? Result.of(Optional.empty(), List.of())
+        : check(version).then(next -> Changes.catchUp(next, run, earlier, start, tables, layout));
+  }
+
+  /** For each output that is a report, the columns of its key. */
+  public SortedMap<String, List<Integer>> keys(ProgramVersion version) {
+    return ask(
+            version,
+            rules -> {
+              var keys = new TreeMap<String, List<Integer>>();
+              for (String output : rules.rules().outputs()) {
+                ReportKeys.of(rules.rules(), output).ifPresent(key -> keys.put(output, key));
+              }
+              return Collections.unmodifiableSortedMap(keys);
+            })
+        .orElse(Collections.emptySortedMap());
+  }
+
+  /** The latest time that the version can wait for, with no fact or tick after this one. */
+  public long lastWait(ProgramVersion version, long newest) {
+    return ask(version, rules -> Changes.lastWait(rules, newest, tables)).orElse(Time.FOR_EVER);
+  }
+
+  /** The least clock that a change of the version at this time would read. */
+  long firstFactOfChange(ProgramVersion version, long at) {
+    return ask(version, rules -> Changes.firstFactOfChange(rules, at, tables)).orElse(Time.NEVER);
+  }
+
+  /** Whether the texts differ only in what no answer depends on, such as comments. */
+  boolean haveSameRules(ProgramVersion one, ProgramVersion other) {
+    return one.schemaRevision() == other.schemaRevision()
+        && ask(
+                one,
+                first ->
+                    check(other)
+                        .value()
+                        .filter(it -> Changes.sameRules(first.rules(), it))
+                        .isPresent())
+            .orElse(false);
+  }
+
+  /** With a budget of its own. Empty if this build refuses the version's text. */
+  private <T> Optional<T> ask(ProgramVersion version, Function<VersionRules, T> question) {
+    return RunPlanner.bounded(
+            new Source("program", version.source()),
+            CompiledProgram.STEPS_FOR_A_VERSION,
+            () ->
+                check(version)
+                    .then(
+                        rules ->
+                            Result.of(
+                                question.apply(new VersionRules(rules, version.tables())),
+                                List.of())))
+        .value();
+  }
+
+  private Result<Program> check(ProgramVersion version) {
+    return checked.computeIfAbsent(
+        new Text(version.source(), version.schemaRevision()),
+        text ->
+            Language.check(
+                genesis.atRevision(text.schemaRevision).schema(),
+                new Source("program", text.source)));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * How a version takes over from the earlier ones.
+ *
+ * @param stoppedAt they give no answer that is final later. It is the time of the change, or the
+ *     progress of a program that was suspended.
+ * @param catchesUp false if its author gave up the rows that they were waiting on
+ * @param hasCatchUpRun whether any such row is possible, so that a run must look for them
+ * @param dividedAt for people: the time of the change, by output
+ * @param keys for each output that is a report, the columns that say which total a row is
+ */
+public record Handover(
+    long stoppedAt,
+    boolean catchesUp,
+    boolean hasCatchUpRun,
+    SortedMap<String, Long> dividedAt,
+    SortedMap<String, List<Integer>> keys,
+    Overlap overlap) {
+  /**
+   * In formats 4 to 9, old versions went on beside the new one. Their stored plans still do, until
+   * the next change.
+   *
+   * @param previousUntil no answer of the previous version is stamped later
+   * @param olderUntil the versions before that one give up what they have not decided by then
+   */
+  public record Overlap(long previousUntil, long olderUntil) {
+    public static final Overlap NONE = new Overlap(Time.NEVER, Time.FOR_EVER);
+  }
+
+  /** Of a first version, or of one whose handover has not been planned or stored. */
+  public static final Handover NONE = asked(Time.FOR_EVER, true);
+
+  private static final int STOP_TAG = 1;
+  private static final int DIVIDED_AT_TAG = 2;
+  private static final int KEYS_TAG = 3;
+  private static final int OVERLAP_TAG = 4;
+
+  /** One that is yet to be planned. */
+  public static Handover asked(long stoppedAt, boolean catchesUp) {
+    return new Handover(
+        stoppedAt,
+        catchesUp,
+        false,
+        Collections.emptySortedMap(),
+        Collections.emptySortedMap(),
+        Overlap.NONE);
+  }
+
+  /** False for a first version, for one of formats 3 to 9, and for one that was not stored. */
+  public boolean isPlanned() {
+    return stoppedAt != Time.FOR_EVER && overlap.equals(Overlap.NONE);
+  }
+
+  public Handover withCatchUpRun(boolean has) {
+    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, overlap);
+  }
+
+  void write(Out out) {
+    new TaggedFields()
+        .put(STOP_TAG, stoppedAt, (time, o) -> o.signed(time).flag(catchesUp).flag(hasCatchUpRun))
+        .put(
+            DIVIDED_AT_TAG,
+            dividedAt.entrySet(),
+            (all, o) -> o.list(all, (one, to) -> to.text(one.getKey()).signed(one.getValue())))
+        .put(
+            KEYS_TAG,
+            keys.entrySet(),
+            (all, o) ->
+                o.list(
+                    all,
+                    (one, to) ->
+                        to.text(one.getKey())
+                            .list(one.getValue(), (column, last) -> last.natural(column))))
+        .put(OVERLAP_TAG, overlap, (it, o) -> o.signed(it.previousUntil).signed(it.olderUntil))
+        .write(out);
+  }
+
+  static Handover read(In in) {
+    TaggedFields fields = TaggedFields.read(in);
+    In stop =
+        fields
+            .get(STOP_TAG, Function.identity())
+            .orElseThrow(() -> new In.Malformed("a handover has no time"));
+    return new Handover(
+        stop.signed(),
+        stop.flag(),
+        stop.flag(),
+        fields.get(DIVIDED_AT_TAG, all -> byOutput(all, In::signed)).orElse(NONE.dividedAt),
+        fields
+            .get(KEYS_TAG, all -> byOutput(all, one -> List.copyOf(one.list(In::index))))
+            .orElse(NONE.keys),
+        fields
+            .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
+            .orElse(Overlap.NONE));
+  }
+
+  /** From the division of formats 4 to 9. What follows these fields served only to plan it. */
+  static Handover readDivision(In in) {
+    SortedMap<String, Long> clocks = byOutput(in, In::signed);
+    var _ = in.signed(); // the end of the rows that rest on no fact
+    var overlap = new Overlap(in.signed(), in.signed());
+    return new Handover(
+        overlap.previousUntil == Time.NEVER ? Time.FOR_EVER : overlap.olderUntil,
+        overlap.olderUntil == Time.FOR_EVER,
+        false,
+        clocks,
+        NONE.keys,
+        overlap);
+  }
+
+  private static <T> SortedMap<String, T> byOutput(In in, Function<In, T> read) {
+    var values = new TreeMap<String, T>();
+    for (int left = in.index(); left > 0; left--) {
+      values.put(in.text(), read.apply(in));
+    }
+    return Collections.unmodifiableSortedMap(values);
+  }
+}
