@@ -96,12 +96,12 @@ public record Deployment(
 
   /** Whether this run gives only what the earlier versions were waiting on. */
   public boolean isCatchUp() {
-    return startPoint().scope().catchUp().isPresent();
+    return startPoint().scope().catchUp().isPresent() && !QuestionName.isQuestion(name);
   }
 
   /** If not, its stored plan can run again, but only a new version can begin from its progress. */
   public boolean canBePlannedAgain() {
-    return !isCatchUp() && !startPoint().scope().isDivided();
+    return startPoint().scope().catchUp().isEmpty() && !startPoint().scope().isDivided();
   }
 
   /**
