@@ -96,7 +96,7 @@ public final class CatchUpRules {
       if (tests.stream().anyMatch(OldOutput::isEditWithNoTime)) {
         givesAllAfter = Math.min(givesAllAfter, times.requestedStart);
       }
-      var rules = new LinkedHashSet<>(finalAfter(output, givesAllAfter));
+      var rules = new ArrayList<>(finalAfter(output, givesAllAfter));
       if (givesAllAfter != Time.NEVER) {
         tests.forEach(old -> rules.addAll(old.openRows()));
       }
@@ -157,7 +157,7 @@ public final class CatchUpRules {
       Set<Variable> bounding =
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
       for (int column : key) {
-        boolean isTime = row.get(column).type() == Type.TIME || bounding.contains(row.get(column));
+        boolean isTime = !waits.showsAName(column) || bounding.contains(row.get(column));
         (isTime ? shownTimes : shownNames).add(column);
       }
     }

@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -90,6 +91,26 @@ final class OpenWaits {
       }
     }
     return copied;
+  }
+
+  /** Whether the column shows a symbol, or a number that no way computes, such as an order's. */
+  boolean showsAName(int column) {
+    return ways.stream().allMatch(way -> isName(way.row().get(column), way.body()));
+  }
+
+  private static boolean isName(Term value, List<Literal> body) {
+    return value.type() == Type.SYMBOL
+        || (value.type() != Type.TIME
+            && body.stream()
+                .anyMatch(
+                    literal ->
+                        literal instanceof Literal.Atom atom
+                            ? atom.arguments().contains(value)
+                            : literal
+                                    instanceof
+                                    Literal.Comparison(var operator, var left, Term.Numeric _, _)
+                                && operator == Literal.Operator.EQUAL
+                                && left.equals(value)));
   }
 
   private Stream<RowTest> ofRow(Set<Integer> columns) {

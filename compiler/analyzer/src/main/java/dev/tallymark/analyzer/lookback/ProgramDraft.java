@@ -2,6 +2,8 @@ package dev.tallymark.analyzer.lookback;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -13,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -50,11 +54,36 @@ final class ProgramDraft {
     declare(derived(name, relation(model)));
   }
 
+  /** A rule that another covers is left out. Tests of a row and of its fact are often the same. */
   void add(String relation, Rule rule) {
-    Literal.Atom head = rule.head();
-    rules.add(
-        new Rule(
-            new Literal.Atom(relation, head.arguments(), head.span()), rule.body(), rule.span()));
+    Rule unified = UnifyEqualVariables.apply(new Clause(rule, rule, Optional.empty())).rule();
+    var head = new Literal.Atom(relation, unified.head().arguments(), rule.head().span());
+    var added = new Rule(head, List.copyOf(new LinkedHashSet<>(unified.body())), rule.span());
+    if (!isContradictory(added.body()) && rules.stream().noneMatch(old -> covers(old, added))) {
+      rules.removeIf(old -> covers(added, old));
+      rules.add(added);
+    }
+  }
+
+  private static boolean covers(Rule wide, Rule narrow) {
+    return wide.head().equals(narrow.head()) && narrow.body().containsAll(wide.body());
+  }
+
+  /** Whether it equates one variable with two symbols. */
+  private static boolean isContradictory(List<Literal> body) {
+    var values = new HashMap<Term, Term>();
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Comparison(var operator, var left, var right, _)
+          && operator == Literal.Operator.EQUAL
+          && (left instanceof Term.Symbol) != (right instanceof Term.Symbol)) {
+        Term symbol = left instanceof Term.Symbol ? left : right;
+        Term other = left instanceof Term.Symbol ? right : left;
+        if (!values.computeIfAbsent(other, _ -> symbol).equals(symbol)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Bodies that name the output still read all its rows. */
