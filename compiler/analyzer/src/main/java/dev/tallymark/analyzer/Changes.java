@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.CatchUp;
 import dev.tallymark.analyzer.lookback.CatchUpRules;
 import dev.tallymark.analyzer.lookback.FirstFact;
+import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RuleTexts;
@@ -136,7 +137,7 @@ public final class Changes {
       Result<Analysis> analyzed = analyze(old, run.since());
       if (analyzed.value().orElse(null) instanceof Analysis analysis) {
         if (ranToTheChange || LastWaits.of(analysis, one.at(), tables) > stoppedAt) {
-          found.add(compare(old, analysis, next, ranToTheChange));
+          found.add(compare(old, analysis, texts.getFirst(), next, ranToTheChange));
         }
       } else if (ranToTheChange) {
         return Result.refused(analyzed.diagnostics());
@@ -145,12 +146,20 @@ public final class Changes {
     return Result.of(found, List.of());
   }
 
+  /** A version that an earlier change stopped counts only where this one edits the rules again. */
   private static CatchUpRules.Earlier compare(
-      VersionRules old, Analysis analysis, VersionRules next, boolean ranToTheChange) {
+      VersionRules old,
+      Analysis analysis,
+      Program last,
+      VersionRules next,
+      boolean ranToTheChange) {
     var outputs = new TreeSet<>(next.rules().outputs());
     outputs.retainAll(old.rules().outputs());
     var edited = new TreeSet<>(outputs);
     edited.removeIf(output -> RuleTexts.areSame(old.rules(), next.rules(), output));
+    if (!ranToTheChange) {
+      outputs.removeIf(output -> RuleTexts.areSame(last, next.rules(), output));
+    }
     Dependencies dependencies = Dependencies.of(next.rules());
     outputs.removeIf(
         output ->
@@ -212,8 +221,8 @@ public final class Changes {
             first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1,
             run.since(),
             run.scope().endingAt(run.start()).catchingUp(List.of()));
-    return Compiler.divided(own, from)
-        .then(rules -> Compiler.planToStore(rules, layout, from))
+    return Compiler.planToStore(
+            new Compiler.Run(own, KeptGuards.within(own, from), false), layout, from)
         .then(
             plan ->
                 Result.of(

@@ -13,7 +13,6 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.StretchGuards;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -37,8 +36,8 @@ import java.util.function.Supplier;
 /** The row of passes from source text to plan. */
 public final class Compiler {
 
-  private static final String EMBEDDED_VERSIONS =
-      "its stored plan also gives rows of earlier versions, which now need runs of their own. Replace the program to give them those";
+  private static final String OTHER_VERSIONS =
+      "its stored plan depends on the rules of other versions, so its own source cannot give it again";
 
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   public static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
@@ -55,7 +54,7 @@ public final class Compiler {
 
   /**
    * @param own the version's rules as they were written
-   * @param analysis those rules, for the stretches of the run
+   * @param analysis those rules, with the guards of a catch-up or of expired facts
    * @param isProbe whether even its own were put together from the rules of an accepted program
    */
   record Run(Analysis own, Analysis analysis, boolean isProbe) {
@@ -145,22 +144,15 @@ public final class Compiler {
   /** The rules of one run. */
   static Result<Run> analyze(Program program, StartPoint startPoint) {
     return Analyzer.analyze(ScopedProgram.of(program, startPoint))
-        .then(own -> divided(own, startPoint));
+        .then(own -> scoped(own, startPoint));
   }
 
-  static Result<Run> divided(Analysis own, StartPoint startPoint) {
+  static Result<Run> scoped(Analysis own, StartPoint startPoint) {
     RunScope scope = startPoint.scope();
-    if (scope.embedded().isPresent()
-        || scope.stretches().values().stream()
-            .anyMatch(one -> !one.passedOver().nextTables().isEmpty())) {
-      return Result.refused(
-          List.of(Diagnostic.error("embedded-versions", EMBEDDED_VERSIONS, Span.NOWHERE, "")));
-    }
-    Result<Analysis> guarded =
-        scope.stretches().isEmpty()
-            ? Result.of(KeptGuards.within(own, startPoint), List.of())
-            : Analyzer.analyzeGuarded(StretchGuards.apply(linearized(own), scope.stretches()));
-    return guarded.then(analysis -> Result.of(new Run(own, analysis, false), List.of()));
+    return scope.isDivided() || scope.catchUp().isPresent()
+        ? Result.refused(
+            List.of(Diagnostic.error("other-versions", OTHER_VERSIONS, Span.NOWHERE, "")))
+        : Result.of(new Run(own, KeptGuards.within(own, startPoint), false), List.of());
   }
 
   /** Once it has guards, a closure can no longer be recognized. */
@@ -199,7 +191,7 @@ public final class Compiler {
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
-            .then(analysis -> divided(analysis, startPoint))
+            .then(analysis -> scoped(analysis, startPoint))
             .then(run -> planToStore(run, layout, startPoint));
     return new Result<>(
         result

@@ -54,7 +54,7 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   public static Result<QuestionPlan> withLooseTicks(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
     return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked))
-        .then(analysis -> Compiler.divided(analysis, asked))
+        .then(analysis -> Compiler.scoped(analysis, asked))
         .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,23 +22,21 @@ import java.util.stream.Stream;
  *     the table that the run reads in its place
  * @param outputs the order of the outputs, if it is not that of the source. Answers are stored by
  *     the position of their output, so all versions of a program must have one order.
- * @param stretches the derivations that the run gives of some outputs. Of the others it gives all.
- * @param embedded present only for a stored plan that also evaluates earlier versions
  * @param ranges of the numbers in its tables. They are given only where the look-back needs them.
  * @param keptFrom the facts before this clock are gone, so the run leaves out each row that rests
  *     on one, or whose wait reads one. {@link Time#NEVER} leaves out nothing.
  * @param catchUp present if the run is a catch-up. It names the later tables of earlier versions
  *     that the run reads.
+ * @param division present only for a stored plan of formats 3 to 9
  */
 public record RunScope(
     long until,
     SortedMap<String, String> tables,
     List<String> outputs,
-    SortedMap<String, Stretch> stretches,
-    Optional<EmbeddedVersions> embedded,
     List<ColumnRange> ranges,
     long keptFrom,
-    Optional<List<String>> catchUp) {
+    Optional<List<String>> catchUp,
+    Optional<StoredDivision> division) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
@@ -47,23 +44,7 @@ public record RunScope(
   private static final Pattern TABLE = Pattern.compile("([^@]+)@[0-9a-f]{16}");
 
   public RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
-    this(until, tables, outputs, Collections.emptySortedMap());
-  }
-
-  public RunScope(
-      long until,
-      SortedMap<String, String> tables,
-      List<String> outputs,
-      SortedMap<String, Stretch> stretches) {
-    this(
-        until,
-        tables,
-        outputs,
-        stretches,
-        Optional.empty(),
-        List.of(),
-        Time.NEVER,
-        Optional.empty());
+    this(until, tables, outputs, List.of(), Time.NEVER, Optional.empty(), Optional.empty());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -72,8 +53,8 @@ public record RunScope(
   }
 
   /**
-   * The name under which {@link EmbeddedVersions} read a founding table, if an output that copies a
-   * later table has taken the relation's own. No scope lists it.
+   * The name under which a catch-up reads a founding table, if an output that copies a later table
+   * has taken the relation's own. No scope lists it.
    */
   public static String foundingTable(String relation) {
     return tableName(relation, 0);
@@ -96,16 +77,15 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, stretches, embedded, ranges, keptFrom, catchUp);
+    return new RunScope(time, tables, outputs, ranges, keptFrom, catchUp, division);
   }
 
   public RunScope keepingFrom(long firstKept) {
-    return new RunScope(until, tables, outputs, stretches, embedded, ranges, firstKept, catchUp);
+    return new RunScope(until, tables, outputs, ranges, firstKept, catchUp, division);
   }
 
   public RunScope catchingUp(List<String> oldTables) {
-    return new RunScope(
-        until, tables, outputs, stretches, embedded, ranges, keptFrom, Optional.of(oldTables));
+    return new RunScope(until, tables, outputs, ranges, keptFrom, Optional.of(oldTables), division);
   }
 
   /**
@@ -113,68 +93,19 @@ public record RunScope(
    * Such a plan goes on running, but cannot be planned again.
    */
   public boolean isDivided() {
-    return !stretches.isEmpty() || embedded.isPresent();
+    return division.isPresent();
   }
 
   public RunScope with(List<ColumnRange> known) {
-    return new RunScope(until, tables, outputs, stretches, embedded, known, keptFrom, catchUp);
-  }
-
-  /** As {@link Stretch#withFactsFrom}. With {@link Time#NEVER} it is as its divisions made it. */
-  public RunScope withFactsFrom(long first) {
-    return withEach(stretch -> stretch.withFactsFrom(first));
-  }
-
-  /** The same, and an old version gives up the rows of earlier facts. */
-  public RunScope givingUpBefore(long first) {
-    return withEach(stretch -> stretch.withFactsFrom(first).givingUpBefore(first));
-  }
-
-  /** Whether it has the other's stretches, but for the facts that it has done without. */
-  public boolean isDividedAs(RunScope whole) {
-    var expected = new TreeMap<>(whole.stretches);
-    expected.replaceAll(
-        (output, stretch) ->
-            stretches.get(output) instanceof Stretch own && own.after() > stretch.after()
-                ? stretch.givingUpBefore(own.after() + 1)
-                : stretch);
-    return withFactsFrom(Time.NEVER).stretches.equals(expected);
-  }
-
-  private RunScope withEach(UnaryOperator<Stretch> change) {
-    var narrowed = new TreeMap<>(stretches);
-    narrowed.replaceAll((_, stretch) -> change.apply(stretch));
-    return new RunScope(
-        until,
-        tables,
-        outputs,
-        Collections.unmodifiableSortedMap(narrowed),
-        embedded,
-        ranges,
-        keptFrom,
-        catchUp);
-  }
-
-  /** For a run that goes on from this progress. */
-  public RunScope after(long progress) {
-    return new RunScope(
-        until,
-        tables,
-        outputs,
-        stretches,
-        embedded.filter(old -> progress < old.settledBy()),
-        ranges,
-        keptFrom,
-        catchUp);
+    return new RunScope(until, tables, outputs, known, keptFrom, catchUp, division);
   }
 
   /** The names of the later tables that the run reads. */
   public List<String> allTables() {
     return Stream.of(
             tables.values().stream(),
-            stretches.values().stream().flatMap(one -> one.passedOver().tables()),
             catchUp.stream().flatMap(List::stream),
-            embedded.stream().flatMap(old -> old.tables().stream()))
+            division.stream().flatMap(old -> old.tables().stream()))
         .flatMap(names -> names)
         .distinct()
         .toList();

@@ -90,18 +90,6 @@ final class StampTests {
     return compared(greatest(lists), Literal.Operator.GREATER, limit);
   }
 
-  /** Holds if the latest of those times is after one limit, and not after the other. */
-  static List<Literal> between(List<List<Term>> lists, Term after, Term limit) {
-    return List.of(
-        new Literal.Comparison(Literal.Operator.GREATER, greatest(lists), after, Span.NOWHERE),
-        noneLater(lists, limit));
-  }
-
-  static Literal noneLater(List<List<Term>> lists, Term limit) {
-    return new Literal.Comparison(
-        Literal.Operator.LESS_OR_EQUAL, greatest(lists), limit, Span.NOWHERE);
-  }
-
   static Term greatest(List<List<Term>> lists) {
     int half = lists.size() / 2;
     if (half == 0) {

@@ -47,18 +47,14 @@ public final class StartGuards {
   private final Needs needs;
   private final ExactStamps stamps;
   private final long start;
-  private final StampTests tests;
+  private final StampTests tests = new StampTests("start");
   private final Map<Literal.Point, List<Wait>> waits = new IdentityHashMap<>();
   private final Set<String> withTimelessPart = new HashSet<>();
   private final Set<String> withLaterPart = new LinkedHashSet<>();
   private final ArrayDeque<String> pending = new ArrayDeque<>();
 
   private StartGuards(Analysis analysis, long start) {
-    this(analysis, start, new StampTests("start"));
-  }
 
-  private StartGuards(Analysis analysis, long start, StampTests tests) {
-    this.tests = tests;
     this.start = start;
     program = analysis.program();
     needs = analysis.needs();
@@ -75,15 +71,6 @@ public final class StartGuards {
   }
 
   /**
-   * For rules that become a part of another program, which may get guards of its own. Their rows
-   * are no answers there, so nobody drops them by their stamps, even if those are exact.
-   */
-  static Program applyToPart(Analysis part, long start) {
-    return new StartGuards(part, start, new StampTests("start of part"))
-        .rewritten(part.program().outputs());
-  }
-
-  /**
    * Whether each of its stamps is the clock of a fact, because it has no tick and never waits, and
    * no threshold is reached without a fact.
    */
@@ -96,10 +83,7 @@ public final class StartGuards {
   }
 
   private Program rewritten() {
-    return rewritten(program.outputs().stream().filter(o -> !stamps.isExact(o)).toList());
-  }
-
-  private Program rewritten(List<String> guarded) {
+    List<String> guarded = program.outputs().stream().filter(o -> !stamps.isExact(o)).toList();
     var rules = new ArrayList<>(program.rules());
     rules.addAll(timelessParts());
     guarded.forEach(this::laterPartOf);
