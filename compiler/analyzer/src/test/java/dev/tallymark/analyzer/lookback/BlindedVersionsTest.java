@@ -2,16 +2,17 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.SortedMap;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** An output may have blinded values from one rule and open ones from another. */
@@ -23,6 +24,7 @@ class BlindedVersionsTest {
                   ".stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)"
                       + " .static region(depot: symbol, name: symbol)"))
           .orElseThrow();
+  private static final long NOW = 1_000_000_000_000L;
   private static final String PARCELS =
       "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + WINDOW }.";
   private static final String DEPOTS =
@@ -38,7 +40,7 @@ class BlindedVersionsTest {
     List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS, PARCELS + COUNTS, REGIONS);
     for (String before : versions) {
       for (String after : versions) {
-        assertBothArePlanned(source(before, "24h"), source(after, "12h"));
+        assertCatchesUp(source(before, "24h"), source(after, "12h"));
       }
     }
   }
@@ -52,38 +54,28 @@ class BlindedVersionsTest {
               .replace("o(", "o" + i + "(")
               .replace(".output o ", ".output o" + i + " "));
     }
-    assertBothArePlanned(
+    assertCatchesUp(
         rules.toString().replace("WINDOW", "24h"), rules.toString().replace("WINDOW", "12h"));
   }
 
-  private static void assertBothArePlanned(String old, String next) {
-    Division division =
-        Division.between(
-            bounds(old),
-            Division.NONE,
-            bounds(next),
-            TableChange.none(next),
-            1000,
+  /** By the tests on rows and facts, since the wider plan has a warning. */
+  private static void assertCatchesUp(String old, String next) {
+    var stopped =
+        new VersionRules.Stopped(new VersionRules(checked(old), RunScope.WHOLE.tables()), NOW);
+    Result<Optional<Compiler.Compiled>> planned =
+        Changes.catchUp(
+            checked(next),
+            StartPoint.at(NOW),
+            List.of(stopped),
             Time.NEVER,
-            _ -> {});
-    assertPlanned(old, division.previousUntil(), bounds(old).stretches(Division.NONE, 0, division));
-    assertPlanned(next, Time.FOR_EVER, bounds(next).stretches(division, 1000, Division.NONE));
+            _ -> Optional.empty(),
+            new Layout.Fleet(2));
+    assertThat(planned.diagnostics()).as("%s after %s", next, old).isEmpty();
+    assertThat(planned.orElseThrow()).isPresent();
   }
 
-  private static void assertPlanned(String text, long until, SortedMap<String, Stretch> stretches) {
-    var scope = new RunScope(until, RunScope.WHOLE.tables(), List.of(), stretches);
-    var start = new StartPoint(1000, OptionalLong.empty(), scope);
-    assertThat(
-            Compiler.compile(SCHEMA, new Source("p", text), new Layout.Fleet(2), start)
-                .diagnostics())
-        .as("%s in %s", text, stretches)
-        .isEmpty();
-  }
-
-  private static ClockBounds bounds(String text) {
-    return new ClockBounds(
-        Language.check(SCHEMA, new Source("p", text)).then(Analyzer::analyze).orElseThrow(),
-        TableRanges.UNKNOWN);
+  private static Program checked(String text) {
+    return Language.check(SCHEMA, new Source("p", text)).orElseThrow();
   }
 
   private static String source(String rules, String window) {

@@ -64,11 +64,7 @@ class PlanningCostTest {
               a{k: k, d: "d000", t: t3, v: v3, s: s3}, s3 != "z", t < t3, t3 <= t + v * 3000.
             """);
     var scope =
-        new RunScope(
-            60_000,
-            new TreeMap<>(Map.of("lim", "lim@%016x".formatted(3))),
-            List.of(),
-            new TreeMap<>(Map.of("o", new Stretch(33_000, 36_000, false, 36_000))));
+        new RunScope(60_000, new TreeMap<>(Map.of("lim", "lim@%016x".formatted(3))), List.of());
     var start = new StartPoint(37_000, OptionalLong.empty(), scope);
     Schema checked = Language.schema(schema).orElseThrow();
 

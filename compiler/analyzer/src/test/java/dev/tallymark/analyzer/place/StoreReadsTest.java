@@ -11,14 +11,12 @@ import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.core.Source;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -33,11 +31,9 @@ class StoreReadsTest {
   private static final long NOW = 1_000_000_000_000L;
 
   @Test
-  void aClosureIsRecomputedUnderAStartAndWithinAStretch() {
-    var stretch = new Stretch(NOW, 2 * NOW, false, 2 * NOW);
-    var version =
-        new RunScope(
-            3 * NOW, new TreeMap<>(), List.of(), new TreeMap<>(Map.of("reached", stretch)));
+  void aClosureIsRecomputedUnderAStartAndAnEnd() {
+
+    var version = new RunScope(3 * NOW, new TreeMap<>(), List.of());
     for (RunScope scope : List.of(RunScope.WHOLE, version)) {
       Plan plan =
           plan(
