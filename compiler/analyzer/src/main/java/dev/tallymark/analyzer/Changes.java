@@ -3,6 +3,7 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.CatchUp;
 import dev.tallymark.analyzer.lookback.CatchUpRules;
+import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -97,27 +97,15 @@ public final class Changes {
   }
 
   /**
-   * The least clock of a fact that a change at this time reads, in the new run or its catch-up, if
-   * the waits stay as they are. It is {@code Time.NEVER} if the rules set no limit.
+   * The least clock of a fact that a change at this time needs, if the waits stay as they are. It
+   * is {@code Time.NEVER} if the rules set no limit. A catch-up may look further back, but no open
+   * wait rests on those facts, so it can {@linkplain RunScope#keepingFrom do without them}.
    */
   public static long firstFactOfChange(VersionRules version, long at, TableReader tables) {
-    var run = startOf(version, at, OptionalLong.empty());
-    if (!(Analyzer.analyze(ScopedProgram.of(version.rules(), run)).value().orElse(null)
-        instanceof Analysis own)) {
-      return Time.NEVER;
-    }
-    var itself =
-        new CatchUpRules.Earlier(
-            own.withBoundsAwaited().orElse(own),
-            true,
-            Set.copyOf(own.program().outputs()),
-            Set.of());
-    long first = firstFactAfter(own, run, tables);
-    return CatchUpRules.of(own, List.of(itself), new CatchUpRules.Times(at, at, Time.NEVER), tables)
-        .flatMap(rules -> Analyzer.analyzeGuarded(rules).value())
-        .flatMap(rules -> CatchUp.of(rules, run, tables))
-        .map(found -> Math.min(first, found.startPoint().firstFact()))
-        .orElse(first);
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .map(analysis -> firstFactAfter(analysis, StartPoint.at(at), tables))
+        .orElse(Time.NEVER);
   }
 
   private static Result<List<CatchUpRules.Earlier>> stillWaiting(
@@ -231,7 +219,7 @@ public final class Changes {
   }
 
   private static long firstFactAfter(Analysis analysis, StartPoint start, TableReader tables) {
-    RunScope scope = start.scope().with(CatchUp.rangesIn(analysis.program(), tables));
+    RunScope scope = start.scope().with(ColumnRange.allIn(analysis.program(), tables));
     return FirstFact.neededFor(analysis, new StartPoint(start.start(), start.since(), scope));
   }
 

@@ -1,40 +1,39 @@
 package dev.tallymark.oracle;
 
-import java.util.ArrayList;
-import dev.tallymark.analyzer.Changes;
-import java.util.stream.Collectors;
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.Language;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.plan.PlanCodec;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.analyzer.QuestionPlan;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.analyzer.lookback.ScopedProgram;
-import java.util.SortedMap;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.seal.Time;
-import java.util.TreeMap;
-import dev.tallymark.analyzer.lookback.VersionRules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Changes;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.lookback.VersionRules.Stopped;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Each rule of a catch-up, on a few facts. Times are small numbers, and the change is at 100. */
@@ -55,8 +54,10 @@ class CatchUpTest {
   private static final String ROW = ".decl o(p: symbol, t: time) .output o ";
   private static final String NAME = ".decl o(p: symbol) .output o ";
   private static final String PICKUP = "scan{parcel: p, depot: d, at: t, status: \"new\", due: y}";
-  private static final String UNMET = "!{ scan{parcel: p, status: \"done\", at: u}, t <= u, u <= %s }.";
-  private static final String DUE = NAME + "o(p) :- " + PICKUP + ", !cancelled(p), " + UNMET.formatted("y");
+  private static final String UNMET =
+      "!{ scan{parcel: p, status: \"done\", at: u}, t <= u, u <= %s }.";
+  private static final String DUE =
+      NAME + "o(p) :- " + PICKUP + ", !cancelled(p), " + UNMET.formatted("y");
 
   private final List<Event> history = new ArrayList<>();
   private final Map<String, List<List<Object>>> tables = new TreeMap<>();
@@ -104,13 +105,15 @@ class CatchUpTest {
             + "o(d, w + %d) :- cut_off(d, w), count : { gone(_, d, w) } >= 2.";
     table("cut_off", row("d0", 70L));
     stop(rules.formatted(PICKUP, UNMET.formatted("t + 24"), 0));
-    assertThat(catchUp(rules.formatted(PICKUP, UNMET.formatted("t + 12"), 1))).containsOnly("d0 71");
+    assertThat(catchUp(rules.formatted(PICKUP, UNMET.formatted("t + 12"), 1)))
+        .containsOnly("d0 71");
   }
 
   @Test
   void theOldTableSaysHowLongTheOldVersionWaited() {
     pickups(60, 70, 95);
-    String rules = NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
+    String rules =
+        NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
     table("patience", row("d0", 36L), row("d1", 50L));
     stop(rules);
     table("patience", row("d0", 12L));
@@ -156,7 +159,8 @@ class CatchUpTest {
   @Test
   void shorterTicksCatchUpSinceTheLastLongOne() {
     String rules =
-        ROW + "o(d, w) :- patience(d, _), tick(%d, w), !{ scan{depot: d, at: u}, w - 4 < u, u <= w }.";
+        ROW
+            + "o(d, w) :- patience(d, _), tick(%d, w), !{ scan{depot: d, at: u}, w - 4 < u, u <= w }.";
     table("patience", row("d0", 1L));
     stop(rules.formatted(30));
     assertThat(catchUp(rules.formatted(4))).containsOnly("d0 92", "d0 96", "d0 100");
@@ -186,7 +190,8 @@ class CatchUpTest {
   @Test
   void aComputedNumberMayBeATime() {
     pickups(10);
-    String rules = ".decl o(p: symbol, day: number) .output o o(p, t / %d) :- scan{parcel: p, at: t}.";
+    String rules =
+        ".decl o(p: symbol, day: number) .output o o(p, t / %d) :- scan{parcel: p, at: t}.";
     stop(rules.formatted(24));
     assertThat(catchUp(rules.formatted(12))).isEmpty();
   }
@@ -211,7 +216,8 @@ class CatchUpTest {
   @Test
   void allVersionsThatStillRanAreTested() {
     pickups(70);
-    String rules = NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
+    String rules =
+        NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
     for (long wait : List.of(36L, 12L)) {
       table("patience", row("d0", wait));
       stop(rules);
@@ -223,9 +229,8 @@ class CatchUpTest {
   @Test
   void aPrivateValueIsTestedAtItsDepot() {
     pickups(80, 81);
-    String heavy = missing("t + %1$d", 24).replace("due: y}", "weight: k}, k > %2$d").replace("t + 24", "t + %1$d");
-    stop(heavy.formatted(24, 80));
-    assertThat(catchUp(heavy.formatted(12, 0))).containsOnly("p81 93");
+    stop(missing("t + 24", 24).replace("due: y", "weight: 81"));
+    assertThat(catchUp(missing("t + 12", 12))).containsOnly("p81 93");
   }
 
   @Test
@@ -235,19 +240,27 @@ class CatchUpTest {
         " .output patience .decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.";
     schema = SCHEMA + ".stream ping(depot: symbol owner, at: time clock)";
     history.add(new Fact("ping", "d0", 90, row("d0", 90L)));
-    String rules = ".output ping " + NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h")) + others;
+    String rules =
+        ".output ping "
+            + NAME
+            + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"))
+            + others;
     tables.put("patience", List.of(row("d0", 24L)));
     tables.put(RunScope.foundingTable("patience"), List.of(row("d0", 24L)));
     stop(rules);
     table("patience", row("d0", 12L));
-    assertThat(plan(rules).orElseThrow().orElseThrow().plan().outputs().get(1).name()).isEqualTo("o");
+    assertThat(plan(rules).orElseThrow().orElseThrow().plan().outputs().get(1).name())
+        .isEqualTo("o");
     assertThat(catchUp(rules)).containsOnly("p80");
   }
 
   @Test
   void theOldVersionMayHaveAnOlderSchema() {
     pickups(80);
-    String rules = NAME + "o(p) :- %s, patience{depot: d, wait: h}, %s".formatted(PICKUP, UNMET.formatted("t + h"));
+    String rules =
+        NAME
+            + "o(p) :- %s, patience{depot: d, wait: h}, %s"
+                .formatted(PICKUP, UNMET.formatted("t + h"));
     schema = SCHEMA.replace(", weight: number private", "");
     table("patience", row("d0", 24L, "kept"));
     stop(rules);
@@ -290,7 +303,8 @@ class CatchUpTest {
     var rules = new StringBuilder(".decl a0(p: symbol, t: time) a0(p, t) :- " + PICKUP + ".");
     for (int i = 1; i <= 10; i++) {
       rules.append(
-          " .decl a%d(p: symbol, t: time) a%1$d(p, t) :- a%d(p, t), (t > 1; t < 99).".formatted(i, i - 1));
+          " .decl a%d(p: symbol, t: time) a%1$d(p, t) :- a%d(p, t), (t > 1; t < 99)."
+              .formatted(i, i - 1));
     }
     String text = ROW + rules + " o(p, t) :- a10(p, t), " + UNMET;
     stop(text.formatted("t + 24"));
@@ -304,7 +318,8 @@ class CatchUpTest {
   void aVersionSaysHowLongItWaitsAndHowFarBackItsChangeReads() {
     table("patience", row("d0", 36L), row("d1", 50L));
     var listed =
-        version(NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h")));
+        version(
+            NAME + "o(p) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h")));
     assertThat(Changes.lastWait(listed, AT, this::read)).isEqualTo(150);
     assertThat(Changes.firstFactOfChange(listed, AT, this::read)).isEqualTo(51);
     assertThat(Changes.lastWait(version(DUE), AT, this::read)).isEqualTo(Time.FOR_EVER);
@@ -314,14 +329,16 @@ class CatchUpTest {
   @Test
   void commentsAndNamesOfVariablesAreNoEdit() {
     Program rules = version(missing("t", 24)).rules();
-    String renamed = "// A comment\n" + missing("t", 24).replace("u}, t <= u, u <=", "v},\n t <= v, v <=");
+    String renamed =
+        "// A comment\n" + missing("t", 24).replace("u}, t <= u, u <=", "v},\n t <= v, v <=");
     assertThat(Changes.sameRules(rules, version(renamed).rules())).isTrue();
     assertThat(Changes.sameRules(rules, version(missing("t", 25)).rules())).isFalse();
-    assertThat(Changes.sameRules(rules, version(missing("t", 24) + " .late scan 6ms").rules())).isFalse();
+    assertThat(Changes.sameRules(rules, version(missing("t", 24) + " .late scan 6ms").rules()))
+        .isFalse();
   }
 
   @Test
-  void aNewCalendarForTheCompleteAlertReadsAboutAsFarBackAsItWaits() throws IOException {
+  void aNewCalendarForTheCompleteAlertNeedsNoOlderFactsThanItsOwnRun() throws IOException {
     Path example = Path.of("../../examples/carrier");
     schema = Files.readString(example.resolve("schema.dl"));
     tables.clear();
@@ -330,6 +347,14 @@ class CatchUpTest {
     long now = Duration.ofDays(20_000).toMillis();
     earlier.add(new Stopped(version(rules), now));
     table("deadline", row("d0", now, now + 1));
+    keptFrom = Changes.firstFactOfChange(version(rules), now, this::read);
+    var source = new Source("lost.dl", rules);
+    assertThat(keptFrom)
+        .isEqualTo(
+            Compiler.compile(schema(), source, LAYOUT, StartPoint.at(now))
+                .orElseThrow()
+                .lookBack()
+                .earliest());
     Result<Optional<Compiler.Compiled>> planned =
         Changes.catchUp(
             version(rules).rules(),
@@ -339,11 +364,7 @@ class CatchUpTest {
             this::read,
             LAYOUT);
     assertThat(planned.diagnostics()).isEmpty();
-    long waits = Changes.lastWait(version(rules), now, this::read) - now;
-    long reads = now - planned.orElseThrow().orElseThrow().lookBack().earliest();
-    System.out.println("LOST " + waits / 3.6e6 + " " + reads / 3.6e6 + " " + (now - Compiler.compile(schema(), new Source("p", rules), LAYOUT, StartPoint.at(now)).orElseThrow().lookBack().earliest()) / 3.6e6);
-    planned.orElseThrow().orElseThrow().analysis().program().rules().forEach(r -> System.out.println("LOST " + dev.tallymark.analyzer.ir.Printer.print(r)));
-    assertThat(reads).isBetween(waits - 1, waits + Duration.ofDays(3).toMillis());
+    assertThat(planned.orElseThrow().orElseThrow().lookBack().earliest()).isEqualTo(keptFrom);
   }
 
   private static String missing(String shown, long window) {
@@ -382,7 +403,8 @@ class CatchUpTest {
 
   private VersionRules version(String text) {
     return new VersionRules(
-        Language.check(schema(), new Source("program", text)).orElseThrow(), new TreeMap<>(inForce));
+        Language.check(schema(), new Source("program", text)).orElseThrow(),
+        new TreeMap<>(inForce));
   }
 
   private void stop(String text) {
@@ -395,7 +417,8 @@ class CatchUpTest {
   }
 
   private Result<Optional<Compiler.Compiled>> plan(String text) {
-    return Changes.catchUp(version(text).rules(), startPoint(), earlier, requestedStart, this::read, LAYOUT);
+    return Changes.catchUp(
+        version(text).rules(), startPoint(), earlier, requestedStart, this::read, LAYOUT);
   }
 
   private List<String> catchUp(String text) {
@@ -410,7 +433,8 @@ class CatchUpTest {
             ScopedProgram.staticsReadBy(run.analysis()).stream()
                 .filter(name -> name.contains("@") && !name.endsWith("@0000000000000000"))
                 .toList());
-    return texts(play(run.plan(), readsFrom, history).stream().filter(one -> one.stamp() <= AT).toList());
+    return texts(
+        play(run.plan(), readsFrom, history).stream().filter(one -> one.stamp() <= AT).toList());
   }
 
   private Optional<List<List<Object>>> read(Program question) {
@@ -426,7 +450,8 @@ class CatchUpTest {
     var answers = new ArrayList<Answer>();
     var subject = new Case(schema, tables, DEPOTS, "", since, facts);
     Plan stored = PlanCodec.decode(PlanCodec.encode(plan), plan.schema());
-    Runner runner = new Fleet(subject, stored, LAYOUT.shards(), new SplittableRandom(0), answers::add);
+    Runner runner =
+        new Fleet(subject, stored, LAYOUT.shards(), new SplittableRandom(0), answers::add);
     runner.announce();
     facts.forEach(runner::take);
     for (long through : List.of(2 * AT, Event.FOR_EVER)) {
@@ -440,7 +465,9 @@ class CatchUpTest {
 
   private static List<String> texts(List<Answer> answers) {
     return answers.stream()
-        .map(one -> one.row().values().stream().map(String::valueOf).collect(Collectors.joining(" ")))
+        .map(
+            one ->
+                one.row().values().stream().map(String::valueOf).collect(Collectors.joining(" ")))
         .toList();
   }
 }

@@ -23,7 +23,8 @@ public record CatchUp(Analysis analysis, StartPoint startPoint) {
       return Optional.empty();
     }
     RunScope scope = run.scope().endingAt(run.start());
-    var whole = new StartPoint(Time.NEVER, run.since(), scope.with(rangesIn(program, tables)));
+    var whole =
+        new StartPoint(Time.NEVER, run.since(), scope.with(ColumnRange.allIn(program, tables)));
     Analysis kept = KeptGuards.within(rules, whole);
     StartPoint narrow = FirstFact.narrow(kept, whole);
     List<String> oldTables =
@@ -39,10 +40,5 @@ public record CatchUp(Analysis analysis, StartPoint startPoint) {
                 kept,
                 new StartPoint(
                     Time.NEVER, narrow.since(), scope.with(List.of()).catchingUp(oldTables))));
-  }
-
-  /** Of the numbers in the tables that a program reads, by the names that it has for them. */
-  public static List<ColumnRange> rangesIn(Program program, TableReader tables) {
-    return new TableQuestions(program, tables).columnRanges();
   }
 }

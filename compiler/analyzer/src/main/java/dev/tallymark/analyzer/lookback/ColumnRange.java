@@ -1,8 +1,12 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -15,6 +19,31 @@ import java.util.List;
  * for it. {@link FoldRanges} have names of their own.
  */
 public record ColumnRange(String table, int column, long least, long greatest) {
+  /** Of the numbers in the tables that a program reads, and of its sums over them. */
+  public static List<ColumnRange> allIn(Program program, TableReader tables) {
+    Dependencies dependencies = Dependencies.of(program);
+    var found = new ArrayList<>(FoldRanges.of(program, tables));
+    for (String name : dependencies.beneath(program.outputs(), _ -> false)) {
+      Relation table = program.relation(name);
+      List<Term> row = RowTest.rowOf(table);
+      List<Term> numbers = row.stream().filter(one -> Linear.isInteger(one.type())).toList();
+      if (table.kind() instanceof Relation.Static && !numbers.isEmpty()) {
+        new TableQuestions(program, tables)
+            .ranges(numbers, List.of(new Literal.Atom(name, row, Span.NOWHERE)))
+            .ifPresent(
+                ranges -> {
+                  for (int i = 0; i < numbers.size(); i++) {
+                    // Any range is true of a table with no rows.
+                    long least = ranges.isEmpty() ? 0 : ranges.get(i).getMin();
+                    long greatest = ranges.isEmpty() ? 0 : ranges.get(i).getMax();
+                    found.add(new ColumnRange(name, row.indexOf(numbers.get(i)), least, greatest));
+                  }
+                });
+      }
+    }
+    return List.copyOf(found);
+  }
+
   /**
    * The program, with each of these tables derived by a rule that states its ranges. It is never
    * run.

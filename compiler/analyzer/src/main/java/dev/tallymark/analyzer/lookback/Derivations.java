@@ -41,7 +41,8 @@ final class Derivations {
   private static final String WAIT = "a wait";
 
   /**
-   * One way to derive a row, with the rules of its positive atoms written out.
+   * One way to derive a row, with the rules of its positive atoms written out, and one member of
+   * each threshold.
    *
    * @param waits it is final at the latest of these. Each is the least of its times.
    */
@@ -189,7 +190,15 @@ final class Derivations {
         || Collections.frequency(within, atom.relation()) == LAPS) {
       var kept = new ArrayList<>(List.of(literal));
       waitsOf(literal).forEach(wait -> kept.add(new Literal.Atom(WAIT, wait, Span.NOWHERE)));
-      return Optional.of(List.of(kept));
+      if (!(literal instanceof Literal.Point threshold && isThreshold(threshold))) {
+        return Optional.of(List.of(kept));
+      }
+      return unfold(threshold.body(), within, isWanted)
+          .map(
+              members ->
+                  members.stream()
+                      .map(member -> Literals.concat(kept, names.apart(member, threshold.outer())))
+                      .toList());
     }
     List<String> deeper = Stream.concat(within.stream(), Stream.of(atom.relation())).toList();
     var options = new ArrayList<List<Literal>>();

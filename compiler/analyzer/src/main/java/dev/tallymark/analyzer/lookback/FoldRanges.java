@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * The ranges of counts and sums over tables, which bound a window that is that long. Each is given
  * as a {@link ColumnRange} that is named after the aggregate's place, which rewrites keep.
  */
-public final class FoldRanges {
+final class FoldRanges {
   /** Some 35 years. A sum of values up to this cannot wrap around within a probe's memory. */
   private static final long TOO_LARGE = 1L << 40;
 
@@ -32,7 +32,7 @@ public final class FoldRanges {
 
   private FoldRanges() {}
 
-  public static List<ColumnRange> of(Program program, TableReader tables) {
+  static List<ColumnRange> of(Program program, TableReader tables) {
     var rules = new TableQuestions(program, tables);
     Dependencies dependencies = Dependencies.of(program);
     var byPlace = new TreeMap<String, LongSummaryStatistics>();

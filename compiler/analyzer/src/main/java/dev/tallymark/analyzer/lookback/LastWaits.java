@@ -23,8 +23,7 @@ public final class LastWaits {
         .filter(relation -> LookBackAnalysis.clockOf(relation) >= 0)
         .forEach(relation -> ends.put(relation.name(), newest));
     ImpliedBounds none =
-        ImpliedBounds.given(
-            new TableQuestions(program, tables).columnRanges(), ClockFilters.upTo(program, ends));
+        ImpliedBounds.given(ColumnRange.allIn(program, tables), ClockFilters.upTo(program, ends));
     Set<String> used = analysis.needs().dependencies().beneath(program.outputs(), _ -> false);
     long last = newest;
     for (Analysis.Verdict verdict : analysis.points()) {

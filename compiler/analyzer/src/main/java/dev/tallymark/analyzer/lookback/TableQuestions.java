@@ -1,10 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
@@ -35,30 +32,6 @@ record TableQuestions(Program program, TableReader tables) {
                     .mapToObj(
                         i -> rows.stream().mapToLong(one -> (Long) one.get(i)).summaryStatistics())
                     .toList());
-  }
-
-  /** Of the numbers in the tables that its rules read, and of its sums over them. */
-  List<ColumnRange> columnRanges() {
-    Dependencies dependencies = Dependencies.of(program);
-    var found = new ArrayList<>(FoldRanges.of(program, tables));
-    for (String name : dependencies.beneath(program.outputs(), _ -> false)) {
-      Relation table = program.relation(name);
-      List<Term> row = RowTest.rowOf(table);
-      List<Term> numbers = row.stream().filter(one -> Linear.isInteger(one.type())).toList();
-      if (table.kind() instanceof Relation.Static && !numbers.isEmpty()) {
-        ranges(numbers, List.of(new Literal.Atom(name, row, Span.NOWHERE)))
-            .ifPresent(
-                ranges -> {
-                  for (int i = 0; i < numbers.size(); i++) {
-                    // Any range is true of a table with no rows.
-                    long least = ranges.isEmpty() ? 0 : ranges.get(i).getMin();
-                    long greatest = ranges.isEmpty() ? 0 : ranges.get(i).getMax();
-                    found.add(new ColumnRange(name, row.indexOf(numbers.get(i)), least, greatest));
-                  }
-                });
-      }
-    }
-    return List.copyOf(found);
   }
 
   private Program question(List<Term> row, List<Literal> body) {

@@ -4,12 +4,12 @@ import dev.tallymark.analyzer.Threshold;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.lookback.StretchGuards;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -122,9 +123,15 @@ final class Subject {
 
   /** Empty unless the literal is an atom of a stream, or a tick. */
   Optional<Term> clockOf(Literal literal) {
-    return literal instanceof Literal.Atom atom
-        ? StretchGuards.clockOf(atom, program)
-        : Optional.empty();
+    if (!(literal instanceof Literal.Atom atom)) {
+      return Optional.empty();
+    }
+    Relation relation = program.relation(atom.relation());
+    int clock = relation.kind() instanceof Relation.Tick ? 0 : relation.indexOf(Column.Role.CLOCK);
+    return clock < 0
+        ? Optional.empty()
+        : LateUnions.ownClock(atom, program.schema())
+            .or(() -> Optional.of(atom.arguments().get(clock)));
   }
 
   /** Whether it gives a derivation positive facts or ticks that its first {@link Phase} lacks. */

@@ -2,7 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.TableChange;
+import dev.tallymark.analyzer.lookback.TableReader;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -21,12 +21,11 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Evaluates the program of a {@link TableChange}.
+ * Evaluates programs that read only tables.
  *
  * @param rows of a table, by the name that the program has for it. Empty if it has expired.
  */
-public record TableProbe(Function<String, Optional<List<byte[]>>> rows)
-    implements TableChange.Probe {
+public record TableProbe(Function<String, Optional<List<byte[]>>> rows) implements TableReader {
   private static final int MAX_ROWS = 1 << 20;
   private static final long STEPS_PER_SLICE = 100_000;
   private static final long MAX_STEPS = 200_000_000;
