@@ -8,7 +8,7 @@ import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
+
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -160,23 +160,22 @@ class PlanConventionsTest {
   }
 
   @Test
-  void aDividedVersionMayHaveALargerPlanThanItsDraft() {
+  void aCatchUpMayHaveALargerPlanThanItsDraft() {
     var source = new Source("p", NEXT_SCAN);
     Plan plan = Compiler.compile(ScriptedFleet.SCHEMA, source, new Layout.Fleet(1)).orElseThrow();
     var stages = new ArrayList<>(plan.stages());
     while (PlanCodec.encode(plan.with(stages)).length <= 2 << 20) {
       stages.addAll(Collections.nCopies(stages.size(), stages.getLast()));
     }
-    var stretches =
-        new TreeMap<>(Map.of("next", new Stretch(1, Time.FOR_EVER, true, Time.FOR_EVER)));
-    var divided =
+    
+    var catchUp =
         new StartPoint(
             1,
             OptionalLong.empty(),
-            new RunScope(Time.FOR_EVER, new TreeMap<>(), List.of(), stretches));
+            RunScope.WHOLE.catchingUp(List.of()));
 
     assertThat(
-            Stream.of(StartPoint.BEGINNING, divided)
+            Stream.of(StartPoint.BEGINNING, catchUp)
                 .map(
                     start ->
                         CompiledProgram.of(

@@ -1,16 +1,16 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.analyzer.Changes;
+import java.util.Optional;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.analyzer.lookback.VersionRules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.ClockBounds;
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
-import dev.tallymark.analyzer.lookback.TableChange;
-import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
@@ -19,6 +19,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.TableProbe;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two versions that are each accepted alone should each have a plan when one follows the other. */
-class PlansOfDividedVersionsTest {
+class PlansOfChangesTest {
   private static final Schema SCHEMA =
       Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
 
@@ -50,14 +51,7 @@ class PlansOfDividedVersionsTest {
     assertThat(refusals(rules.formatted(5, 6), rules.formatted(4, 8), 30)).isEmpty();
     String once = rules.formatted(4, 8);
     String twice = once + once.replaceAll("\\b(o|held|loose)\\b", "$1_again");
-    var stretch = new Stretch(20, 40, false, 45);
-    var scope =
-        new RunScope(
-            60,
-            RunScope.WHOLE.tables(),
-            List.of(),
-            new TreeMap<>(Map.of("o", stretch, "o_again", stretch)));
-    assertThat(refusals(twice, new StartPoint(25, OptionalLong.empty(), scope))).isEmpty();
+    assertThat(refusals(twice, between(25, 60))).isEmpty();
   }
 
   /** The program of the simulator's seed 10028180, which has a constant in every column. */
@@ -203,7 +197,7 @@ class PlansOfDividedVersionsTest {
         """;
     String next = rules.replace("u <= t + 1", "u <= t + 2").replace("v <= t + 4", "v <= t + 3");
     assertThat(refusals(next, StartPoint.BEGINNING)).isEmpty();
-    StartPoint start = startBetween(next, between(rules, Division.NONE, next, 25), Division.NONE);
+    StartPoint start = StartPoint.at(25);
     var source = new Source("p", next);
 
     assertThat(
@@ -219,40 +213,43 @@ class PlansOfDividedVersionsTest {
         throw new IllegalArgumentException("refused alone: " + alone);
       }
     }
-    Division first = between(old, Division.NONE, next, 25);
-    Division second = until == Time.FOR_EVER ? Division.NONE : between(next, first, old, until);
-    return Stream.concat(
-            refusals(old, startBetween(old, Division.NONE, first)).stream(),
-            refusals(next, startBetween(next, first, second)).stream())
+    return Stream.of(
+            refusals(old, between(20, 25)), refusals(next, between(25, until)), refusalsOfCatchUp(old, next))
+        .flatMap(List::stream)
         .toList();
   }
 
-  private static Division between(String old, Division before, String next, long at) {
-    return Division.between(
-        bounds(old), before, bounds(next), TableChange.none(next), at, Time.NEVER, _ -> {});
+  private static StartPoint between(long start, long until) {
+    return new StartPoint(start, OptionalLong.empty(), RunScope.WHOLE.endingAt(until));
   }
 
-  private static ClockBounds bounds(String text) {
-    return new ClockBounds(
-        Language.check(SCHEMA, new Source("p", text)).then(Analyzer::analyze).orElseThrow(),
-        TableRanges.UNKNOWN);
-  }
-
-  private static StartPoint startBetween(String text, Division begin, Division end) {
-    long from = begin.equals(Division.NONE) ? 20 : 25;
-    long until = end.equals(Division.NONE) ? Time.FOR_EVER : end.previousUntil();
-    return new StartPoint(
-        from,
-        OptionalLong.empty(),
-        new RunScope(
-            until, RunScope.WHOLE.tables(), List.of(), bounds(text).stretches(begin, from, end)));
+  private static List<String> refusalsOfCatchUp(String old, String next) {
+    var source = new Source("p", next);
+    var stopped =
+        new VersionRules(
+            Language.check(SCHEMA, new Source("p", old)).orElseThrow(), RunScope.WHOLE.tables());
+    return errors(
+        new CompileBudget(CompiledProgram.STEPS_FOR_A_VERSION, () -> {})
+            .limit(
+                source,
+                () ->
+                    Changes.catchUp(
+                        Language.check(SCHEMA, source).orElseThrow(),
+                        StartPoint.at(25),
+                        List.of(new VersionRules.Stopped(stopped, 25)),
+                        Time.NEVER,
+                        new TableProbe(_ -> Optional.of(List.of())),
+                        new Layout.Fleet(3))));
   }
 
   private static List<String> refusals(String text, StartPoint startPoint) {
     var source = new Source("p", text);
-    return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
-            .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint))
-            .diagnostics()
+    return errors(new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
+            .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint)));
+ }
+
+ private static List<String> errors(Result<?> planned) {
+ return planned.diagnostics()
             .stream()
             .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
             .map(Diagnostic::message)
