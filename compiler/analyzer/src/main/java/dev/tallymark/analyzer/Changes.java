@@ -3,7 +3,9 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.CatchUp;
 import dev.tallymark.analyzer.lookback.CatchUpRules;
+import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.FirstFact;
+import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RuleTexts;
@@ -24,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -96,27 +97,15 @@ public final class Changes {
   }
 
   /**
-   * The least clock of a fact that a change at this time reads, in the new run or its catch-up, if
-   * the waits stay as they are. It is {@code Time.NEVER} if the rules set no limit.
+   * The least clock of a fact that a change at this time needs, if the waits stay as they are. It
+   * is {@code Time.NEVER} if the rules set no limit. A catch-up may look further back, but no open
+   * wait rests on those facts, so it can {@linkplain RunScope#keepingFrom do without them}.
    */
   public static long firstFactOfChange(VersionRules version, long at, TableReader tables) {
-    var run = startOf(version, at, OptionalLong.empty());
-    if (!(Analyzer.analyze(ScopedProgram.of(version.rules(), run)).value().orElse(null)
-        instanceof Analysis own)) {
-      return Time.NEVER;
-    }
-    var itself =
-        new CatchUpRules.Earlier(
-            own.withBoundsAwaited().orElse(own),
-            true,
-            Set.copyOf(own.program().outputs()),
-            Set.of());
-    long first = firstFactAfter(own, run, tables);
-    return CatchUpRules.of(own, List.of(itself), new CatchUpRules.Times(at, at, Time.NEVER), tables)
-        .flatMap(rules -> Analyzer.analyzeGuarded(rules).value())
-        .flatMap(rules -> CatchUp.of(rules, run, tables))
-        .map(found -> Math.min(first, found.startPoint().firstFact()))
-        .orElse(first);
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .map(analysis -> firstFactAfter(analysis, StartPoint.at(at), tables))
+        .orElse(Time.NEVER);
   }
 
   private static Result<List<CatchUpRules.Earlier>> stillWaiting(
@@ -136,7 +125,7 @@ public final class Changes {
       Result<Analysis> analyzed = analyze(old, run.since());
       if (analyzed.value().orElse(null) instanceof Analysis analysis) {
         if (ranToTheChange || LastWaits.of(analysis, one.at(), tables) > stoppedAt) {
-          found.add(compare(old, analysis, next, ranToTheChange));
+          found.add(compare(old, analysis, texts.getFirst(), next, ranToTheChange));
         }
       } else if (ranToTheChange) {
         return Result.refused(analyzed.diagnostics());
@@ -145,12 +134,20 @@ public final class Changes {
     return Result.of(found, List.of());
   }
 
+  /** A version that an earlier change stopped counts only where this one edits the rules again. */
   private static CatchUpRules.Earlier compare(
-      VersionRules old, Analysis analysis, VersionRules next, boolean ranToTheChange) {
+      VersionRules old,
+      Analysis analysis,
+      Program last,
+      VersionRules next,
+      boolean ranToTheChange) {
     var outputs = new TreeSet<>(next.rules().outputs());
     outputs.retainAll(old.rules().outputs());
     var edited = new TreeSet<>(outputs);
     edited.removeIf(output -> RuleTexts.areSame(old.rules(), next.rules(), output));
+    if (!ranToTheChange) {
+      outputs.removeIf(output -> RuleTexts.areSame(last, next.rules(), output));
+    }
     Dependencies dependencies = Dependencies.of(next.rules());
     outputs.removeIf(
         output ->
@@ -212,8 +209,8 @@ public final class Changes {
             first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1,
             run.since(),
             run.scope().endingAt(run.start()).catchingUp(List.of()));
-    return Compiler.divided(own, from)
-        .then(rules -> Compiler.planToStore(rules, layout, from))
+    return Compiler.planToStore(
+            new Compiler.Run(own, KeptGuards.within(own, from), false), layout, from)
         .then(
             plan ->
                 Result.of(
@@ -222,7 +219,7 @@ public final class Changes {
   }
 
   private static long firstFactAfter(Analysis analysis, StartPoint start, TableReader tables) {
-    RunScope scope = start.scope().with(CatchUp.rangesIn(analysis.program(), tables));
+    RunScope scope = start.scope().with(ColumnRange.allIn(analysis.program(), tables));
     return FirstFact.neededFor(analysis, new StartPoint(start.start(), start.since(), scope));
   }
 
