@@ -116,6 +116,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
+        - {name: Idempotency-Key, in: header, description: 'Random, and the same for each try of these lines or of some of them. A retry is then told what the first try was, however often the scanner has guessed.', schema: {type: string, minLength: 16, maxLength: 128}}
         - {name: confirm, in: query, description: 'With false, the catalog is not asked about an unknown column. Such lines are refused at once, as `unconfirmed`.', schema: {type: boolean}}
         - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:

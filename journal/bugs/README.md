@@ -366,3 +366,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
+- [X21: a stale tag passed for an unknown node](x21-a-stale-tag-passed-for-an-unknown-node.md)
+- [D32: an honest retry passed for a guess](d32-an-honest-retry-passed-for-a-guess.md): receipts under an `Idempotency-Key`.

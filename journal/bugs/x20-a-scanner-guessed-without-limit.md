@@ -16,6 +16,8 @@
 
 ## A backlog used up the guesses
 
+Replaced by [keys for retries](d32-an-honest-retry-passed-for-a-guess.md), which also mend what is said here to have no fix.
+
 An independent, model-written test of that fix sent 100 late facts that differed only in a private column. The retry of an earlier, punctual one then got 409.
 
 **Fix.** The bound is on the guesses that are answered, and those need not be the first. Once half are gone, a request with `late=keep` that could use up the rest is answered only up to its next miss. So it takes 33 such requests to spoil a retry.

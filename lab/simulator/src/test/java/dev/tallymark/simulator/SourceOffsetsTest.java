@@ -33,7 +33,11 @@ class SourceOffsetsTest {
     }
     var rows = List.of(Values.encode(List.of("P", "d000", HOUR, "r", "arrive", 0L, "s")));
     var step = new SourceStep(Map.of(), offsets);
-    assertThat(call("d000-b", (node, done) -> node.appendFromSource(step, 0, rows, false, done)))
+    assertThat(
+            call(
+                "d000-b",
+                (node, done) ->
+                    node.appendFromSource(Depot.Origin.TRUSTED, step, 0, rows, false, done)))
         .isInstanceOf(Depot.Acked.class);
     long noted = fleet.member("d000-a").node().log().length();
     for (int hour = 20; hour <= 100; hour += 20) {

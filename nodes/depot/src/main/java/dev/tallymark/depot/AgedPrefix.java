@@ -155,6 +155,7 @@ final class AgedPrefix {
       case Entry.Join _,
           Entry.SchemaNews _,
           Entry.ClockSetting _,
+          Entry.Receipt _,
           Entry.Sources _,
           Entry.State _,
           Entry.Expire _ -> {

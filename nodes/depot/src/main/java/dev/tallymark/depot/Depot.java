@@ -17,6 +17,9 @@ public interface Depot {
   /** Of the rows of one call. With the stamps of late facts, they must still fit one message. */
   int MAX_APPEND_BYTES = 24 << 20;
 
+  /** Of a scanner's call with a key. Its receipt must fit that message too. */
+  int MAX_KEYED_LINES = 100_000;
+
   sealed interface Reply {}
 
   /**
@@ -82,12 +85,22 @@ public interface Depot {
   /** Some facts, and where to go on from if there may be more. */
   record Page(List<byte[]> rows, Optional<byte[]> next) {}
 
-  /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
-  void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+  /**
+   * Where an append comes from.
+   *
+   * @param scanner names a caller who may not read private values, and whose guesses are bounded
+   * @param key what the caller sends with each try of these rows, or of some of them
+   */
+  record Origin(Optional<String> scanner, Optional<String> key) {
+    public static final Origin TRUSTED = new Origin(Optional.empty(), Optional.empty());
+  }
 
-  /** The same for a caller who may not read private values, and whose guesses are bounded. */
-  void appendFromScanner(
-      String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+  /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
+  void append(Origin origin, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+
+  default void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    append(Origin.TRUSTED, stream, rows, keepLate, done);
+  }
 
   /** An append whose body is being read. While it progresses, closes by the clock wait for it. */
   interface Upload {
@@ -150,7 +163,12 @@ public interface Depot {
 
   /** As {@link #append}, if the log has the offsets that the step relies on. It stores the new. */
   void appendFromSource(
-      SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+      Origin origin,
+      SourceStep step,
+      int stream,
+      List<byte[]> rows,
+      boolean keepLate,
+      Consumer<Reply> done);
 
   /** As {@link #close}, if the log has the step's offsets, and as far as claims allow. */
   void closeFromSource(SourceStep step, long through, List<Integer> streams, Consumer<Reply> done);

@@ -94,17 +94,10 @@ public final class DepotNode implements Depot {
   }
 
   @Override
-  public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+  public void append(
+      Origin origin, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
-    submitAppend(new Request.Append(stream, batch, keepLate), stream, batch, done);
-  }
-
-  @Override
-  public void appendFromScanner(
-      String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
-    FactBatch batch = FactBatch.of(rows);
-    submitAppend(
-        new Request.Append(stream, batch, keepLate, Optional.of(scanner)), stream, batch, done);
+    submitAppend(new Request.Append(stream, batch, keepLate, origin), stream, batch, done);
   }
 
   private void submitAppend(Request request, int stream, FactBatch batch, Consumer<Reply> done) {
@@ -206,9 +199,14 @@ public final class DepotNode implements Depot {
 
   @Override
   public void appendFromSource(
-      SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+      Origin origin,
+      SourceStep step,
+      int stream,
+      List<byte[]> rows,
+      boolean keepLate,
+      Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
-    var call = new Request.FromSource(step, new Request.Append(stream, batch, keepLate));
+    var call = new Request.FromSource(step, new Request.Append(stream, batch, keepLate, origin));
     submitAppend(call, stream, batch, done);
   }
 

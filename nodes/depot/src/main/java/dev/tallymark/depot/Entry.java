@@ -5,14 +5,16 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 
 /** One entry of a depot's log. */
 public sealed interface Entry {
   /** Whether a reader that has passed it must say so at once. Appends are too many for that. */
   default boolean isUrgent() {
-    return !(this instanceof Facts || this instanceof Sources);
+    return !(this instanceof Facts || this instanceof Receipt || this instanceof Sources);
   }
 
   /**
@@ -22,6 +24,49 @@ public sealed interface Entry {
   record Facts(int stream, List<byte[]> rows) implements Entry {
     public Facts {
       rows = FactBatch.of(rows);
+    }
+  }
+
+  /**
+   * What a call with a key was told of each of its lines, which it names by their fingerprints. It
+   * follows that call's facts, and no copy of the log has those without it. See {@code Receipts}.
+   *
+   * @param name a hash of the caller's name and key
+   * @param periods those that the lines' clocks lie in
+   * @param tooLate those of the late lines that came later than the schema allows
+   * @param salt a secret random number, since the fingerprints are of private values
+   */
+  record Receipt(
+      int stream,
+      long name,
+      List<Long> periods,
+      List<Long> onTime,
+      List<Long> late,
+      List<Long> tooLate,
+      long salt)
+      implements Entry {
+    public void write(Out out) {
+      new TaggedFields()
+          .put(1, periods, Receipt::write)
+          .put(2, onTime, Receipt::write)
+          .put(3, late, Receipt::write)
+          .put(4, tooLate, Receipt::write)
+          .write(out.natural(stream).fixed(name).fixed(salt));
+    }
+
+    private static void write(List<Long> numbers, Out out) {
+      out.list(numbers, (number, o) -> o.fixed(number));
+    }
+
+    public static Receipt read(In in) {
+      int stream = in.index();
+      long name = in.fixed();
+      long salt = in.fixed();
+      TaggedFields fields = TaggedFields.read(in);
+      IntFunction<List<Long>> list =
+          tag -> fields.get(tag, field -> field.list(In::fixed)).orElse(List.of());
+      return new Receipt(
+          stream, name, list.apply(1), list.apply(2), list.apply(3), list.apply(4), salt);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.FactKeys;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Receipts;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -56,6 +57,14 @@ final class Intake {
               telling.or(keys.through(Math.max(closed, forgotten)));
               return telling;
             });
+    // Only a scanner's replies ever hide what the depot holds, so only it needs receipts.
+    Optional<Receipts.Call> keyed =
+        call.origin().scanner().isPresent() && streams.hasPrivateColumn(stream)
+            ? log.receipts()
+                .of(call.origin(), stream, rows, line -> streams.clock(stream, rows.get(line)))
+            : Optional.empty();
+    Optional<Receipts.Told> told = keyed.flatMap(it -> it.recall(unanswered));
+    told.ifPresent(first -> unanswered.and(first.late()));
     var admitted = (BitSet) held.clone();
     admitted.andNot(unanswered);
     BitSet expired = forgotten == Time.NEVER ? new BitSet() : keys.through(forgotten);
@@ -106,9 +115,19 @@ final class Intake {
     }
     List<Integer> tooLate =
         lateLines.stream()
-            .filter(line -> isTooLate(stream, rows.get(line), recorded, unanswered.get(line)))
+            .filter(
+                line ->
+                    told.isPresent() && unanswered.get(line)
+                        ? told.get().tooLate().get(line)
+                        : isTooLate(stream, rows.get(line), recorded, unanswered.get(line)))
             .toList();
-    return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines, tooLate));
+    var reply = new Depot.Acked(call.rows().size(), lateLines, tooLate);
+    // A hidden line gets one even if it was held, or else a retry would show that it was.
+    boolean isNews = !entries.isEmpty() || (told.isEmpty() && !unanswered.isEmpty());
+    if (keyed.isPresent() && isNews) {
+      entries.add(keyed.get().receipt(reply, secrets.nextLong()));
+    }
+    return new Decision(entries, reply);
   }
 
   /**
@@ -118,7 +137,8 @@ final class Intake {
    */
   private BitSet unanswered(
       Request.Append call, FactBatch rows, BitSet held, Supplier<BitSet> telling) {
-    return call.scanner()
+    return call.origin()
+        .scanner()
         .map(
             name ->
                 log.index()

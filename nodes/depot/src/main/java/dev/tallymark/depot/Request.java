@@ -5,6 +5,7 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,11 +13,10 @@ import java.util.Optional;
 sealed interface Request {
   sealed interface AppendOrClose extends Request {}
 
-  /** {@code scanner} names a caller who may not read the depot's private values. */
-  record Append(int stream, List<byte[]> rows, boolean keepLate, Optional<String> scanner)
+  record Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin)
       implements AppendOrClose {
     Append(int stream, List<byte[]> rows, boolean keepLate) {
-      this(stream, rows, keepLate, Optional.empty());
+      this(stream, rows, keepLate, Depot.Origin.TRUSTED);
     }
   }
 
@@ -63,10 +63,12 @@ sealed interface Request {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Append(int stream, List<byte[]> rows, boolean keepLate, Optional<String> scanner) -> {
+      case Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin) -> {
         FactBatch.of(rows).write(out.octet(0).natural(stream));
-        out.flag(keepLate).flag(scanner.isPresent());
-        scanner.ifPresent(out::text);
+        new TaggedFields()
+            .putIfPresent(1, origin.scanner(), (name, o) -> o.text(name))
+            .putIfPresent(2, origin.key(), (key, o) -> o.text(key))
+            .write(out.flag(keepLate));
       }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
@@ -117,14 +119,14 @@ sealed interface Request {
     };
   }
 
+  private static Depot.Origin origin(TaggedFields fields) {
+    return new Depot.Origin(fields.get(1, In::text), fields.get(2, In::text));
+  }
+
   private static AppendOrClose appendOrClose(int kind, In in) {
     return switch (kind) {
       case 0 ->
-          new Append(
-              in.index(),
-              FactBatch.read(in),
-              in.flag(),
-              in.flag() ? Optional.of(in.text()) : Optional.empty());
+          new Append(in.index(), FactBatch.read(in), in.flag(), origin(TaggedFields.read(in)));
       case 1 -> new Close(in.signed(), in.list(In::index));
       default -> throw new In.Malformed("not a request");
     };

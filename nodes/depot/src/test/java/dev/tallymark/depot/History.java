@@ -84,6 +84,7 @@ final class History {
       }
       case Entry.SchemaNews _,
           Entry.ClockSetting _,
+          Entry.Receipt _,
           Entry.Sources _,
           Entry.State _,
           Entry.Carried _,

@@ -43,7 +43,28 @@ class ScannerGuessesTest {
     }
 
     Depot.Reply send(String scanner, boolean keepLate, List<byte[]> rows) {
-      var call = new Request.Append(Scans.SCAN, rows, keepLate, Optional.of(scanner));
+      return send(new Depot.Origin(Optional.of(scanner), Optional.empty()), keepLate, rows);
+    }
+
+    Depot.Reply sendUnder(String key, boolean keepLate, List<byte[]> rows) {
+      return send(new Depot.Origin(Optional.of("gate"), Optional.of(key)), keepLate, rows);
+    }
+
+    /** Leaves the scanner no guess at the parcel's PIN. */
+    void useUpGuesses() {
+      var _ = send("gate", false, pins(1_000, 1_100));
+    }
+
+    /** A member that has had the log from this one, and whose own guesses are used up. */
+    Site partner() {
+      var other = new Site();
+      other.log.append(log.chunk(0, log.length()));
+      other.useUpGuesses();
+      return other;
+    }
+
+    private Depot.Reply send(Depot.Origin origin, boolean keepLate, List<byte[]> rows) {
+      var call = new Request.Append(Scans.SCAN, rows, keepLate, origin);
       Intake.Decision decision = intake().append(call, Time.NEVER, Time.FOR_EVER);
       if (!decision.entries().isEmpty()) {
         log.append(decision.entries());
@@ -137,18 +158,17 @@ class ScannerGuessesTest {
   @Test
   void norDoManyRequestsOfThem() {
     var site = new Site();
-    var _ = site.send("gate", false, pins(0, 100));
+    var _ = site.sendUnder("first", false, pins(0, 100));
     site.close(99);
     for (int from = 100; from < 2_000; from += 100) {
       var _ = site.send("gate", true, pins(from, from + 100));
     }
 
-    assertThat(site.send("gate", true, pins(0, 100)))
+    assertThat(site.sendUnder("first", true, pins(0, 100)))
         .isEqualTo(new Depot.Acked(100, List.of(), List.of()));
   }
 
   @Test
-  @KnownBug("the retry of a fact that is held")
   void norDoSixtyFourSingleOnes() {
     var site = new Site();
     var _ = site.send("gate", false, pins(0, 1));
@@ -160,6 +180,88 @@ class ScannerGuessesTest {
     assertThat(site.send("gate", false, pins(0, 1)))
         .as("the retry of a fact that is held")
         .isEqualTo(ON_TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryUnderItsKeyIsRecognizedWholeOrInPartsAtEitherMember(boolean keepLate) {
+    var site = new Site();
+    var _ = site.sendUnder("first", keepLate, pins(0, 100));
+    site.close(99);
+    site.useUpGuesses();
+    site.log = site.open();
+
+    for (Site member : List.of(site, site.partner())) {
+      assertThat(member.send("gate", keepLate, pins(0, 1))).isNotEqualTo(ON_TIME);
+      assertThat(member.sendUnder("first", keepLate, pins(0, 100)))
+          .isEqualTo(new Depot.Acked(100, List.of(), List.of()));
+      for (int pin = 0; pin < 100; pin++) {
+        assertThat(member.sendUnder("first", keepLate, pins(pin, pin + 1))).isEqualTo(ON_TIME);
+      }
+    }
+  }
+
+  @Test
+  void theRetryOfLateFactsThatCountIsNotCalledTooLate() {
+    var site = new Site();
+    site.close(6);
+    Depot.Reply first = site.sendUnder("first", true, pins(0, 100));
+    site.close(99);
+    long length = site.log.length();
+
+    assertThat(first)
+        .isEqualTo(new Depot.Acked(100, IntStream.range(0, 100).boxed().toList(), List.of()));
+    assertThat(site.sendUnder("first", true, pins(0, 100))).isEqualTo(first);
+    assertThat(site.log.length()).isEqualTo(length);
+  }
+
+  @Test
+  void noCopyOfTheLogHasFactsWithoutTheirReceipt() {
+    var site = new Site();
+    var _ = site.sendUnder("first", false, pins(0, 50_000));
+
+    assertThat(site.log.chunk(0, site.log.length()).getLast()).isInstanceOf(Entry.Receipt.class);
+  }
+
+  @Test
+  void aReceiptGoesWithTheFactsThatAreTakenBack() {
+    var site = new Site();
+    var _ = site.sendUnder("first", false, pins(0, 1));
+    site.log.truncate(0);
+    var _ = site.send("other", false, pins(0, 1));
+    site.close(99);
+    site.useUpGuesses();
+
+    assertThat(site.sendUnder("first", false, pins(0, 1))).isEqualTo(new Depot.Late(List.of(0)));
+  }
+
+  /** The thief has the token. He sends each guess twice, with closes between. */
+  @Test
+  void noKeyTestsMoreThan64FurtherValues() {
+    for (String whose : List.of("own", "new", "victim")) {
+      guessUnder(whose, false);
+      guessUnder(whose, true);
+    }
+  }
+
+  private static void guessUnder(String whose, boolean keepLate) {
+    var replies = new ArrayList<List<Depot.Reply>>();
+    for (int pin : List.of(64, 90, 500)) {
+      var site = new Site();
+      var _ = site.sendUnder("victim", false, pins(pin, pin + 1));
+      site.close(6);
+      site.useUpGuesses();
+      replies.add(new ArrayList<>());
+      for (long closed : List.of(7, 99)) {
+        site.close(closed);
+        for (int guess = 0; guess < 100; guess++) {
+          String key = whose.equals("new") ? "key " + guess : whose;
+          replies.getLast().add(site.sendUnder(key, keepLate, pins(guess, guess + 1)));
+        }
+      }
+    }
+
+    assertThat(replies).as("under the key %s", whose).containsOnly(replies.getLast());
   }
 
   @Test

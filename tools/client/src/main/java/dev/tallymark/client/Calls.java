@@ -36,9 +36,9 @@ public final class Calls {
   }
 
   /** Posts the first of these lines: all of them, unless the line to the node is too slow. */
-  public Posted postLines(String path, List<String> lines)
+  public Posted postLines(String path, List<String> lines, IdempotencyKeys keys)
       throws IOException, InterruptedException {
-    return nodes.postLines(path, lines, onFailure);
+    return nodes.postLines(path, lines, keys, onFailure);
   }
 
   public JsonNode call(String method, String path, String body)

@@ -143,10 +143,11 @@ public final class DepotClient {
   private void send(
       String path, Late policy, List<String> facts, List<Integer> batch, Set<Integer> late)
       throws IOException, InterruptedException {
+    var keys = new IdempotencyKeys();
     while (!batch.isEmpty()) {
       try {
         Posted posted =
-            nodes.postLines(path, batch.stream().map(facts::get).toList(), (_, _) -> {});
+            nodes.postLines(path, batch.stream().map(facts::get).toList(), keys, (_, _) -> {});
         posted.reply().path("late").forEach(line -> late.add(batch.get(line.intValue())));
         batch.subList(0, posted.lines()).clear();
       } catch (Refused e) {

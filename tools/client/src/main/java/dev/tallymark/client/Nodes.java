@@ -89,7 +89,8 @@ final class Nodes {
             : Optional.of(hedges.onceTheNodeHangs()).filter(_ -> method.equals("GET"));
     var change = new ConditionalChange();
     try {
-      return retries.insist(node -> once(node, method, path, body, change), hedge, onFailure);
+      return retries.insist(
+          node -> once(request(node, path), method, path, body, change), hedge, onFailure);
     } catch (Refused e) {
       throw e.status() == 412 && change.isInDoubt() ? new Superseded() : e;
     }
@@ -102,12 +103,17 @@ final class Nodes {
 
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
-    return once(node, method, path, body, new ConditionalChange());
+    return once(request(node, path), method, path, body, new ConditionalChange());
   }
 
-  private JsonNode once(URI node, String method, String path, String body, ConditionalChange change)
+  private JsonNode once(
+      HttpRequest.Builder request,
+      String method,
+      String path,
+      String body,
+      ConditionalChange change)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request = request(node, path).method(method, publisher(body));
+    request.method(method, publisher(body));
     boolean plans = PLANNED.matcher(method + " " + path).matches();
     if (body.length() < MIN_BODY_CHARS && !plans) {
       return parse(change.attempt(request.build(), this::exchange));
@@ -135,27 +141,41 @@ final class Nodes {
    * learned from the attempts that time out or are too large. A refusal's positions are those in
    * {@code lines}.
    */
-  Posted postLines(String path, List<String> lines, BiConsumer<URI, IOException> onFailure)
+  Posted postLines(
+      String path, List<String> lines, IdempotencyKeys keys, BiConsumer<URI, IOException> onFailure)
       throws IOException, InterruptedException {
     long chars = lines.stream().mapToLong(String::length).sum();
-    return retries.insist(
-        node -> postLines(node, path, lines), Optional.of(hedges.forBody(chars)), onFailure);
+    Posted posted =
+        retries.insist(
+            node -> postLines(node, path, lines, keys),
+            Optional.of(hedges.forBody(chars)),
+            onFailure);
+    keys.acknowledged(posted.lines());
+    return posted;
   }
 
-  private Posted postLines(URI node, String path, List<String> lines)
+  private Posted postLines(URI node, String path, List<String> lines, IdempotencyKeys keys)
       throws IOException, InterruptedException {
     int most = bodyChars;
-    var body = new StringBuilder();
-    int count = 0;
+    int fitting = 0;
+    long chars = 0;
     do {
-      body.append(lines.get(count++)).append('\n');
-    } while (count < lines.size() && body.length() + lines.get(count).length() < most);
+      chars += lines.get(fitting++).length() + 1;
+    } while (fitting < lines.size() && chars + lines.get(fitting).length() < most);
+    IdempotencyKeys.Try next = keys.next(fitting);
+    int count = next.lines();
+    String body = String.join("\n", lines.subList(0, count)) + "\n";
     // One long line cannot be split, so it gets more time instead.
     Duration limit =
         patience.attempt().plusMillis(Math.max(0, body.length() - most) / SLOW_CHARS_A_MILLI);
     long began = System.nanoTime();
     try {
-      JsonNode reply = send(request(node, path).timeout(limit).POST(publisher(body.toString())));
+      JsonNode reply =
+          send(
+              request(node, path)
+                  .header(IdempotencyKeys.HEADER, next.key())
+                  .timeout(limit)
+                  .POST(publisher(body)));
       if (count < lines.size() && System.nanoTime() - began < patience.attempt().toNanos() / 4) {
         bodyChars = Math.min(2 * most, MAX_BODY_CHARS);
       }
@@ -166,13 +186,25 @@ final class Nodes {
       }
       // Nothing was stored. Defaults, or a small heap, can make a batch too large for the depot.
       bodyChars = Math.max(MIN_BODY_CHARS, body.length() / 2);
-      return postLines(node, path, lines.subList(0, count / 2));
+      return postLines(node, path, lines.subList(0, count / 2), keys);
     } catch (HttpConnectTimeoutException e) {
       throw e;
     } catch (HttpTimeoutException e) {
       bodyChars = Math.max(MIN_BODY_CHARS, Math.min(most, body.length()) / 4);
       throw e;
     }
+  }
+
+  /** Posts facts that cannot be split, as those that come with their source's offsets. */
+  JsonNode postWhole(String path, String body) throws IOException, InterruptedException {
+    String key = IdempotencyKeys.fresh();
+    return retries.insist(
+        node -> {
+          HttpRequest.Builder request = request(node, path).header(IdempotencyKeys.HEADER, key);
+          return once(request, "POST", path, body, new ConditionalChange());
+        },
+        Optional.of(hedges.forBody(body.length())),
+        (_, _) -> {});
   }
 
   /** Whether text has no half of a surrogate pair, for which UTF-8 has only a question mark. */

@@ -26,6 +26,7 @@ final class Offer {
   private final String path;
   private final List<String> facts;
   private final @Nullable Fate[] fates;
+  private final IdempotencyKeys keys = new IdempotencyKeys();
   private final BitSet unconfirmed = new BitSet();
   private final Deque<List<Integer>> batches = new ArrayDeque<>();
 
@@ -95,7 +96,7 @@ final class Offer {
     // A return is white space wherever a newline is, and like it is not allowed inside a string.
     List<String> lines = batch.stream().map(i -> facts.get(i).replace('\n', '\r')).toList();
     try {
-      Posted posted = nodes.postLines(target, lines, (_, _) -> {});
+      Posted posted = nodes.postLines(target, lines, keys, (_, _) -> {});
       batch.subList(0, posted.lines()).forEach(i -> fates[i] = new Fate.Stored());
       batches.push(batch.subList(posted.lines(), batch.size()));
       posted

@@ -169,7 +169,7 @@ public final class SourceClient {
             .set("before", json(before))
             .set("reached", json(reached));
     try {
-      JsonNode reply = nodes.call("POST", path, step + "\n" + String.join("\n", facts));
+      JsonNode reply = nodes.postWhole(path, step + "\n" + String.join("\n", facts));
       return new Outcome.Stored(
           reply.path("late").valueStream().map(JsonNode::intValue).toList(),
           reply.path("too_late").valueStream().map(JsonNode::intValue).toList());

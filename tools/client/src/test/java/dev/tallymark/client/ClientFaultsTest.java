@@ -51,6 +51,30 @@ class ClientFaultsTest {
   }
 
   @Test
+  void linesInDoubtGoAgainUnderTheirKeyAndNoOthersWithThem() throws Exception {
+    var tries = new CopyOnWriteArrayList<FakeNodes.Request>();
+    URI node =
+        nodes.start(
+            request -> {
+              tries.add(request);
+              return new Reply(tries.size() == 1 ? 503 : tries.size() == 2 ? 413 : 200, "{}");
+            });
+    var depot = new DepotClient(List.of(node), "token", PATIENT);
+    List<String> facts = IntStream.range(0, 1_500).mapToObj(i -> i + "x".repeat(1_000)).toList();
+
+    var _ = depot.offer("scan", facts, DepotClient.Late.KEEP);
+
+    FakeNodes.Request first = tries.getFirst();
+    List<FakeNodes.Request> stored = tries.subList(2, tries.size());
+    assertThat(first.key()).hasSizeGreaterThanOrEqualTo(16);
+    assertThat(stored.stream().flatMap(it -> it.body().lines())).isEqualTo(facts);
+    assertThat(stored.stream().filter(it -> it.key().equals(first.key())))
+        .hasSizeGreaterThan(1)
+        .flatMap(it -> it.body().lines().toList())
+        .isEqualTo(first.body().lines().toList());
+  }
+
+  @Test
   void aNodeThatFallsSilentInMidReplyIsLeft() throws Exception {
     URI silent = nodes.start(_ -> Reply.stream("{'programs': ["));
     URI well = nodes.start(_ -> Reply.ok("{'programs': [{'name': 'p'}]}"));

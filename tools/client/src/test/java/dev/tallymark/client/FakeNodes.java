@@ -20,7 +20,7 @@ final class FakeNodes implements AutoCloseable {
   /**
    * @param target the path and the query
    */
-  record Request(String method, String target, String cursor, String body) {}
+  record Request(String method, String target, String cursor, String body, String key) {}
 
   /** With {@code hangs}, the body never ends, and has only keep-alives if it is a stream's. */
   record Reply(int status, String body, boolean hangs, long origin) {
@@ -72,7 +72,9 @@ final class FakeNodes implements AutoCloseable {
                 exchange.getRequestURI().toString(),
                 Objects.requireNonNullElse(
                     exchange.getRequestHeaders().getFirst("Last-Event-ID"), ""),
-                new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+                new String(exchange.getRequestBody().readAllBytes(), UTF_8),
+                Objects.requireNonNullElse(
+                    exchange.getRequestHeaders().getFirst("Idempotency-Key"), "")));
     exchange.getResponseHeaders().add("Tallymark-Origin", Long.toString(reply.origin));
     exchange.sendResponseHeaders(reply.status, 0);
     OutputStream body = exchange.getResponseBody();

@@ -23,6 +23,7 @@ public final class Entries {
   private static final int SALTED_STATE = 33;
   private static final int SOURCES = 41;
   private static final int IDENTIFIED_FACTS = 52;
+  private static final int RECEIPT = 53;
 
   /** Entries of older builds have no salt. They keep their form, so that they keep their digest. */
   static final long UNSALTED = 0;
@@ -35,6 +36,7 @@ public final class Entries {
   public static void write(Entry entry, Out out) {
     switch (entry) {
       case Entry.Facts(int stream, List<byte[]> rows) -> write(stream, FactBatch.of(rows), out);
+      case Entry.Receipt receipt -> receipt.write(out.octet(RECEIPT));
       case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
       case Entry.SchemaNews news -> news.changes().write(out.octet(SCHEMA_NEWS));
@@ -66,6 +68,7 @@ public final class Entries {
       case FACTS -> facts(FACTS, in);
       case SALTED_FACTS -> facts(SALTED_FACTS, in);
       case IDENTIFIED_FACTS -> facts(IDENTIFIED_FACTS, in);
+      case RECEIPT -> Entry.Receipt.read(in);
       case CLOSE -> new Entry.Close(marks(in));
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case SCHEMA_NEWS -> new Entry.SchemaNews(SchemaChanges.read(in));
@@ -146,6 +149,12 @@ public final class Entries {
     return OVERHEAD
         + switch (entry) {
           case Entry.Facts facts -> weight(facts.rows());
+          case Entry.Receipt it ->
+              (long) OVERHEAD
+                  * (it.periods().size()
+                      + it.onTime().size()
+                      + it.late().size()
+                      + it.tooLate().size());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
           case Entry.ClockSetting _ -> 0;

@@ -9,7 +9,8 @@ enum IndexKeys {
   KEPT_LATE(1),
   CHECKPOINT(5),
   PAGE(6),
-  GUESSES(8);
+  GUESSES(8),
+  RECEIPTS(9);
 
   /** The kinds that only version 1 of the stored format has, when each fact had its own key. */
   private static final int[] RETIRED = {0, 2, 3, 4};

@@ -46,6 +46,7 @@ public final class Log {
   private final FactIndex index;
   private final Streams streams;
   private final States states;
+  private final Receipts receipts;
   private final SourcesEnd sourcesEnd;
   private final ClockSettings clockSettings;
   private final SchemaRecord schema;
@@ -78,6 +79,7 @@ public final class Log {
     index = new FactIndex(disk, streams, this, limits);
     this.streams = streams;
     states = new States(disk);
+    receipts = new Receipts(disk, this);
     sourcesEnd = new SourcesEnd(disk);
     clockSettings = new ClockSettings(disk);
     lastSchemaNews = new LastSchemaNews(disk);
@@ -177,6 +179,10 @@ public final class Log {
 
   public FactIndex index() {
     return index;
+  }
+
+  public Receipts receipts() {
+    return receipts;
   }
 
   public Entry read(long position) {
@@ -369,6 +375,7 @@ public final class Log {
       index.move(facts, at, expiry.start());
     }
     index.forget(expiry.forgotten(), batch);
+    receipts.forget(expiry.forgotten(), batch);
     IndexKeys.deleteFilters(batch);
     joins.headMap(expiry.start()).clear();
     rebase(next, batch);
@@ -404,6 +411,8 @@ public final class Log {
         putJoins(batch);
       } else if (entry instanceof Entry.Facts facts) {
         newest = Math.max(newest, index.count(facts, batch));
+      } else if (entry instanceof Entry.Receipt receipt) {
+        receipts.add(receipt, length, batch);
       } else if (entry instanceof Entry.Carried(Entry.Facts facts)) {
         index.noteCarried(facts, batch);
       } else if (entry instanceof Entry.State state
@@ -474,6 +483,8 @@ public final class Log {
         states.remove(state, length - 1, batch);
       } else if (read(length - 1) instanceof Entry.Sources sources) {
         sourcesEnd.set(sources.previousEnd(), batch);
+      } else if (read(length - 1) instanceof Entry.Receipt receipt) {
+        receipts.remove(receipt, length - 1, batch);
       }
       clockSettings.drop(length - 1, length, batch);
       recent.remove(--length);
@@ -490,11 +501,12 @@ public final class Log {
   }
 
   /**
-   * Facts and the late ones among them are all or nothing, so they travel together. So do carried
-   * facts and their expiry.
+   * Facts, the late ones among them and their receipt are all or nothing, so they travel together.
+   * So do carried facts and their expiry.
    */
   private static boolean sameCall(Entry first, Entry second) {
     return first instanceof Entry.Carried
+        || (first instanceof Entry.Facts && second instanceof Entry.Receipt)
         || (first instanceof Entry.Facts onTime
             && second instanceof Entry.Facts late
             && Streams.isCompanion(late.stream())

@@ -20,7 +20,10 @@ import java.util.function.LongSupplier;
  * and each value of the other columns. No other fact's lines, and no other scanner's, use that up.
  */
 public final class ScannerGuesses {
-  private static final int MAX_MISSES = 64;
+  static final int MAX_MISSES = 64;
+
+  /** Lines that are kept are stored whatever their reply, so they leave half to the others. */
+  private static final int MAX_KEPT_MISSES = MAX_MISSES / 2;
 
   /** {@code name} is a hash of the scanner's name and the columns that are not private. */
   private record Target(int stream, long clock, long name) {
@@ -60,18 +63,16 @@ public final class ScannerGuesses {
       var target = new Target(stream, streams.clock(stream, row), name);
       byTarget.computeIfAbsent(target, _ -> new ArrayDeque<>(1)).add(line);
     }
+    int most = keepLate ? MAX_KEPT_MISSES : MAX_MISSES;
     var changed = new LinkedHashMap<Target, Set<Long>>();
     byTarget.forEach(
         (target, waiting) -> {
           Set<Long> misses = missesAt(target.key());
-          while (!waiting.isEmpty() && misses.size() < MAX_MISSES) {
+          while (!waiting.isEmpty() && misses.size() < most) {
             int line = waiting.remove();
             if (!held.get(line)
                 && misses.add(hasher.hash(seed.getAsLong(), rows.get(line)).first())) {
               changed.put(target, misses);
-              if (keepLate && wouldLeaveNone(misses.size(), waiting.size())) {
-                break;
-              }
             }
           }
           waiting.forEach(unanswered::set);
@@ -85,11 +86,6 @@ public final class ScannerGuesses {
       disk.write(batch);
     }
     return unanswered;
-  }
-
-  /** A backlog is stored whatever its reply, so it leaves half of the guesses for retries. */
-  private static boolean wouldLeaveNone(int misses, int waiting) {
-    return misses >= MAX_MISSES / 2 && misses + waiting > MAX_MISSES;
   }
 
   void dropThrough(int stream, long time, Batch batch) {

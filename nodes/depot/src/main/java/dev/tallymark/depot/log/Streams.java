@@ -98,7 +98,7 @@ public final class Streams {
     return stored.build();
   }
 
-  boolean hasPrivateColumn(int stream) {
+  public boolean hasPrivateColumn(int stream) {
     return known.newest().streams().get(stream).indexOf(Column.Role.PRIVATE) >= 0;
   }
 

@@ -25,6 +25,9 @@ final class ConditionalCall {
   /** Whether it has resumed or moved some of a program's runs. */
   private boolean hasTakenAStep;
 
+  /** Whether the catalog has refused a change that had the caller's precondition. */
+  private boolean wasRefused;
+
   ConditionalCall(Exchange exchange, Resource resource, Supplier<Fleet> fleet) {
     this.exchange = exchange;
     this.resource = resource;
@@ -51,6 +54,7 @@ final class ConditionalCall {
   }
 
   void noteOutcome(Change change, Catalog.Outcome outcome) {
+    wasRefused |= outcome == Catalog.Outcome.REFUSED && preconditionOf(change).isPresent();
     hasTakenAStep |=
         outcome == Catalog.Outcome.CHANGED
             && (change instanceof Change.SetPriority || change instanceof Change.ResumeProgram);
@@ -95,10 +99,15 @@ final class ConditionalCall {
   }
 
   /**
-   * The catalog gives no reason for a refusal. If the tag is stale, that comes before any other.
+   * The catalog gives no reason for a refusal, so a handler can only guess one, with any status. If
+   * the tag is stale, that comes before any reason but the token. It also comes before a conflict
+   * that the handler has found by itself, in a state that the caller did not mean.
    */
   Problem explain(Problem refusal) {
-    if ((refusal.status() != 409 && refusal.status() != 422) || !isStale()) {
+    int status = refusal.status();
+    boolean mayBeForTheTag =
+        status == 409 || status == 422 || (wasRefused && status != 401 && status < 500);
+    if (!mayBeForTheTag || !isStale()) {
       return refusal;
     }
     return hasTakenAStep

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,6 +36,8 @@ final class DepotCalls {
 
   /** Rows are copied as they are forwarded, logged and replicated, and the peer's come as well. */
   private static final double ROWS_SHARE_OF_HEAP = 1.0 / 16;
+
+  private static final Pattern KEY = Pattern.compile("\\p{Graph}{16,128}");
 
   private static final long SCHEMA_PATIENCE_MILLIS = 150;
 
@@ -211,18 +214,16 @@ final class DepotCalls {
       List<byte[]> rows,
       Optional<Boolean> asksToKeepLate,
       Optional<SourceStep> step) {
-    Bearer caller = exchange.bearer();
+    Depot.Origin origin = originOf(exchange, rows.size());
     boolean keepLate = asksToKeepLate.orElse(isDeclaredLate(stream));
     long start = System.nanoTime();
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> {
               if (step.isPresent()) {
-                machines.role().appendFromSource(step.get(), stream, rows, keepLate, done);
-              } else if (caller.grant() instanceof Grant.Scanner) {
-                machines.role().appendFromScanner(caller.name(), stream, rows, keepLate, done);
+                machines.role().appendFromSource(origin, step.get(), stream, rows, keepLate, done);
               } else {
-                machines.role().append(stream, rows, keepLate, done);
+                machines.role().append(origin, stream, rows, keepLate, done);
               }
             },
             reply -> {
@@ -257,6 +258,25 @@ final class DepotCalls {
               }
               exchange.reply(200, body);
             });
+  }
+
+  private static Depot.Origin originOf(Exchange exchange, int lines) {
+    List<String> keys = exchange.request().headers().getAll("Idempotency-Key");
+    if (keys.size() > 1 || !keys.stream().allMatch(KEY.asMatchPredicate())) {
+      throw new Problem(
+          400,
+          "Give one `Idempotency-Key` of 16 to 128 ASCII characters with no space, such as a random UUID. Nothing was stored.");
+    }
+    Bearer caller = exchange.bearer();
+    boolean isScanner = caller.grant() instanceof Grant.Scanner;
+    if (isScanner && !keys.isEmpty() && lines > Depot.MAX_KEYED_LINES) {
+      throw new Problem(
+          413,
+          "A scanner's request with an `Idempotency-Key` may have %d lines. Nothing was stored. Send fewer at a time."
+              .formatted(Depot.MAX_KEYED_LINES));
+    }
+    return new Depot.Origin(
+        Optional.of(caller.name()).filter(_ -> isScanner), keys.stream().findFirst());
   }
 
   private boolean isDeclaredLate(int stream) {

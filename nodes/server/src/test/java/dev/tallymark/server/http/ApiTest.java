@@ -122,14 +122,13 @@ class ApiTest {
     }
 
     @Override
-    public void appendFromScanner(
-        String scanner, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
-      append(stream, rows, keepLate, done);
-    }
-
-    @Override
     public void appendFromSource(
-        SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+        Origin origin,
+        SourceStep step,
+        int stream,
+        List<byte[]> rows,
+        boolean keepLate,
+        Consumer<Reply> done) {
       done.accept(new Overloaded());
     }
 
@@ -146,7 +145,8 @@ class ApiTest {
     }
 
     @Override
-    public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    public void append(
+        Origin origin, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
       appends.add(done);
     }
 

@@ -2,6 +2,7 @@ package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.IdempotencyKeys;
 import dev.tallymark.client.Posted;
 import dev.tallymark.client.Refused;
 import java.io.IOException;
@@ -47,10 +48,11 @@ final class FactSender {
     String depot = batch.getFirst().depot();
     Calls site = site(depot);
     int total = 0;
+    var keys = new IdempotencyKeys();
     String path = "/v1/facts/" + RemoteCommand.segment(stream) + policy.query;
     for (List<FactRow> rows = batch; !rows.isEmpty(); ) {
       try {
-        Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList());
+        Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList(), keys);
         int stored = withoutLate(rows.subList(0, posted.lines()), posted.reply(), Late.KEPT).size();
         receipt.stored(depot, stored);
         total += stored;

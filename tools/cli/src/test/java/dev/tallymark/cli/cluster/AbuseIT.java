@@ -7,6 +7,7 @@ import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -138,6 +139,24 @@ class AbuseIT {
       scanner.insist("POST", "/v1/facts/scan?late=refuse", real).is(409);
     }
     depot.insist("POST", "/v1/facts/scan?late=refuse", real).is(200);
+  }
+
+  @Test
+  void butItsRetryUnderAKeyIsRecognized() throws Exception {
+    String token = token("handheld", "\"scanner\", \"depot\": \"d002\"");
+    Node scanner = cluster.node("d002-b").as(token);
+    var fact = (ObjectNode) Json.MAPPER.readTree(Cluster.scan("R", "d002", 2));
+    String real = fact.put("signer", "kim").toString();
+    String key = UUID.randomUUID().toString();
+    scanner.insistUnderKey("short", "/v1/facts/scan", real).is(400);
+    scanner.insistUnderKey(key, "/v1/facts/scan", real).is(200);
+    cluster.node("d002-a").insist("POST", "/v1/close", "{\"through\": 2}").is(200);
+    String variants =
+        IntStream.range(0, 99).mapToObj(i -> fact.put("signer", "" + i) + "\n").collect(joining());
+    scanner.insist("POST", "/v1/facts/scan?late=refuse", variants).is(409);
+
+    scanner.insist("POST", "/v1/facts/scan?late=refuse", real).is(409);
+    scanner.insistUnderKey(key, "/v1/facts/scan?late=refuse", real).is(200);
   }
 
   @Test

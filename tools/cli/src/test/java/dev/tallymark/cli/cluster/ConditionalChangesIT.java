@@ -90,6 +90,22 @@ class ConditionalChangesIT {
         note.formatted(""));
   }
 
+  @Test
+  void aStaleTagIsNeverTakenForAnUnknownName() throws Exception {
+    String revocation = "{\"issued_before\": 1000}";
+    String stale = tally.etagOf("/v1/tokens");
+    tally.insist("POST", "/v1/tokens", "{\"name\": \"ann\", \"role\": \"analyst\"}").is(201);
+
+    String current =
+        tally.insistIfMatch(stale, "PUT", "/v1/revocations/d000-a", revocation).is(412).etag();
+    tally.insistIfMatch(current, "PUT", "/v1/revocations/nobody", revocation).is(404);
+    tally.insistIfMatch(current, "PUT", "/v1/revocations/d000-a", revocation).is(204);
+
+    String roster = tally.etagOf("/v1/depots");
+    tally.insistIfMatch("\"0\"", "DELETE", "/v1/depots/d009/spares/d009-c", "").is(412);
+    assertThat(tally.etagOf("/v1/depots")).isEqualTo(roster);
+  }
+
   private static void changeAndUndo(
       Node node, String resource, String path, String change, String undo) throws Exception {
     int changed = path.startsWith("/v1/shards/") ? 202 : 200;

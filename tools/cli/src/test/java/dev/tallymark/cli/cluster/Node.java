@@ -62,6 +62,10 @@ public record Node(JsonNode entry, String token, HttpClient http) {
         request(path).header("If-Match", tag).method(method, BodyPublishers.ofString(body)));
   }
 
+  public Reply insistUnderKey(String key, String path, String body) throws Exception {
+    return insist(request(path).header("Idempotency-Key", key).POST(BodyPublishers.ofString(body)));
+  }
+
   public String etagOf(String path) throws Exception {
     return insist("GET", path, "").etag();
   }
