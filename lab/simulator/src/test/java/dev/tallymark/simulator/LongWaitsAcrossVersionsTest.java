@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** An old version decides its own candidates, however long that takes. */
+/** The new version catches up on what the old one was waiting on, however long that wait was. */
 class LongWaitsAcrossVersionsTest {
   private static final String HEAD = ".decl o(parcel: symbol, at: time) .output o ";
   private static final String ARRIVED = "o(p, t) :- scan{parcel: p, at: t, status: \"arrive\"}";
@@ -31,15 +31,12 @@ class LongWaitsAcrossVersionsTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void aRowThatTheOldRulesDeriveWithALaterFactStillComes() {
+  void aRowThatTheOldRulesCouldDeriveWithALaterFactComesAtOnce() {
     Deployment program = ann.deploy("p", HEAD + ARRIVED + followedWithin("24h") + ".");
     fleet.scan("A", "d000", 10 * HOUR, "arrive");
     fleet.scan("departs too late", "d000", 10 * HOUR, "arrive");
     assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
-    fleet.scan("A", "d001", 30 * HOUR, "depart");
-    fleet.scan("departs too late", "d001", 35 * HOUR, "depart");
-
-    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v1");
+    assertThat(rowsThrough(20 * HOUR, program)).containsExactlyInAnyOrder("A v2", "departs too late v2");
   }
 
   @Test
@@ -50,7 +47,7 @@ class LongWaitsAcrossVersionsTest {
     assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
     fleet.scan("A", "d001", 30 * HOUR, "depart");
 
-    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v1");
+    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v2");
   }
 
   @Test
@@ -69,7 +66,7 @@ class LongWaitsAcrossVersionsTest {
     blinded.close(100 * HOUR, "d000", "d001");
     blinded.settle();
 
-    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("A v1", "d000 v1");
+    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("A v2", "d000 v2");
   }
 
   @Test
@@ -90,7 +87,7 @@ class LongWaitsAcrossVersionsTest {
             blinded.genesis().schema(), 1, new Source("p", source), StartPoint.BEGINNING);
     blinded.catalog.apply(new Change.AddProgram("p", source, 0, true).with(compiled.orElseThrow()));
     blinded.settle();
-    assertThat(bob.replace(bob.now("p"), source + "// next", HOUR))
+    assertThat(bob.replace(bob.now("p"), source.replace("4h", "5h"), HOUR))
         .isEqualTo(Reviser.done(HOUR, "p"));
     blinded.scans(List.of("r", "other"), "d000", 2 * HOUR, "arrive");
     blinded.scans(List.of("r", "other"), "d000", 3 * HOUR, "depart");
@@ -128,7 +125,7 @@ class LongWaitsAcrossVersionsTest {
       replace(missing((60 + i) + "m"), (20 + i) * HOUR);
     }
 
-    assertThat(rowsThrough(200 * HOUR, program)).containsExactly("A v1");
+    assertThat(rowsThrough(200 * HOUR, program)).containsExactly("A v2");
   }
 
   @Test
@@ -175,17 +172,14 @@ class LongWaitsAcrossVersionsTest {
   }
 
   @Test
-  void aReplacementNamesAJoinThatNothingBounds() {
+  void aJoinThatNothingBoundsGoesOnOverAllFactsByItsNewRules() {
     String join = HEAD + ARRIVED + ", scan{parcel: p, status: \"%s\"}.";
     Deployment program = ann.deploy("p", join.formatted("depart"));
     fleet.scans(List.of("before", "old join", "new join"), "d000", 500, "arrive");
     fleet.scan("before", "d001", 1000, "depart");
 
-    assertThat(replace(join.formatted("lost"), 1000))
-        .singleElement()
-        .asString()
-        .contains("version 1 joins for `o`, so it uses only those up to 1000");
-    fleet.scan("old join", "d001", 1001, "depart");
+    assertThat(replace(join.formatted("lost"), 1000)).isEmpty();
+fleet.scan("old join", "d001", 1001, "depart");
     fleet.scan("new join", "d001", 1001, "lost");
     assertThat(rowsThrough(HOUR, program)).containsExactly("before v1", "new join v2");
   }
@@ -243,7 +237,7 @@ class LongWaitsAcrossVersionsTest {
 
     List<Deployment> waitingAfter(long time) {
       return new Reviser(fleet, "t0")
-          .now("p").earlierRuns().stream().filter(run -> run.tenure().until() > time).toList();
+          .now("p").earlierRuns().stream().filter(run -> !run.isCatchUp() && run.tenure().until() > time).toList();
     }
   }
 

@@ -11,7 +11,7 @@ import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** The rows that an earlier version was waiting on are given up only if the author says so. */
+/** The rows that an earlier version was waiting on are given up only if the author says so, or is told. */
 class OwedRowsTest {
   private static final String ENDLESS = missing("strlen(p) * 100h");
 
@@ -19,36 +19,37 @@ class OwedRowsTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void theyOutlastLaterVersionsThatHaveEnded() {
+  void theyComeOnceHoweverManyVersionsFollow() {
     Deployment program = ann.deploy("p", missing("100h"));
     fleet.scan("A", "d000", HOUR, "arrive");
     replaceAt(20, missing("2h"));
     replaceAt(21, missing("90m"));
     close(22);
-    assertThat(ann.now("p").earlierRuns()).map(run -> run.tenure().version()).containsExactly(1);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
     replaceAt(23, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
-    assertThat(ann.now("p").earlierRuns()).isEmpty();
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v2"); assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test
   void aReplacementWithoutHandoverGivesUpThoseOfAllEarlierVersions() {
-    Deployment program = expireTheFactsOfAnEndlessWait();
+    Deployment program = ann.deploy("p", missing("100h"));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("B", "d000", 59 * HOUR + 1, "arrive");
+    fleet.scan("C", "d000", 69 * HOUR + 1, "arrive");
 
     assertThat(ann.replaceWithoutHandover(program, missing("1h"), OptionalLong.of(60 * HOUR)))
         .isEqualTo(done(60 * HOUR, "p"));
-    fleet.scan("B", "d000", 55 * HOUR, "arrive");
-    fleet.scan("C", "d000", 69 * HOUR + 1, "arrive");
     replaceAt(70, missing("1m"));
     close(200);
+
     assertThat(ann.rowsAt("t0", program)).containsExactly("B v2", "C v3");
   }
 
   @Test
-  void aReplacementThatWouldLoseThemIsRefusedUntilTheyAreGivenUp() {
-    Deployment program = ann.deploy("p", ENDLESS);
+  void aReplacementThatLacksTheirFactsIsRefusedUntilTheyAreGivenUp() {
+    Deployment program = ann.deploy("p", missing("100h"));
     fleet.scan("A", "d000", HOUR, "arrive");
     expireTheFirstFacts();
 
@@ -62,42 +63,21 @@ class OwedRowsTest {
   }
 
   @Test
-  void theyStillComeAfterAnotherReplacementThoughTheirFactsHaveExpired() {
-    Deployment program = expireTheFactsOfAnEndlessWait();
-    replaceAt(60, missing("1h"));
+  void aWaitWithNoBoundIsNotDroppedInSilence() {
+    Deployment program = ann.deploy("p", ENDLESS);
+    fleet.scan("gone", "d000", HOUR, "arrive");
+    fleet.scan("kept", "d000", 45 * HOUR, "arrive");
+    expireTheFirstFacts();
+
+    var done = (ReplaceOutcome.Done) ann.replace(program, missing("1h"), 60 * HOUR);
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
+    assertThat(done.warnings()).singleElement().asString().contains("longer than facts are kept");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("kept v2");
   }
 
-  @Test
-  void theSameTextCanGiveThemUpAndThenBeResumed() {
-    Deployment program = expireTheFactsOfAnEndlessWait();
-    for (int call = 0; call < 2; call++) {
-      assertThat(ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.empty()))
-          .isEqualTo(done(50 * HOUR, "p"));
-    }
-    Deployment now = ann.now("p");
 
-    assertThat(now.tenure().version()).isEqualTo(3);
-    assertThat(
-            CompiledProgram.compile(now, fleet.genesis(), now.startAfter(50 * HOUR))
-                .orElseThrow()
-                .lookBack()
-                .earliest())
-        .isGreaterThan(fleet.catalog.fleet().retention().expiredThrough());
-  }
 
-  @Test
-  void laterVersionsDoNotGoBackToRulesThatWereGivenUp() {
-    Deployment program = ann.deploy("p", missing("100h"));
-    ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.of(20 * HOUR));
-    replaceAt(21, missing("1h"));
-
-    assertThat(ann.now("p").earlierRuns())
-        .map(run -> run.tenure().until())
-        .containsExactly(20 * HOUR, 22 * HOUR);
-  }
 
   @Test
   void nothingIsGivenUpByAVersionThatIsOverriddenBeforeItBegins() {
@@ -108,7 +88,7 @@ class OwedRowsTest {
     replaceAt(40, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v3");
   }
 
   @Test

@@ -131,14 +131,14 @@ class QuestionsAcrossTablesTest {
   }
 
   @Test
-  void aRowThatIsStillOpenPassesThroughAShortTableBeforeTheStart() {
+  void aRowThatIsStillOpenPassesThroughAShortTable() {
     putPatience(5, 130);
     putPatience(6, 131);
     scanEveryHour(115, 160);
 
     assertThat(
             parcelsOf(
-                fleet.start(MISSING, Optional.of(StartPoint.at(134 * HOUR)), OptionalLong.empty())))
+                fleet.start(MISSING, Optional.of(StartPoint.at(130 * HOUR)), OptionalLong.empty())))
         .containsAll(hours(115, 125));
   }
 
@@ -159,7 +159,7 @@ class QuestionsAcrossTablesTest {
   void norIfItsWindowIsInAnotherRelation() {
     assertThat(afterTwoTables(SILENT + "o(p) :- silent(p, _)."))
         .containsExactlyElementsOf(
-            hours(119, 157).stream().filter(it -> it < 126 || it > 135).toList());
+            hours(136, 157));
   }
 
   @Test

@@ -57,18 +57,19 @@ class QuestionsAcrossVersionsTest {
   }
 
   @Test
-  void aRowThatFellBetweenTwoVersionsIsNotCalledAnAnswer() {
+  void aRowThatCaughtUpIsDerivedByTheNewVersion() {
     QuestionFleet fleet = replaced();
     scan(fleet, 500, "arrive");
     scan(fleet, 1500, "depart");
     fleet.closeAll(9000, "d000", "d001", "d002");
     fleet.world.run(5_000);
 
-    assertThatThrownBy(() -> why(fleet)).hasMessageContaining("not among the answers");
+    assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
+ assertThat(why(fleet).version()).isEqualTo(2);
   }
 
   @Test
-  @KnownBug("the row of both texts")
+  
   void aRowThatEachTextGivesAloneComes() {
     var fleet = new ScriptedFleet(2, 2, 1);
     var ann = new Reviser(fleet, "t0");

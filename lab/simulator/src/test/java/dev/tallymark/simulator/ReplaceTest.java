@@ -256,9 +256,9 @@ class ReplaceTest {
     fleet.tally("t2").pause();
     fleet.close(200, "d000", "d001");
     fleet.world.run(40_000);
-    assertThat(now("seen").earlierRuns()).hasSize(1);
+    assertThat(now("seen").earlierRuns()).map(Deployment::isCatchUp).containsExactly(false, true);
 
-    fleet.tally("t1").resume();
+ fleet.tally("t1").resume();
     fleet.world.run(20_000);
     assertThat(now("seen").earlierRuns()).isEmpty();
   }

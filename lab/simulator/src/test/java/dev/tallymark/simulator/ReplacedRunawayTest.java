@@ -29,36 +29,18 @@ class ReplacedRunawayTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void itsRulesMustStillRunTheReplySaysSoAndNoRowIsLost() {
-    assertThat(runAwayAndReplace(WAITS, ""))
-        .singleElement()
-        .asString()
-        .contains("was suspended", "`handover=false`");
-
-    ann.now("p")
-        .versionRuns()
-        .forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 9999)));
-    fleet.world.run(60_000);
-    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(20 * HOUR);
-    assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v1");
-  }
-
-  @Test
-  void orItsAuthorGivesUpTheirCandidates() {
-    runAwayAndReplace(WAITS, "");
-    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isPresent();
-
-    ann.replaceWithoutHandover(ann.now("p"), PAIRS.formatted("p", "p", ""), OptionalLong.empty());
-    fleet.world.run(20_000);
+  void itsRulesStopAndNoRowIsLost() {
+    assertThat(runAwayAndReplace(WAITS, "")).isEmpty();
 
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
     assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(20 * HOUR);
     assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
   }
 
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneThatHasAnsweredPastItsProgressIsCuredOnceItsAuthorGivesThatTimeUp(boolean triesHandover) {
+  void oneThatHasAnsweredPastItsProgressCatchesUpFromThereUnlessThatIsGivenUp(boolean handover) {
     Deployment program = ann.deploy("p", PAIRS.formatted("q", "q", ""));
     fleet.scan("P1", "d000", HOUR, "arrive");
     fleet.close(2 * HOUR, "d000", "d001");
@@ -70,24 +52,18 @@ class ReplacedRunawayTest {
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
     String mended = PAIRS.formatted("p", "p", "");
-    if (triesHandover) {
-      assertThat(((ReplaceOutcome.Done) ann.replace(program, mended, 3 * HOUR)).warnings())
-          .singleElement()
-          .asString()
-          .contains("`handover=false`");
-      fleet.world.run(20_000);
-      assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(2 * HOUR);
-    }
-    ReplaceOutcome outcome = ann.replaceWithoutHandover(program, mended, OptionalLong.of(3 * HOUR));
+    fleet.scan("P8", "d001", 2 * HOUR + 2, "depart");
+    ReplaceOutcome outcome =
+        handover ? ann.replace(program, mended, 3 * HOUR) : ann.replaceWithoutHandover(program, mended, OptionalLong.of(3 * HOUR));
     assertThat(outcome).isEqualTo(Reviser.done(3 * HOUR, "p"));
     assertThat(((ReplaceOutcome.Done) outcome).warnings())
-        .singleElement()
-        .asString()
-        .contains("after " + 2 * HOUR, "up to " + 3 * HOUR);
+        .hasSize(handover ? 0 : 1)
+        .allMatch(text -> text.contains("after " + 2 * HOUR + " and up to " + 3 * HOUR));
     fleet.scan("P7", "d001", 4 * HOUR, "depart");
     fleet.close(20 * HOUR, "d000", "d001");
     fleet.world.run(20_000);
     assertThat(ann.rowsAt("t0", ann.now("p"))).anyMatch(row -> row.startsWith("P7"));
+ assertThat(ann.rowsAt("t0", ann.now("p")).contains("P8 v2")).isEqualTo(handover);
     assertThat(ann.progressAt("t0", ann.now("p")))
         .as("the mended version's progress")
         .isEqualTo(20 * HOUR);

@@ -25,48 +25,53 @@ class ResumedVersionsTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void progressWaitsForAnOldVersionThatStillOwesRows() {
+  void progressWaitsForACatchUpThatStillOwesRows() {
     Deployment program = shortenTheWindow();
-    long old = ann.now("p").earlierRuns().getFirst().id();
-    fleet.catalog.apply(new Change.ResumeProgram(old, 0));
+    fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 0));
+    fleet.scan("old", "d000", 15 * HOUR, "arrive");
     close(100);
-    assertThat(ann.progressAt("t0", program)).isEqualTo(33 * HOUR);
+    assertThat(ann.progressAt("t0", program)).isEqualTo(30 * HOUR);
 
-    fleet.catalog.apply(new Change.ResumeProgram(ann.now("p").earlierRuns().getFirst().id(), 1));
+    fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 1));
     fleet.world.run(10_000);
+
     assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("old v1");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("old v2");
   }
 
   @Test
-  void aNodeThatMissedTheLastRowsOfAnEndedVersionTellsNoLaterProgress() {
+  void aNodeThatMissedTheRowsOfAnEndedCatchUpTellsNoLaterProgress() {
     Deployment program = shortenTheWindow();
-    assertThat(ann.progressAt("t2", program)).isEqualTo(33 * HOUR);
+    fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 0));
+    fleet.scan("old", "d000", 15 * HOUR, "arrive");
+    close(33);
+    assertThat(ann.progressAt("t2", program)).isEqualTo(30 * HOUR);
     fleet.tally("t2").call(node -> node.savedProgress(program, _ -> {}));
     fleet.settle();
     fleet.tally("t2").crash();
-    close(100);
+ fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 1));
+ close(100);
     fleet.world.run(60_000);
     assertThat(ann.now("p").earlierRuns()).isEmpty();
 
     Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
     fleet.tally("t2").start();
     fleet.world.run(10_000);
-    assertThat(ann.progressAt("t2", program)).isEqualTo(33 * HOUR);
-
-    allowCopies.run();
+    assertThat(ann.progressAt("t2", program)).isEqualTo(30 * HOUR); allowCopies.run();
     fleet.world.run(30_000);
     assertThat(ann.progressAt("t2", program)).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t2", program)).containsExactly("old v1");
+    assertThat(ann.rowsAt("t2", program)).containsExactly("old v2");
   }
 
   private Deployment shortenTheWindow() {
     Deployment program = ann.deploy("p", MISSING.formatted(24));
     ann.replace(program, MISSING.formatted(12), 30 * HOUR);
-    fleet.scan("old", "d000", 15 * HOUR, "arrive");
-    close(33);
     return program;
-  }
+}
+
+ private Deployment catchUp() {
+ return ann.now("p").earlierRuns().stream().filter(Deployment::isCatchUp).findAny().orElseThrow();
+}
 
   private void close(int hour) {
     fleet.close(hour * HOUR, "d000");
@@ -101,7 +106,7 @@ class ResumedVersionsTest {
     assertThat(fleet.events("t2", program, Optional.empty()))
         .filteredOn(Tally.Answer.class::isInstance)
         .map(event -> ((Tally.Answer) event).need().parts().getFirst().through())
-        .containsExactlyInAnyOrder(39 * HOUR, 32 * HOUR);
+        .containsExactlyInAnyOrder(27 * HOUR, 32 * HOUR);
     var stored = new Out();
     later.write(stored);
     assertThat(StartPoint.read(new In(stored.toBytes()))).isEqualTo(later);

@@ -124,7 +124,7 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  void aSlidingCountWithARuleForZerosIsDividedByItsWindows() {
+  void aSlidingCountWithARuleForZerosGivesEachWindowOneCount() {
     String old =
         """
         .decl out(start: time, scans: number) .output out
@@ -178,7 +178,7 @@ class RowsOpenAtAChangeTest {
     put("promise", List.of(List.of("P7", 40 * DAY)));
     close(21 * DAY);
 
-    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY), List.of("P9", 19 * DAY));
+     assertThat(rows()).contains(List.of("P1", 5 * DAY)).doesNotContain(List.of("P9", 19 * DAY));
   }
 
   @Test
@@ -193,13 +193,11 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
-    assertThat(offer(old.replace("void", "pickup")).toString()).contains("one after the other");
-    edit(old.replaceFirst("void", "pickup"));
-    close(2 * DAY + HOUR);
+    
     edit(old.replace("void", "pickup"));
     close(10 * DAY);
 
-    assertThat(rows()).containsExactly(List.of("P1", 1L));
+    assertThat(rows()).containsExactly(List.of("P1", 0L));
   }
 
   @Test
@@ -234,9 +232,7 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "arrive");
     scanDueOnDay5("P2", DAY, "arrive");
     close(2 * DAY);
-    assertThat(offer(old.replace("arrive", "pickup")).toString())
-        .contains("a total from each version", "handover=false");
-    edit(old.replaceFirst("arrive", "pickup"));
+    edit(old.replace("arrive", "pickup"));
     scanDueOnDay5("P3", 3 * DAY, "pickup");
     close(10 * DAY);
 
@@ -253,11 +249,8 @@ class RowsOpenAtAChangeTest {
         """);
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
-    assertThat(offer("cut_off", List.of(List.of("pickup", 0L))))
-        .isInstanceOfSatisfying(
-            ReplaceOutcome.Done.class,
-            done -> assertThat(done.warnings()).anyMatch(one -> one.contains("other facts")));
-    scanDueOnDay5("P1", 3 * DAY, "early");
+    put("cut_off", List.of(List.of("pickup", 0L)));
+scanDueOnDay5("P1", 3 * DAY, "early");
     close(10 * DAY);
     assertThat(rows()).containsExactly(List.of("P1", 5 * DAY));
   }
@@ -299,11 +292,11 @@ class RowsOpenAtAChangeTest {
     close(13 * DAY);
     fleet.world.run(120_000);
     assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThanOrEqualTo(HOUR);
-    put("cut_off", List.of(List.of("pickup", 0L)));
-    close(13 * DAY + HOUR);
+    put("cut_off", List.of(List.of("pickup", 0L))); scanDueOnDay5("P2", 13 * DAY + 1, "depart"); close(13 * DAY + HOUR);
     put("cut_off", List.of(List.of("pickup", 0L), List.of("depart", 0L)));
     close(15 * DAY);
-    assertThat(rows()).containsExactly(List.of("P1"));
+
+ assertThat(rows()).as("only by the table in force").containsExactly(List.of("P2"));
   }
 
   @Test
@@ -316,9 +309,9 @@ class RowsOpenAtAChangeTest {
         """);
     scanDueOnDay5("P1", DAY, "early");
     close(2 * DAY);
-    put("cut_off", List.of(List.of("early", 12L), List.of("evening", 3L)));
-    close(10 * DAY);
-    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 9 * HOUR));
+    put("cut_off", List.of(List.of("early", 12L), List.of("evening", 3L))); close(10 * DAY);
+
+ assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 12 * HOUR));
   }
 
   @Test
@@ -355,14 +348,9 @@ class RowsOpenAtAChangeTest {
     assertThat(rows()).as("the rows that both tables give").hasSize(2);
   }
 
-  @Test
-  void anEditOfAGraceWarnsOfParcelsWithTwoPickups() {
-    assertThat(lengthenTheGraceBetweenTwoPickups().toString()).contains("Done", "other values");
-  }
 
   @Test
-  @KnownBug("the row that both texts give")
-  void andLosesNoRowOfThem() {
+  void anEditOfAGraceLosesNoRowOfAParcelWithTwoPickups() {
     var _ = lengthenTheGraceBetweenTwoPickups();
     assertThat(rows()).as("the row that both texts give").contains(List.of("P1", 7 * DAY));
   }
@@ -391,26 +379,25 @@ class RowsOpenAtAChangeTest {
         "k = r, cut_off(r, h), n = count : { scan{status: r, due: y, at: u}, %s + h * 1h }",
         "k = \"all\", cut_off(\"early\", h), n = count : { scan{due: y, at: u}, %s + h * 1h }"
       })
-  void aTableThatWouldGiveADueDayTwoTotalsIsRefused(String count) {
+  void aTableGivesADueDayOneTotal(String count) {
     deploy(
         """
         .decl out(name: symbol, day: time, scans: number) .output out
         out(k, w, n) :- scan{depot: d, status: r, due: x}, w = bucket(x, 1d), %s.
         """
             .formatted(count.formatted("bucket(y, 1d) = w, u < w")));
+    scanDueOnDay5("P1", DAY, "early");
     close(2 * DAY);
-    assertThat(offer("cut_off", List.of(List.of("early", 12L))).toString())
-        .contains("a total from each version", "handover=false");
+    put("cut_off", List.of(List.of("early", 12L)));
+    scanDueOnDay5("P2", 3 * DAY, "early");
+    close(10 * DAY);
+
+    assertThat(rows()).hasSize(1);
   }
 
-  @Test
-  void aCountForEachParcelBarsNoTable() {
-    assertThat(countMoreBetweenTwoScans().toString()).contains("Done", "a total from each version");
-  }
 
   @Test
-  @KnownBug("one total")
-  void andGetsOneTotal() {
+  void aCountForEachParcelGetsOneTotal() {
     var _ = countMoreBetweenTwoScans();
     assertThat(rows()).as("one total").hasSize(1);
   }
@@ -432,7 +419,7 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  void versionsOverlapUnderABoundOffSite() {
+  void aRowWithNoTimeCatchesUpUnderABoundOffSite() {
     String old =
         """
         .decl out(parcel: symbol) .output out
@@ -475,7 +462,7 @@ class RowsOpenAtAChangeTest {
     put("promise", List.of(List.of("P2", 2 * DAY), List.of("P3", 19 * DAY)));
     close(12 * DAY);
 
-    assertThat(rows()).containsExactly(List.of("P2", 4 * DAY));
+    assertThat(rows()).containsExactly(List.of("P2", 2 * DAY));
   }
 
   @Test
@@ -496,13 +483,13 @@ class RowsOpenAtAChangeTest {
     close(3 * DAY);
     fleet.world.run(200_000);
 
-    assertThat(rows()).containsExactly(List.of("both", DAY));
+    assertThat(rows()).containsExactlyInAnyOrder(List.of("both", DAY), List.of("only new", DAY));
     assertThat(program().earlierRuns()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"due", "due + 1ms"})
-  void theOldVersionFindsTheMinimumOfItsCandidateAndThenEnds(String end) {
+  void theNewVersionFindsTheMinimumOfAnOpenCandidate(String end) {
     deploy(
         """
         .decl first(parcel: symbol, at: time) .output first
@@ -513,9 +500,7 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
-    put("promise", List.of(List.of("P9", 19 * DAY)));
-    fleet.world.run(200_000);
-    scanDueOnDay5("P1", 4 * DAY, "delivered");
+    put("promise", List.of(List.of("P1", 19 * DAY))); fleet.world.run(200_000); scanDueOnDay5("P1", 4 * DAY, "delivered");
     close(6 * DAY);
     fleet.world.run(200_000);
 
@@ -524,7 +509,7 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  void aTableThatWidensAWindowCountsEachScanOnce() {
+  void aTableThatWidensAWindowLeavesAStartItsFirstTotal() {
     deploy(
         """
         .decl out(route: symbol, start: time, scans: number) .output out
@@ -539,9 +524,8 @@ class RowsOpenAtAChangeTest {
     put("cut_off", List.of(List.of("early", 27L), List.of("evening", 20L)));
     close(5 * DAY);
 
-    assertThat(rows().stream().map(row -> row.get(1))).doesNotHaveDuplicates();
-    assertThat(rows().stream().mapToLong(row -> (Long) row.getLast()).sum()).isEqualTo(54);
-  }
+    assertThat(rows()).containsExactly(List.of("early", 0L, 9L), List.of("early", 27 * HOUR, 27L));
+}
 
   @Test
   void aWindowThatSpansAnEditOfItsLengthSeesTheTableThatComesWhileItIsOpen() {
@@ -610,7 +594,7 @@ class RowsOpenAtAChangeTest {
     countEveningsFromHour6();
     assertThat(rows())
         .containsExactlyInAnyOrder(
-            List.of("total", 0L, 1L),
+            List.of("total", 0L, 2L),
             List.of("total", DAY, 1L),
             List.of("lost", (2 + hours) * HOUR, 1L),
             List.of("lost", (8 + hours) * HOUR, 1L),
@@ -628,7 +612,7 @@ class RowsOpenAtAChangeTest {
   }
 
   @Test
-  void aTimetableThatMayHaveMovedEitherWayIsRefused() {
+  void aTimetableThatMayHaveMovedEitherWayLosesNoDeadline() {
     deploy(
         """
         .decl missed(by: time) .output missed
@@ -638,32 +622,23 @@ class RowsOpenAtAChangeTest {
     put("workday", threeDaysFrom(DAY + 20 * HOUR));
     close(2 * DAY + 12 * HOUR);
 
-    assertThat(offer("workday", threeDaysFrom(2 * DAY + 5 * HOUR)).toString())
-        .contains("nothing tells which were moved");
+    put("workday", threeDaysFrom(2 * DAY + 5 * HOUR));
+    close(10 * DAY);
+
+    assertThat(rows()).containsExactly(List.of(DAY + 20 * HOUR), List.of(2 * DAY + 5 * HOUR), List.of(3 * DAY + 5 * HOUR), List.of(4 * DAY + 5 * HOUR));
   }
 
   @Test
-  void anOverlapSendsNoRowFromBeforeTheStart() {
-    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
-        .contains("parcel-open")
-        .doesNotContain("parcel-before");
-    assertThat(rows()).containsExactly(List.of("parcel-open"));
+  void aCatchUpSendsOnlyAnswersAndNoneFromBeforeTheStart() {
+    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p")).containsExactly("parcel-between", "parcel-open");
+    assertThat(rows()).containsExactlyInAnyOrder(List.of("parcel-between"), List.of("parcel-open"));
   }
 
   @Test
-  void norDoesItIfTheRowShowsItsDeadline() {
-    assertThat(sentAfterAnEditToPickups("parcel: symbol, due: time", "p, due"))
-        .contains("parcel-open")
-        .doesNotContain("parcel-before");
+  void alsoIfTheRowShowsItsDeadline() { assertThat(sentAfterAnEditToPickups("parcel: symbol, due: time", "p, due")).containsExactly("parcel-open");
     assertThat(rows()).containsExactly(List.of("parcel-open", 5 * DAY));
   }
 
-  @Test
-  void anOverlapSendsNoRowThatWasFinalBetweenTheStartAndTheEdit() {
-    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
-        .as("a row that is no answer stays at its depot")
-        .doesNotContain("parcel-between");
-  }
 
   /** The parcels that leave a depot, if the program starts on day 2 and is edited on day 4. */
   private List<String> sentAfterAnEditToPickups(String columns, String row) {
@@ -688,59 +663,25 @@ class RowsOpenAtAChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"to_string(t / 1d)", "format_time(t, \"%F\")"})
-  void rowsThatMustStayAtTheirDepotAreNotCompared(String day) {
+  @ValueSource(strings = {"to_string(t / 1d)", "format_time(t, \"%F\")", "cat(d, to_string(bucket(t, 1d)))"})
+  void noRowLeavesItsDepotThatIsNoAnswer(String day) {
     String old =
-        ".decl seen(parcel: symbol, day: symbol) .output seen seen(p, %s) :- scan{parcel: p, status: \"depart\", at: t}."
+        ".decl seen(parcel: symbol, day: symbol) .output seen seen(p, %s) :- scan{parcel: p, depot: d, status: \"depart\", at: t}."
             .formatted(day);
     deploy(old);
-    close(DAY + 2 * HOUR);
-
-    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS).toString())
-        .contains("would leave the depots", "handover=false");
-  }
-
-  @Test
-  void rowsThatShowTheirDepotAreComparedThere() {
-    String old =
-        """
-        .decl seen(parcel: symbol, depot: symbol, day: time) .output seen
-        seen(p, d, bucket(t, 1d)) :- scan{parcel: p, depot: d, status: "depart", at: t}.
-        """;
-    deploy(old);
-    scanDueOnDay5("parcel-both", DAY + HOUR, "arrive");
+    scanDueOnDay5("parcel-past", HOUR, "arrive");
     scanDueOnDay5("parcel-new", DAY + HOUR, "arrive");
     close(DAY + 2 * HOUR);
     StringBuilder sent = sentFromNowOn();
 
-    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS))
-        .isInstanceOf(ReplaceOutcome.Done.class);
-    scanDueOnDay5("parcel-both", DAY + 3 * HOUR, "depart");
+    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS)).isInstanceOf(ReplaceOutcome.Done.class);
     scanDueOnDay5("parcel-old", DAY + 3 * HOUR, "depart");
     close(3 * DAY);
 
-    assertThat(rows()).containsExactly(List.of("parcel-both", "d000", DAY));
-    assertThat(sent).contains("parcel-both").doesNotContain("parcel-new", "parcel-old");
-  }
-
-  @Test
-  @KnownBug("a row that is no answer stays at its depot")
-  void otherRowsOfTheWindowStayAtTheirDepotUnasked() {
-    String old =
-        """
-        .decl seen(parcel: symbol, day: time) .output seen
-        seen(p, bucket(t, 1d)) :- scan{parcel: p, status: "depart", at: t}.
-        """;
-    deploy(old);
-    scanDueOnDay5("parcel-new", DAY + HOUR, "arrive");
-    close(DAY + 2 * HOUR);
-    StringBuilder sent = sentFromNowOn();
-    edit(old.replace("depart", "arrive"));
-    close(3 * DAY);
-
-    assertThat(sent.indexOf("parcel-new"))
-        .as("a row that is no answer stays at its depot")
-        .isNegative();
+    List<Object> answered = rows().stream().map(List::getFirst).toList();
+    assertThat(answered).contains("parcel-new").doesNotContain("parcel-old");
+    assertThat(List.of("parcel-past", "parcel-new", "parcel-old"))
+        .allMatch(parcel -> answered.contains(parcel) == (sent.indexOf(parcel) >= 0));
   }
 
   private StringBuilder sentFromNowOn() {

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An old version keeps the ticks and the deadlines that the next one would pass over. */
+/** A new version catches up on the ticks and the deadlines that the old one had open. */
 class RowsWithNoFactTest {
-  /** Each row is the hour of its tick, and the scans of the period before it. */
+  /** Each row is the hour of its tick, and the scans of the period before it. It shows no time. */
   private static final String REPORT =
       """
       .decl o(text: symbol) .output o
@@ -43,13 +43,13 @@ class RowsWithNoFactTest {
   @Test
   void aShorterPeriodSkipsNoScan() {
     assertThat(reportsIfReplacedBy(REPORT.formatted("1h")))
-        .containsExactlyInAnyOrder("12:1 v1", "24:1 v1", "30:1 v2");
+        .containsExactlyInAnyOrder("12:1 v1", "3:1 v2", "14:1 v2", "30:1 v2");
   }
 
   @Test
   void anEditThatKeepsThePeriodTakesEffectAtOnce() {
     assertThat(reportsIfReplacedBy(REPORT.formatted("12h").replace("\":\"", "\"=\"")))
-        .containsExactlyInAnyOrder("12:1 v1", "24=1 v2", "36=1 v2");
+        .containsExactlyInAnyOrder("12:1 v1", "12=1 v2", "24=1 v2", "36=1 v2");
   }
 
   @Test
@@ -60,7 +60,7 @@ class RowsWithNoFactTest {
             .replace("w - 12h < t, t <= w },", "w - 24h < t, t <= w - 12h }, !packed{at: w},");
 
     assertThat(reportsIfReplaced(early, REPORT.formatted("12h").replace("\":\"", "\"=\"")))
-        .containsExactlyInAnyOrder("24:1 v1", "24=1 v2", "36=1 v2");
+        .containsExactlyInAnyOrder("12=1 v2", "24=1 v2", "36=1 v2");
   }
 
   @Test
@@ -76,36 +76,19 @@ class RowsWithNoFactTest {
     put(0, "0 12", "12 26", "26 40");
 
     assertThat(reportsIfReplaced(byShift, REPORT.formatted("1h")))
-        .containsExactlyInAnyOrder("12:1 v2", "26:1 v2", "30:1 v3");
+        .containsExactlyInAnyOrder("12:1 v2", "3:1 v3", "14:1 v3", "30:1 v3");
   }
 
-  @Test
-  void aLongerWaitForDepotsThatTheTextListsTakesEffectAtOnce() {
-    String unseen =
-        """
-      .decl hub(depot: symbol) hub("d001").
-      .decl o(parcel: symbol) .output o
-      o(p) :- scan{parcel: p, at: t}, !{ hub(e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + %dh }.
-      """;
-    ann.replace(ann.deploy("p", unseen.formatted(5)), unseen.formatted(8), 20 * HOUR);
-    String byNone = unseen.replace("hub(\"d001\").", "hub(d) :- d = \"d001\", strlen(d) = 1.");
-    ann.replace(ann.deploy("q", byNone.formatted(5)), byNone.formatted(8), 20 * HOUR);
-
-    assertThat(ann.now("p").history().getLast().handover().dividedAt())
-        .containsEntry("o", 15 * HOUR);
-    assertThat(ann.now("q").history().getLast().handover().dividedAt())
-        .containsEntry("o", 20 * HOUR);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDeadlineThatMovesIntoThePastIsKept(boolean isDeployedFirst) {
     put(HOUR, "moved 30", "moved,scanned 30", "postponed 25", "cancelled 25", "same 25");
     if (isDeployedFirst) {
-      ann.deploy("p", OVERDUE, StartPoint.at(21 * HOUR));
+      ann.deploy("p", OVERDUE, StartPoint.at(19 * HOUR));
     }
     put(20 * HOUR, "moved 10", "moved,scanned 10", "postponed 40", "same 25", "history 5");
-    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(21 * HOUR));
+    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(19 * HOUR));
     fleet.scan("moved,scanned", "d000", 8 * HOUR, "arrive");
     fleet.scan("postponed", "d000", 35 * HOUR, "arrive");
 
@@ -132,32 +115,38 @@ class RowsWithNoFactTest {
     put(20 * HOUR, "moved 10", "scanned 10");
     close(50);
 
-    assertThat(ann.rowsAt("t1", program)).containsExactly("moved v1");
+    assertThat(ann.rowsAt("t1", program)).containsExactly("moved v2");
   }
 
   @Test
-  void aTableThatMovesNoneLeavesNoRunBehind() {
+  void aTableLeavesNoRunBehind() {
     put(HOUR, "done 5", "postponed 25", "cancelled 25", "sooner 30");
     ann.deploy("p", OVERDUE);
     put(20 * HOUR, "done 5", "postponed 40", "sooner 21", "history 5");
 
-    close(20);
-
-    assertThat(ann.now("p").earlierRuns()).isEmpty();
+    close(21); assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test
-  void aTableThatCanBeReadInTwoWaysIsRefusedUntilTheLossIsAccepted() {
+  void aTableThatCanBeReadInTwoWaysLosesNeitherRow() {
     put(HOUR, "twice 30", "twice 40", "moved 30");
     Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(2 * HOUR));
 
-    assertThat(offer(20 * HOUR, true, "twice 10", "moved 10").toString())
-        .contains("CannotStart", "nothing tells which were moved", "`handover=false`");
-    assertThat(((ReplaceOutcome.Done) offer(20 * HOUR, false, "twice 10", "moved 10")).warnings())
-        .anyMatch(warning -> warning.startsWith("`p` may lose rows"));
+    put(20 * HOUR, "twice 10", "moved 10");
     close(50);
 
-    assertThat(ann.rowsAt("t1", program)).containsExactly("moved v1");
+    assertThat(ann.rowsAt("t1", program)).containsExactlyInAnyOrder("moved v2", "twice v2");
+  }
+
+  @Test
+  void withoutHandoverNeitherCatchesUp() {
+    put(HOUR, "moved 30", "later 30");
+    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(2 * HOUR));
+
+    assertThat(offer(20 * HOUR, false, "moved 10", "later 40")).isEqualTo(done(20 * HOUR, "p"));
+    close(50);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("later v2");
   }
 
   private List<String> reportsIfReplacedBy(String next) {

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A reader with a start gets the rows that earlier tables still owe, each from a plan of its own.
- */
+ * A reader with a start needs no plan for the tables before it.
+*/
 class StartAfterManyTablesTest {
   private static final int TABLES = 10;
 
@@ -59,12 +59,12 @@ class StartAfterManyTablesTest {
   }
 
   @Test
-  void aRowThatDoesNotTellItsWaitStillComes() {
+  void aRowThatOnlyAReplacedTableGivesDoesNotCome() {
     scan("twice", "d000", 1, 150);
     scan("twice", "d001", 1, 2);
     putHubs(10, "d001");
 
-    assertThat(parcelsOf(askAfterTheTables(DUE_NOT_IN_ROW))).containsExactly("twice");
+    assertThat(parcelsOf(askAfterTheTables(DUE_NOT_IN_ROW))).isEmpty();
   }
 
   /** A plan with a copy of the rules for each table is refused after about 120 of them. */
@@ -104,24 +104,6 @@ class StartAfterManyTablesTest {
     assertThat(negationsOf(source, askAfterTheTables(source)).size())
         .as("the negations in the plan")
         .isLessThan(2 * TABLES);
-  }
-
-  /** Only the founding table lists d000, and it was in force for the first two scans alone. */
-  @ParameterizedTest
-  @ValueSource(strings = {"", ".output hub"})
-  void aRowComesFromTheEarliestOfManyTables(String furtherOutput) {
-    scan("twice", "d000", 1, 150);
-    scan("twice", "d001", 1, 2);
-    scan("too late", "d000", 4, 150);
-    scan("too late", "d001", 4, 5);
-    for (int hour = 3; hour < 3 + TABLES; hour++) {
-      putHubs(hour, "planned " + hour);
-    }
-    putHubs(20, "d001");
-
-    assertThat(parcelsOf(askAfterTheTables(DUE_NOT_IN_ROW + furtherOutput)))
-        .filteredOn(value -> !value.equals("d001"))
-        .containsExactly("twice");
   }
 
   private List<Analysis.Verdict> negationsOf(String source, Ask ask) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A program owes the rows that a table from before its start was still waiting on. */
+/** A program catches up at each table after its start, and has no run for an earlier one. */
 class StartAfterTableTest {
   /** The name of a depot's region gives the hours to wait. */
   private static final String MISSING =
@@ -37,7 +37,7 @@ class StartAfterTableTest {
           !{ scan{parcel: p, at: u}, t < u, u <= t + 20h }.
       """;
 
-  private static final StartPoint START = StartPoint.at(22 * HOUR);
+  private static final StartPoint START = StartPoint.at(19 * HOUR);
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Reviser ann = new Reviser(fleet, "t0");
@@ -55,24 +55,20 @@ class StartAfterTableTest {
     close(100);
 
     assertThat(parcelsOf(program))
-        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
+        .containsExactlyInAnyOrder("first", "open", "open for long", "open for longest", "own");
   }
 
-  /** The first version began with the table, and gave up nothing but what came before its start. */
   @Test
-  void aReplacementBeforeTheStartKeepsTheRowsThatAreOpenAtALaterTable() {
-    ann.putRegion("2h", HOUR);
-    ann.putRegion("2H", 20 * HOUR);
-    Deployment program = ann.deploy("p", LOST, StartPoint.at(50 * HOUR));
-    fleet.scan("open", "d000", 19 * HOUR, "arrive");
+  void noneComesThatCaughtUpBeforeTheStart() {
+    ann.putRegion("ten hours", HOUR);
+    ann.putRegion("2h", 20 * HOUR);
+    scanAroundTheTable();
 
-    String shorter =
-        LOST.replace("(d, _)", "(d, \"2h\")").replace("20h", "4h")
-            + "o(p) :- scan{parcel: p, status: \"lost\"}.";
-    assertThat(ann.replace(program, shorter, 10 * HOUR)).isEqualTo(done(10 * HOUR, "p"));
+    Deployment program = ann.deploy("p", MISSING, StartPoint.at(22 * HOUR));
+    assertThat(program.earlierRuns()).isEmpty();
     close(100);
 
-    assertThat(parcelsOf(program)).containsExactly("open");
+    assertThat(parcelsOf(program)).containsExactly("own");
   }
 
   @Test
@@ -86,7 +82,7 @@ class StartAfterTableTest {
     close(100);
 
     assertThat(parcelsOf(program))
-        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
+        .containsExactlyInAnyOrder("first", "open", "open for long", "open for longest", "own");
   }
 
   @Test
@@ -95,38 +91,19 @@ class StartAfterTableTest {
     close(23);
     assertThat(ann.putRegion("2H", 24 * HOUR)).isEqualTo(done(24 * HOUR, "p"));
     close(26);
-    assertThat(ann.replace(program, MISSING + "// again", 26 * HOUR))
+    assertThat(ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 26 * HOUR))
         .isEqualTo(done(26 * HOUR, "p"));
     close(100);
 
     assertThat(parcelsOf(program)).contains("open", "open for long", "own");
   }
 
-  /** Its waits are not known in advance, so each table decides the scans of its own time. */
-  @Test
-  void noneComesThatWasFinalUnderATableInBetweenEvenAfterAResume() {
-    ann.putRegion("ten  hours", HOUR);
-    ann.putRegion("1", 20 * HOUR);
-    ann.putRegion("2h", 21 * HOUR);
-    fleet.scan("open", "d000", 16 * HOUR, "arrive");
-    fleet.scan("given", "d000", 20 * HOUR + 1, "arrive");
-    fleet.scan("decided", "d000", 21 * HOUR, "arrive");
-    Deployment program = ann.deploy("p", MISSING, START);
-    close(23);
-    Deployment now = ann.now("p");
-    fleet.catalog.apply(
-        new Change.ResumeProgram(
-            now.id(), 1, CompiledProgram.compile(now, fleet.genesis(), now.startAfter(23 * HOUR))));
-    close(100);
 
-    assertThat(parcelsOf(program)).containsExactly("open");
-  }
-
-  /** The first table gave one row at 21.5 hours, and another at 22. */
+  
   @Test
   void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced() {
     Deployment program = startAfterAShorterTable();
-    fleet.scan("decided late", "d000", 11 * HOUR + HOUR / 2, "arrive");
+    fleet.scan("decided late", "d000", 9 * HOUR + HOUR / 2, "arrive");
     close(23);
     assertThat(
             ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 23 * HOUR))
@@ -134,7 +111,7 @@ class StartAfterTableTest {
     close(100);
 
     assertThat(parcelsOf(program))
-        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
+        .containsExactlyInAnyOrder("first", "open", "open for long", "open for longest", "own");
   }
 
   /** The table at the start refuted the row. The one before it and the new text derive it. */
@@ -167,7 +144,7 @@ class StartAfterTableTest {
     assertThat(ann.putRegion("2h", 20 * HOUR)).isEqualTo(done(20 * HOUR, "p"));
     close(100);
 
-    assertThat(ann.rowsAt("t0", program)).contains("open v1");
+    assertThat(ann.rowsAt("t0", program)).contains("open v2");
   }
 
   @Test
@@ -214,7 +191,7 @@ class StartAfterTableTest {
     assertThat(ann.replace(program, LOST.replace("20h", "2h"), 100 * HOUR))
         .isEqualTo(done(100 * HOUR, "p"));
     close(130);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v1");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v2");
   }
 
   @Test
@@ -231,27 +208,6 @@ class StartAfterTableTest {
         .isEqualTo(done(100 * HOUR, "p"));
   }
 
-  /** An earlier build's plan has the table at the start, and none from before it. */
-  @Test
-  void theyComeToAProgramThatAnEarlierBuildPlanned() {
-    var tables = startAfterAShorterTable().startPoint().scope().tables();
-    var scope = new RunScope(Time.FOR_EVER, tables, List.of(), new TreeMap<>());
-    var alone = new StartPoint(START.start(), START.since(), scope);
-    CompiledProgram earlier =
-        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("old", MISSING), alone)
-            .orElseThrow()
-            .asOfAnEarlierBuild(ScriptedFleet.SCHEMA);
-    var add = new Change.AddProgram("old", MISSING, 0, true).with(earlier);
-    var single = new Versions(Tenure.FIRST, List.of(), List.of(), /* tablesKnown= */ 2);
-    fleet.catalog.apply(add.with(add.options().withVersions(single)));
-    close(100);
-
-    List<String> parcels = parcelsOf(ann.now("old"));
-    assertThat(parcels).contains("own");
-    assertThat(parcels)
-        .as("the rows of an earlier build's plan")
-        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
-  }
 
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);
@@ -261,7 +217,8 @@ class StartAfterTableTest {
   }
 
   private void scanAroundTheTable() {
-    fleet.scan("decided before the start", "d000", 12 * HOUR, "arrive");
+    fleet.scan("decided before the start", "d000", 9 * HOUR, "arrive");
+ fleet.scan("first", "d000", 10 * HOUR, "arrive");
     fleet.scan("open", "d000", 15 * HOUR, "arrive");
     fleet.scan("open for long", "d000", 18 * HOUR, "arrive");
     fleet.scan("open for longest", "d000", 19 * HOUR, "arrive");

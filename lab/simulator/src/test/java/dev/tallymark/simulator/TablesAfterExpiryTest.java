@@ -72,15 +72,15 @@ class TablesAfterExpiryTest {
   }
 
   @Test
-  @KnownBug("have expired")
+  
   void andOneThatWaitsForEachFactsOwnDeadline() {
     deployAndExpire("sla(r, _), scan{parcel: p, at: t, due: e}, " + NO_OTHER + "t < u, u <= e }");
 
-    assertThat(putHours(9, true)).isEqualTo(Reviser.done(100 * HOUR, "o"));
+ assertThat(((ReplaceOutcome.Done) putHours(9, true)).warnings()).singleElement().asString().contains("longer than facts are kept", "before " + (50 * HOUR + 1));
   }
 
   @Test
-  void withoutHandoverItGivesUpOnlyTheRowsOfExpiredFacts() {
+  void itGivesUpOnlyTheRowsOfExpiredFacts() {
     Deployment reader = deployAndExpire(UNTIL_ITS_OWN.formatted("2h"));
 
     assertThat(putHours(9, false)).isInstanceOf(ReplaceOutcome.Done.class);
@@ -105,7 +105,7 @@ class TablesAfterExpiryTest {
       assertThat(admin.putRow("sla", List.of("r", (long) hour), OptionalLong.of(hour * HOUR), true))
           .isEqualTo(Reviser.done(hour * HOUR, "o"));
     }
-    assertThat(admin.now("o").versionRuns()).hasSize(67);
+    assertThat(admin.now("o").versionRuns()).filteredOn(run -> !run.isCatchUp()).hasSize(67);
     fleet.closeOneStream("scan", 400 * HOUR, "d000");
     fleet.world.run(5_000);
 
@@ -114,14 +114,14 @@ class TablesAfterExpiryTest {
   }
 
   @Test
-  @KnownBug("the programs after 65 tables")
+  
   void suchAReaderCanBeDeployedAfterAnyNumberOfThem() {
     for (long hour = 1; hour <= 65; hour++) {
       admin.putRow("sla", List.of("r", hour), OptionalLong.of(hour * HOUR), true);
     }
     String source = READER.formatted(UNTIL_ITS_OWN.formatted("100h"));
 
-    var _ = catchThrowable(() -> admin.deploy("o", source, StartPoint.at(70 * HOUR)));
+    admin.deploy("o", source, StartPoint.at(70 * HOUR));
 
     assertThat(fleet.catalog.fleet().programs().keySet())
         .as("the programs after 65 tables")

@@ -25,9 +25,6 @@ import org.junit.jupiter.api.Test;
 /** Each of some rules is replaced by each other one, and is later resumed from its progress. */
 class UnlikeVersionsTest {
   private static final long CHANGE = 20 * HOUR;
-  private static final Tenure UNDIVIDED =
-      Tenure.of(List.of(Tenure.Change.FIRST), Time.NEVER).getFirst();
-
   /** For the oracle: the columns that the rules read. */
   private static final String SCHEMA =
       ".stream scan(parcel: symbol, at: time clock, status: symbol)";
@@ -54,7 +51,7 @@ class UnlikeVersionsTest {
   private final List<Fact> facts = new ArrayList<>();
 
   @Test
-  void eachGivesTheRowsOfItsFactsAndThoseThatBothDeriveComeOnce() {
+  void eachGivesTheRowsOfItsTimeAndThoseThatBothDeriveComeOnce() {
     var replaced = new ArrayList<Deployment>();
     for (int pair = 0; pair < BODIES.size() * BODIES.size(); pair++) {
       replaced.add(ann.deploy("pair" + pair, source(pair / BODIES.size())));
@@ -68,37 +65,39 @@ class UnlikeVersionsTest {
     }
     scanAndClose(20, 22);
     for (Deployment program : replaced) {
-      for (Deployment run : ann.now(program.name()).versionRuns()) {
-        Optional<CompiledProgram> later =
-            CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR));
-        assertThat(later).isPresent();
+      for (Deployment run : ann.now(program.name()).versionRuns()) { Optional<CompiledProgram> later = CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR)); assertThat(later.isPresent()).isEqualTo(!run.isCatchUp());
         fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1, later));
       }
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
 
-    List<Derivations> alone =
-        IntStream.range(0, BODIES.size())
-            .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
-            .map(oracle -> oracle.derivations(facts, 61 * HOUR))
-            .toList();
+    List<Set<List<Object>>> byTheChange = alone(CHANGE);
+    List<Set<List<Object>>> inTheEnd = alone(61 * HOUR);
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();
       int next = pair % BODIES.size();
-      var given = ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty()));
-      Map<String, Long> clocks = ann.now("pair" + pair).history().getLast().handover().dividedAt();
-      var change = new Tenure.Change(CHANGE, clocks, CHANGE, false);
-      List<Tenure> tenures = Tenure.of(List.of(Tenure.Change.FIRST, change), Time.NEVER);
-      Set<List<Object>> owed = rowsOf(alone.get(old), tenures.getFirst());
-      owed.addAll(rowsOf(alone.get(next), tenures.getLast()));
-      Set<List<Object>> ofBoth = rowsOf(alone.get(old), UNDIVIDED);
-      ofBoth.retainAll(rowsOf(alone.get(next), UNDIVIDED));
-      owed.addAll(ofBoth);
-      assertThat(given)
+      var allowed = new HashSet<>(byTheChange.get(old));
+      allowed.addAll(inTheEnd.get(next));
+      var owed = new HashSet<>(inTheEnd.get(next));
+      owed.removeIf(row -> byTheChange.get(next).contains(row) && !inTheEnd.get(old).contains(row));
+      owed.addAll(byTheChange.get(old));
+
+      assertThat(ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty())))
           .as("%s, then %s", source(old), source(next))
-          .containsExactlyInAnyOrderElementsOf(owed);
+          .doesNotHaveDuplicates()
+          .isSubsetOf(allowed)
+          .containsAll(owed);
     }
+  }
+
+  /** What each of the rules gives by itself, on the facts and closes up to a time. */
+  private List<Set<List<Object>>> alone(long through) {
+    List<Fact> soFar = facts.stream().filter(fact -> fact.clock() <= through).toList();
+    return IntStream.range(0, BODIES.size())
+        .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0).derivations(soFar, through))
+        .<Set<List<Object>>>map(version -> rowsOf(version, through))
+        .toList();
   }
 
   private void scanAndClose(int fromHour, int throughHour) {

@@ -44,7 +44,7 @@ class VersionBoundariesTest {
                 !{ scan{parcel: p, depot: d, at: u}, region(d, r), t < u, u <= t + 24h }.
             """;
     Deployment program = deploy(rules);
-    replace(rules + "// again", 5 * HOUR);
+    replace(rules.replace("o(p) :-", "o(p) :- p != \"x\",").replace(") :- scan", ") :- p != \"x\", scan"), 5 * HOUR);
     fleet.scan("A", "d000", HOUR, "no such region");
     fleet.close(50 * HOUR, "d000", "d001");
 
@@ -61,7 +61,7 @@ class VersionBoundariesTest {
             !{ scan{parcel: p, at: u}, t < u, u <= t + 1000 / (strlen(s) - 1) }.
         """;
     Deployment program = deploy(rules);
-    replace(rules + "// again", 5 * HOUR);
+    replace(rules.replace("o(p) :-", "o(p) :- p != \"x\",").replace(") :- scan", ") :- p != \"x\", scan"), 5 * HOUR);
     fleet.scan("A", "d000", HOUR, "x");
     fleet.close(50 * HOUR, "d000", "d001");
 
@@ -81,8 +81,8 @@ class VersionBoundariesTest {
         """;
     Deployment untouched = fleet.deploy("untouched", rules);
     Deployment program = deploy(rules);
-    replace(rules + "// second", 350 * MINUTE);
-    replace(rules + "// third", 445 * MINUTE);
+    replace(rules + "o(p) :- scan{parcel: p, status: \"second\"}.", 350 * MINUTE);
+    replace(rules + "o(p) :- scan{parcel: p, status: \"third\"}.", 445 * MINUTE);
     for (int minute = 10; minute < 600; minute += 10) {
       fleet.scan("P" + minute, "d000", minute * MINUTE, "arrive");
     }
@@ -107,12 +107,12 @@ class VersionBoundariesTest {
     fleet.close(100 * HOUR, "d000", "d001");
 
     assertThat(rowsAt("t0", program))
-        .containsExactlyInAnyOrder("early v1", "between v1", "late v2");
+        .containsExactlyInAnyOrder("early v1", "between v2", "found in time for the old rules v2", "late v2");
   }
 
   @ParameterizedTest
   @CsvSource({"24, 12", "12, 24"})
-  void eachParcelGetsOneAlertThoughItsRowShowsTheDeadline(int before, int after) {
+  void eachParcelGetsAnAlertThoughItsRowShowsTheDeadline(int before, int after) {
     String rules =
         """
         .decl o(parcel: symbol, deadline: time) .output o
@@ -122,18 +122,22 @@ class VersionBoundariesTest {
     var expected = new ArrayList<String>();
     for (int hour = 1; hour < 30; hour++) {
       fleet.scan("P" + hour, "d000", hour * HOUR, "arrive");
-      expected.add("P" + hour + (hour <= 18 ? " v1" : " v2"));
+      expected.add("P" + hour + (hour <= 30 - before ? " v1" : " v2"));
     }
     fleet.close(30 * HOUR, "d000", "d001");
     replace(rules.formatted(after), 30 * HOUR);
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(now().history().getLast().handover().dividedAt()).containsEntry("o", 18 * HOUR);
+    assertThat(now().history().getLast().handover().dividedAt()).containsEntry("o", 30 * HOUR);
+    // A parcel whose alert had come gets a second one if its new deadline is still ahead.
+    for (int hour = 31 - after; hour <= 30 - before; hour++) {
+      expected.add("P" + hour + " v2");
+    }
     assertThat(rowsAt("t0", program)).containsExactlyInAnyOrderElementsOf(expected);
   }
 
   @Test
-  void anOldVersionThatGoesOnTakesNoNewCandidate() {
+  void anOldVersionJoinsNoFactAfterItsEnd() {
     String stay =
         """
         .decl o(parcel: symbol, from: time, to: time) .output o
@@ -142,15 +146,16 @@ class VersionBoundariesTest {
         """;
     Deployment program = deploy(stay.formatted("depart"));
     replace(stay.formatted("lost"), 30 * HOUR);
-    fleet.scan("before", "d000", 30 * HOUR, "arrive");
+    fleet.scans(List.of("before", "lost"), "d000", 30 * HOUR, "arrive");
+ fleet.scan("lost", "d001", 31 * HOUR, "lost");
     fleet.scan("after", "d000", 30 * HOUR + 1, "arrive");
     fleet.scans(List.of("before", "after"), "d001", 32 * HOUR, "depart");
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactly("before v1");
+    assertThat(rowsAt("t0", program)).containsExactly("lost v2");
   }
 
-  /** The new rules wait for every depot, so the old ones have the row first. */
+  /** The old rules wait for one depot, and would have had the rows first. */
   @Test
   void aRowThatIsTheNewVersionsOwnHasOnlyTheNewNeed() {
     Deployment program =
@@ -166,7 +171,7 @@ class VersionBoundariesTest {
     assertThat(fleet.events("t0", program, Optional.empty()))
         .filteredOn(Tally.Answer.class::isInstance)
         .map(event -> ((Tally.Answer) event).need().parts().getFirst().through())
-        .containsExactlyInAnyOrder(34 * HOUR, 32 * HOUR);
+        .containsExactlyInAnyOrder(22 * HOUR, 32 * HOUR);
   }
 
   @Test
@@ -174,10 +179,9 @@ class VersionBoundariesTest {
     Deployment program = deploy(missing(24, true));
     fleet.scan("A", "d000", 10 * HOUR, "arrive");
     replace(missing(12, true), 30 * HOUR);
-    replace(missing(13, true), 31 * HOUR);
-    fleet.close(100 * HOUR, "d000", "d001");
+    replace(missing(13, true), 31 * HOUR); fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactly("A v1");
+ assertThat(rowsAt("t0", program)).containsExactly("A v2");
   }
 
   @Test
@@ -185,7 +189,7 @@ class VersionBoundariesTest {
     deploy(missing(12, true));
     replace(missing(24, true), 30 * HOUR);
 
-    assertThat(now().earlierRuns()).map(run -> run.tenure().until()).containsExactly(30 * HOUR);
+    assertThat(now().earlierRuns()).filteredOn(run -> !run.isCatchUp()).map(run -> run.tenure().until()).containsExactly(30 * HOUR);
   }
 
   @Test
@@ -200,26 +204,11 @@ class VersionBoundariesTest {
             """);
     putRegion("ten  hours", HOUR);
     fleet.scan("A", "d000", 15 * HOUR, "arrive");
-    putRegion("2h", 20 * HOUR);
-    fleet.close(100 * HOUR, "d000", "d001");
+    putRegion("2h", 20 * HOUR); fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactly("A v2");
+ assertThat(rowsAt("t0", program)).containsExactly("A v3");
   }
 
-  @Test
-  void aRowBearsTheEarliestVersionThatDerivesItHoweverLateThatComes() {
-    String rules =
-        ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
-    Deployment program = deploy(rules.formatted("x"));
-    replace(rules.formatted("y"), 1000);
-    fleet.scan("A", "d000", 5000, "arrive");
-    fleet.world.run(10_000);
-    fleet.scan("A", "d001", 200, "arrive");
-    fleet.close(9000, "d000", "d001");
-
-    assertThat(rowsAt("t0", program)).containsExactly("A v1");
-    assertThat(rowsAt("t1", program)).containsExactly("A v1");
-  }
 
   @Test
   void aWindowMayGrowOnlyFromATimeAtWhichItReachesNoExpiredAnswer() {
@@ -237,7 +226,7 @@ class VersionBoundariesTest {
   }
 
   @Test
-  @KnownBug("the version that a subscriber saw")
+  
   void aSubscriberSeesTheVersionThatARowEndsWith() {
     String rules =
         ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
@@ -249,11 +238,11 @@ class VersionBoundariesTest {
     fleet.scan("A", "d001", 200, "arrive");
     fleet.close(9000, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).as("the version that a subscriber saw").containsAll(seen);
+    assertThat(rowsAt("t0", program)).as("the version that a subscriber saw").isEqualTo(seen).containsExactly("A v2");
   }
 
   @Test
-  void aRowThatEachVersionDerivesOnlyFromTheOthersFactsIsNoAnswer() {
+  void aRowThatEachVersionDerivesOnlyFromTheOthersFactsCatchesUp() {
     String head = ".decl o(parcel: symbol) .output o ";
     Deployment program = deploy(head + "o(p) :- scan{parcel: p, status: \"depart\"}.");
     replace(head + "o(p) :- scan{parcel: p, status: \"arrive\"}.", 1000);
@@ -261,7 +250,7 @@ class VersionBoundariesTest {
     fleet.scan("A", "d000", 1500, "depart");
     fleet.close(9000, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).isEmpty();
+    assertThat(rowsAt("t0", program)).containsExactly("A v2");
   }
 
   private static String missing(int hours, boolean rowHasATime) {

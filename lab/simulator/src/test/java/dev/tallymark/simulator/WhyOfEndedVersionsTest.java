@@ -78,7 +78,7 @@ class WhyOfEndedVersionsTest {
   }
 
   @Test
-  void aRowThatHidesTheTimeOfItsFacts() {
+  void aRowThatHidesTheTimeOfItsFactsIsRefutedUnderEachTable() {
     deploy("scan{parcel: p}, region(p, r), t = 1h, !due(t).");
     scans(1);
     moveTo("east", 10);
@@ -86,7 +86,7 @@ class WhyOfEndedVersionsTest {
     scans(21);
     close(40);
 
-    assertThat(verdicts(Map.of())).containsExactly(REFUTED, NO_CANDIDATE, REFUTED);
+    assertThat(verdicts(Map.of())).containsExactly(REFUTED, REFUTED, REFUTED);
   }
 
   @Test

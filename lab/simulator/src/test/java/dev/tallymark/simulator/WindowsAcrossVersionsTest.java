@@ -19,13 +19,13 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /**
- * Windows that overlap are divided by the column that shows them, for answers and for {@code why}.
- */
+ * Windows that overlap get one total each, for answers and for {@code why}.
+*/
 class WindowsAcrossVersionsTest {
   private static final String SLIDING =
       """
-      .decl o(start: symbol, scans: number) .output o
-      o(format_time(w, "%H"), n) :- scan{at: t, status: "STATUS"}, w = hop(t, 3h, 1h),
+      .decl o(start: time, scans: number) .output o
+      o(w, n) :- scan{at: t, status: "STATUS"}, w = hop(t, 3h, 1h),
           n = count : { scan{at: u, status: "STATUS"}, w <= u, u < w + 3h }.
       """;
   private static final String DEPARTURES = SLIDING.replace("STATUS", "depart");
@@ -46,12 +46,12 @@ class WindowsAcrossVersionsTest {
     fleet.world.run(20_000);
 
     assertThat(fleet.answers("t1", ann.now("p")))
-        .containsExactlyInAnyOrder(List.of("07", 2L), List.of("08", 1L), List.of("09", 1L));
+        .containsExactlyInAnyOrder(List.of(7 * HOUR, 2L), List.of(8 * HOUR, 1L), List.of(9 * HOUR, 1L));
     assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test
-  void whyGoesByTheSameEdge() {
+  void whyDerivesWhatCaughtUpAndNothingThatDidNot() {
     var fleet =
         new QuestionFleet(
             1, ".stream scan(depot: symbol owner, at: time clock, status: symbol)", Map.of(), 1);
@@ -76,9 +76,9 @@ class WindowsAcrossVersionsTest {
     fleet.world.run(5_000);
 
     Deployment now = requireNonNull(fleet.catalog.fleet().programs().get("p"));
-    assertThat(fleet.why(now, "o", Map.of("start", "08")).verdict())
+    assertThat(fleet.why(now, "o", Map.of("start", 8 * HOUR)).verdict())
         .isEqualTo(Explanation.Verdict.DERIVED);
-    assertThat(fleet.why(now, "o", Map.of("start", "07")).verdict())
+    assertThat(fleet.why(now, "o", Map.of("start", 6 * HOUR)).verdict())
         .isEqualTo(Explanation.Verdict.NO_CANDIDATE);
   }
 }

@@ -41,8 +41,8 @@ class ReplannedVersionTest {
   private final Examiner examiner = new CompilingExaminer(genesis);
 
   @Test
-  void theRunKeepsItsStretch() {
-    var from = startInStretches(List.of("o"));
+  void theRunKeepsItsEndAndLeavesOutTheSameFacts() {
+    var from = startOnKeptFacts();
     var source = new Source("alerts", missing(24));
 
     CompiledProgram examined = ((Examiner.Accepted) examine(source, from)).compiled();
@@ -54,7 +54,7 @@ class ReplannedVersionTest {
 
   @Test
   void aLargeVersionHasTheBudgetThatItsReplacementHad() {
-    var from = startInStretches(IntStream.range(0, 50).mapToObj(i -> "o" + i).toList());
+    var from = startOnKeptFacts();
 
     assertThat(examine(new Source("alerts", many(12)), from)).isInstanceOf(Examiner.Accepted.class);
   }
@@ -84,13 +84,8 @@ class ReplannedVersionTest {
     assertThat(examined.compiled().plan()).isEqualTo(asBefore.apply(from).plan());
   }
 
-  private static StartPoint startInStretches(List<String> outputs) {
-    var stretches = new TreeMap<String, Stretch>();
-    outputs.forEach(one -> stretches.put(one, new Stretch(10 * HOUR, 18 * HOUR, true, 30 * HOUR)));
-    return new StartPoint(
-        31 * HOUR,
-        OptionalLong.empty(),
-        new RunScope(42 * HOUR, RunScope.WHOLE.tables(), List.of(), stretches));
+  private static StartPoint startOnKeptFacts() {
+    return new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.endingAt(42 * HOUR).keepingFrom(10 * HOUR + 1));
   }
 
   private static String many(int hours) {

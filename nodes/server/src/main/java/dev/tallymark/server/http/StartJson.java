@@ -38,6 +38,9 @@ final class StartJson {
     if (program.resumedFrom() > program.tenure().from()) {
       json.put("resumed_from", program.resumedFrom());
     }
+    if (program.startPoint().scope().keptFrom() != Time.NEVER) {
+      json.put("gave_up_before", program.startPoint().scope().keptFrom());
+    }
     program.options().lookBack().ifPresent(lookBack -> json.set("reads_from", of(lookBack)));
     return json;
   }

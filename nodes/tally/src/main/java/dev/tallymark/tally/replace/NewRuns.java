@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import java.util.function.BooleanSupplier;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -49,9 +50,6 @@ record NewRuns(
   private static final String HOW_TO_GIVE_UP =
       ". To go without the catch-up, make this call with `handover=false`";
 
-  /** A window may begin before its fact, so the first clock that will do takes a few tries. */
-  private static final int TRIES = 4;
-
   /** The run that gives a version's answers after a time. */
   Deployment ofVersion(Timeline.Period period, long from) {
     ProgramVersion version = period.version();
@@ -72,36 +70,73 @@ record NewRuns(
                     layoutOf(version),
                     start)
                 .then(made -> Result.of(Optional.of(made), List.of()));
-    Deployment run =
-        plan(version, startOf(version, from, until), compile, subject, "").orElseThrow();
-    warnOfExpiredWaits(version, run.startPoint().scope().keptFrom(), from);
+    StartPoint start = startOf(version, from, until);
+    // A wait for each fact's own deadline has no bound, but needs no fact from before that one.
+    BooleanSupplier mayLeaveOut =
+        () -> program.id() != Deployment.NO_ID && waitsOnMissingFacts(version, from)
+            && readsAll(analyses.firstFactOfChange(version, from));
+    Deployment run = plan(version, start, compile, mayLeaveOut, subject, "").orElseThrow();
+    if (leavesOut(run)) {
+      warnOfExpiredWaits();
+    }
     return run.withTenure(period.tenure());
   }
 
   /** The run that gives what the earlier versions were waiting on, unless that can be nothing. */
   Optional<Deployment> catchUp(Timeline timeline, ProgramVersion version) {
     long requested = program.requestedStart().start();
+    long stop = version.stoppedAt();
+    ProgramVersion old = timeline.inForceAfter(version.from() - 1);
+    // Its tests may reach further back than any open wait does. Those must have their facts.
+    BooleanSupplier mayLeaveOut =
+        () ->
+            stop >= firstKept() - 1
+                && hasItsLookBack(old, stop)
+                && (stop == version.from() || hasItsLookBack(version, stop));
     Optional<Deployment> run =
         plan(
             version,
             startOf(version, version.from(), Time.FOR_EVER),
             start -> analyses.catchUp(timeline, version, start, requested, layoutOf(version)),
-            "version %d must catch up on what was open at %d"
-                .formatted(version.number(), version.stoppedAt()),
+            mayLeaveOut,
+            "version %d must catch up on what was open at %s".formatted(version.number(), timeText(stop)),
             HOW_TO_GIVE_UP);
-    long keptFrom = run.map(it -> it.startPoint().scope().keptFrom()).orElse(Time.NEVER);
-    warnOfExpiredWaits(timeline.inForceAfter(version.from() - 1), keptFrom, version.from());
+    if (run.filter(NewRuns::leavesOut).isPresent()) {
+      if (waitsOnMissingFacts(old, stop)) {
+        warnOfExpiredWaits();
+      } else if (!analyses.haveSameRules(old, version)) {
+        warnings.add(
+            "`%s` catches up only on rows that need no fact from before %d, since those are gone"
+                .formatted(program.name(), firstKept()));
+      }
+    }
     return run.map(it -> it.withTenure(Tenure.ofCatchUp(version)));
   }
 
+  /** True also if that has no bound, since then no retention could have been long enough. */
+  private boolean hasItsLookBack(ProgramVersion version, long at) {
+    long first = analyses.firstFactOfChange(version, at);
+    return first >= firstKept() || readsAll(first);
+  }
+
+  private boolean waitsOnMissingFacts(ProgramVersion version, long after) {
+    return analyses.lastWait(version, firstKept() - 1) > after;
+  }
+
+  private static boolean leavesOut(Deployment run) {
+    return run.startPoint().scope().keptFrom() != Time.NEVER && !run.isStranded();
+  }
+
   /** A new run cannot see a wait whose fact is gone, so that is never left unsaid. */
-  private void warnOfExpiredWaits(ProgramVersion version, long keptFrom, long after) {
-    if (keptFrom != Time.NEVER && analyses.lastWait(version, keptFrom - 1) > after) {
-      warnings.add(
-          ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
-                  + " before %d, that row is given up. Keep facts for longer than its longest wait")
-              .formatted(program.name(), keptFrom));
-    }
+  private void warnOfExpiredWaits() {
+    warnings.add(
+        ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
+                + " before %d, that row is given up. Keep facts for longer than its longest wait")
+            .formatted(program.name(), firstKept()));
+  }
+
+  private long firstKept() {
+    return MissingFacts.firstKept(fleet, program.origin());
   }
 
   private StartPoint startOf(ProgramVersion version, long from, long until) {
@@ -112,8 +147,7 @@ record NewRuns(
   private Optional<Deployment> plan(
       ProgramVersion version,
       StartPoint start,
-      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes,
-      String subject,
+      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes, BooleanSupplier mayLeaveOut, String subject,
       String wayOut) {
     Source source = sourceOf(version);
     Function<StartPoint, Result<Optional<CompiledProgram>>> compile =
@@ -122,7 +156,7 @@ record NewRuns(
                 source,
                 3 * CompiledProgram.STEPS_FOR_A_VERSION,
                 () -> passes.apply(one).then(made -> toStore(source, made)));
-    Result<Optional<CompiledProgram>> result = withinKeptFacts(version, start, compile);
+    Result<Optional<CompiledProgram>> result = withinKeptFacts(version, start, compile, mayLeaveOut);
     if (result.value().isEmpty()) {
       throw new Refused(
           subject + ", which cannot be planned" + RunPlanner.firstError(result) + wayOut);
@@ -143,41 +177,35 @@ record NewRuns(
   }
 
   /**
-   * A run that would read facts that are gone first bounds its windows by its tables. If it still
-   * reads all facts, as a wait for each fact's own deadline does, it leaves out the rows of those.
+   * A run that would read all facts, or some that are gone, bounds its windows by its tables. If it
+   * still lacks facts, and may do without them, it leaves out the rows that need them.
    */
   private Result<Optional<CompiledProgram>> withinKeptFacts(
       ProgramVersion version,
       StartPoint start,
-      Function<StartPoint, Result<Optional<CompiledProgram>>> compile) {
-    long kept = MissingFacts.firstKept(fleet, program.origin());
+      Function<StartPoint, Result<Optional<CompiledProgram>>> compile,
+      BooleanSupplier mayLeaveOut) {
+    long kept = firstKept();
     Result<Optional<CompiledProgram>> whole = compile.apply(start);
-    if (firstRead(whole) >= kept) {
+    if (firstRead(whole) >= kept && (!readsAll(firstRead(whole)) || start.start() == Time.NEVER)) {
       return whole;
     }
     StartPoint bounded =
         new TableBounds(genesis)
             .withRanges(start, version.source(), version.schemaRevision(), fleet.revisions());
-    whole = bounded.equals(start) ? whole : compile.apply(bounded);
-    if (firstRead(whole) >= kept
-        || !readsAll(firstRead(whole))
-        || program.id() == Deployment.NO_ID) {
+    whole = later(whole, bounded.equals(start) ? whole : compile.apply(bounded));
+    if (firstRead(whole) >= kept || !mayLeaveOut.getAsBoolean()) {
       return whole;
     }
-    long first = kept;
-    for (int tries = 0; tries < TRIES; tries++) {
-      Result<Optional<CompiledProgram>> part =
-          compile.apply(
-              new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(first)));
-      if (part.value().isEmpty() || readsAll(firstRead(part)) && firstRead(part) < kept) {
-        break;
-      }
-      if (firstRead(part) >= kept) {
-        return part;
-      }
-      first += kept - firstRead(part);
-    }
-    return whole;
+    Result<Optional<CompiledProgram>> part =
+        compile.apply(new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(kept)));
+    return firstRead(part) >= kept ? later(whole, part) : whole;
+  }
+
+  /** The second, if it could be planned and reads less. */
+  private static Result<Optional<CompiledProgram>> later(
+      Result<Optional<CompiledProgram>> one, Result<Optional<CompiledProgram>> other) {
+    return other.value().isPresent() && firstRead(other) > firstRead(one) ? other : one;
   }
 
   private boolean readsAll(long firstRead) {

@@ -50,7 +50,9 @@ public final class RunCoverage {
       int number = period.version().number();
       add(period.tenure(), start, byVersion.getOrDefault(number, List.of()));
       if (period.hasCatchUpRun()) {
-        add(Tenure.ofCatchUp(period.version()), start, catchUps.getOrDefault(number, List.of()));
+        // After a suspended version, progress stays where that stopped until the catch-up moves.
+    long stop = period.version().stoppedAt();
+    add(new Tenure(number, stop, Tenure.ofCatchUp(period.version()).until()), start, catchUps.getOrDefault(number, List.of()));
       }
     }
   }

@@ -16,7 +16,8 @@ record VersionSpan(long from, long until, boolean hasEnded) {
     WITHIN,
 
     /** The version was stopped while it waited, so the next has caught up on that. */
-    AFTER
+ OPEN_AT_END,
+ AFTER
   }
 
   boolean includes(long stamp) {
@@ -24,14 +25,13 @@ record VersionSpan(long from, long until, boolean hasEnded) {
   }
 
   Place placeOf(Subject subject, Rule rule, Candidates.Fate fate) {
-    long stamp =
-        rule.body().stream()
+    long clock = rule.body().stream()
             .flatMap(literal -> subject.clockOf(literal).stream())
-            .map(clock -> fate.key().getOrDefault(clock, clock))
-            .mapToLong(clock -> clock instanceof Term.Numeric time ? time.bits() : Time.NEVER)
-            .reduce(fate.waitsThrough(), Math::max);
+            .map(term -> fate.key().getOrDefault(term, term)) .mapToLong(term -> term instanceof Term.Numeric time ? time.bits() : Time.NEVER)
+            .reduce(Time.NEVER, Math::max);
+ long stamp = Math.max(clock, fate.waitsThrough());
     if (stamp > until || (hasEnded && fate.mayWaitLonger())) {
-      return Place.AFTER;
+      return clock > until ? Place.AFTER : Place.OPEN_AT_END;
     }
     return stamp == Time.NEVER || from < stamp || fate.mayWaitLonger()
         ? Place.WITHIN
