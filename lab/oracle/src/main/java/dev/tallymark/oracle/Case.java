@@ -37,6 +37,10 @@ public record Case(
     return new Case(schema, statics, depots, text, since, history);
   }
 
+  public Case withStatics(Map<String, List<List<Object>>> tables) {
+    return new Case(schema, tables, depots, program, since, history);
+  }
+
   public Case withHistory(List<Event> events) {
     return new Case(schema, statics, depots, program, since, events);
   }

@@ -1,55 +1,59 @@
 package dev.tallymark.oracle;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
- * What the division between versions needs to know of one way to derive a row.
+ * The ways to derive a row that are final at one time, with the facts that they rest on.
  *
- * <p>Its <i>positive facts</i> are the facts and ticks that it reaches through positive atoms, at
- * any depth, the witnesses of a min or a max, and the members of a threshold that streams. The
- * oracle cannot always tell whether an aggregate streams, so some facts are only perhaps positive.
+ * <p>A row rests on the facts that it reaches through positive atoms, at any depth, on the
+ * witnesses of a min or a max, and on the members of a threshold that streams.
  *
- * @param place whether some positive fact is in the stretch that was asked about
- * @param lastClock of the facts that are surely positive. A tick lasts for its whole period
- * @param lastFact of those that may be. Here a tick counts as its first millisecond
- * @param hasAnEvent whether one that is surely positive is no tick
+ * @param possibleFacts those too that count only if an aggregate streams, which the oracle cannot
+ *     always tell
  */
-public record Derivation(
-    Place place, long lastClock, long lastFact, FinalTime finalTime, boolean hasAnEvent) {
-  public enum Place {
-    OUTSIDE,
-    PERHAPS_INSIDE,
-    INSIDE
-  }
+public record Derivation(FinalTime finalTime, Set<Ground> facts, Set<Ground> possibleFacts) {
+  /** A fact as the rules see it. */
+  public record Ground(String stream, long clock, List<Object> values) {}
 
   public static Derivation withNoFact(FinalTime finalTime) {
-    return new Derivation(Place.OUTSIDE, Event.NEVER, Event.NEVER, finalTime, false);
+    return new Derivation(finalTime, Set.of(), Set.of());
   }
 
-  /** A fact, or a tick with the first and last milliseconds of its period. */
-  public static Derivation ofFact(long first, long last, Stretch stretch, boolean isAnEvent) {
-    Place place = stretch.meets(first, last) ? Place.INSIDE : Place.OUTSIDE;
-    return new Derivation(place, last, first, FinalTime.at(first), isAnEvent);
+  public static Derivation of(Ground fact, long arrival) {
+    return new Derivation(FinalTime.at(arrival), Set.of(fact), Set.of(fact));
+  }
+
+  /** Leaves one for each final time, and another if some of its ways rest on no fact. */
+  public static Set<Derivation> merged(Collection<Derivation> ways) {
+    var merged = new LinkedHashMap<List<Object>, Derivation>();
+    for (Derivation way : ways) {
+      merged.merge(List.of(way.finalTime, way.facts.isEmpty()), way, Derivation::and);
+    }
+    return new LinkedHashSet<>(merged.values());
   }
 
   public Derivation and(Derivation other) {
     return new Derivation(
-        place.compareTo(other.place) > 0 ? place : other.place,
-        Math.max(lastClock, other.lastClock),
-        Math.max(lastFact, other.lastFact),
         finalTime.and(other.finalTime),
-        hasAnEvent || other.hasAnEvent);
+        union(facts, other.facts),
+        union(possibleFacts, other.possibleFacts));
   }
 
   /** What it adds to a derivation that may or may not use it. */
   public Derivation perhaps() {
-    Place weaker = place == Place.INSIDE ? Place.PERHAPS_INSIDE : place;
-    return new Derivation(weaker, Event.NEVER, lastFact, finalTime.orSooner(), false);
+    return new Derivation(finalTime.orSooner(), Set.of(), possibleFacts);
   }
 
-  public boolean surelyHasAFact() {
-    return lastClock != Event.NEVER;
-  }
-
-  public boolean mayHaveAFact() {
-    return lastFact != Event.NEVER;
+  private static Set<Ground> union(Set<Ground> some, Set<Ground> others) {
+    if (some.containsAll(others)) {
+      return some;
+    }
+    var all = new LinkedHashSet<>(some);
+    all.addAll(others);
+    return all;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +10,9 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Draws the texts, tables and facts of {@link ChangesAgainstEachAloneTest}. */
+/** Draws chains whose tables are made anew at each change, and whose rows may hide any value. */
 final class ChangeFamilies {
-  static final String SCHEMA =
+  private static final String SCHEMA =
       """
       .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)
       .static promise(parcel: symbol, ordered: time, by: time, service: symbol)
@@ -21,7 +22,7 @@ final class ChangeFamilies {
       .static local(depot: symbol, offset: number, width: number, note: number)
       .static workday(day: time)
       """;
-  static final int HORIZON = 260;
+  private static final int HORIZON = 260;
   private static final int PARCELS = 16;
   static final String UNMET = "!{ scan{parcel: p, status: \"done\", at: u}, u <= %s }.";
 
@@ -51,16 +52,11 @@ final class ChangeFamilies {
 
   /**
    * @param subject what a row is about, whatever else it shows
-   * @param isListed whether its rows rest on no fact
    */
   record Family(
-      String name,
-      Function<List<Object>, Object> subject,
-      boolean isListed,
-      Function<Choices, String> rules) {
-    Family(
-        String name, Function<List<Object>, Object> subject, boolean isListed, List<String> texts) {
-      this(name, subject, isListed, choose -> choose.anew(texts));
+      String name, Function<List<Object>, Object> subject, Function<Choices, String> rules) {
+    Family(String name, Function<List<Object>, Object> subject, List<String> texts) {
+      this(name, subject, choose -> choose.anew(texts));
     }
   }
 
@@ -104,30 +100,26 @@ final class ChangeFamilies {
 
   static final List<Family> WRITTEN =
       List.of(
-          new Family("listed parcels", List::getFirst, true, LISTED),
+          new Family("listed parcels", List::getFirst, LISTED),
           new Family(
               "listed or picked up",
               List::getFirst,
-              false,
               Stream.of(LISTED, PICKED_UP, PICKED_UP).flatMap(List::stream).toList()),
           new Family(
               "shown deadlines",
               List::getFirst,
-              true,
               List.of(
                   "o(p, x) :- promise(p, _, x, _), " + UNMET.formatted("x + $G"),
                   "o(p, x) :- promise(p, _, x, _), " + UNMET.formatted("50 + $G"))),
           new Family(
               "timetables by day",
               DAY,
-              true,
               List.of(
                   "o(d, w) :- cut_off(d, w, h), "
                       + QUIET.formatted("w + h - 2", "w + h + $G / 8"))),
           new Family(
               "timetables by deadline",
               DAY,
-              true,
               List.of(
                   "o(d, x) :- cut_off(d, w, h), x = w + h / 3, " + QUIET.formatted("x - 2", "x"),
                   "o(d, x) :- cut_off(d, w, h), x = w + h / 9, !holiday(d, w), "
@@ -135,14 +127,12 @@ final class ChangeFamilies {
           new Family(
               "daily ticks",
               DAY,
-              true,
               List.of(
                   "o(d, bucket(w, 12)) :- shift(d, h), tick(1, w), w % 12 = h, w < 200, "
                       + QUIET.formatted("w - 2", "w"))),
           new Family(
               "timetables or ticks",
               DAY,
-              true,
               List.of(
                   "o(d, bucket(w, 12)) :- shift(d, h), tick(1, w), w % 12 = $G / 3, w < 200, "
                       + QUIET.formatted("w - 2", "w"),
@@ -150,14 +140,12 @@ final class ChangeFamilies {
           new Family(
               "shown ticks",
               DAY,
-              true,
               List.of(
                   "o(d, w) :- shift(d, h), tick(1, w), w % 12 = h / 2, w < 200, "
                       + QUIET.formatted("w - 2", "w"))),
           new Family(
               "ticks and holidays",
               row -> row,
-              true,
               List.of(
                   "o(d, w) :- shift(d, _), tick(2, w), w < 200, " + QUIET.formatted("w - 6", "w"),
                   "o(d, w) :- shift(d, _), tick(2, w), w < 200, !holiday(d, bucket(w, 12)), "
@@ -165,7 +153,6 @@ final class ChangeFamilies {
           new Family(
               "waits from facts",
               List::getFirst,
-              false,
               List.of(
                   "o(p, t) :- scan{parcel: p, depot: d, status: \"new\", at: t}, shift(d, h), "
                       + UNMET.formatted("t + h + $G"),
@@ -174,14 +161,12 @@ final class ChangeFamilies {
           new Family(
               "days",
               List::getLast,
-              false,
               Stream.of("t - t % 12", "bucket(t, 12)", "t / 12 * 12")
                   .map(COUNT::formatted)
                   .toList()),
           new Family(
               "sliding windows",
               List::getLast,
-              false,
               List.of(
                   COUNT.formatted("hop(t, 12ms, 4ms)"),
                   "o(to_string(n), w) :- scan{status: $S, at: t}, w = hop(t, 12ms, 4ms), n = count : { scan{status: $S, at: u}, w <= u, u < w + 12 }.",
@@ -189,49 +174,43 @@ final class ChangeFamilies {
           new Family(
               "local days",
               DEPOTS_WINDOW,
-              false,
               List.of(
                   "zone(\"d0\", 0). zone(\"d1\", 5). o(cat(d, to_string(n)), w) :- scan{depot: d, status: $S, at: t}, zone(d, z),"
                       + " w = bucket(t + z, 12) - z, n = count : { scan{depot: d, status: $S, at: u}, w <= u, u < w + 12 }.")),
           new Family(
               "a rule for each zone",
               DEPOTS_WINDOW,
-              false,
               List.of(
                   BY_DEPOT.formatted("d = \"d0\", w = bucket(t, 12)", "12")
                       + BY_DEPOT.formatted("d = \"d1\", w = bucket(t + 5, 12) - 5", "12"))),
           new Family(
               "widths by a remainder",
               DEPOTS_WINDOW,
-              false,
               List.of(
                   "zone(\"d0\", 7). zone(\"d1\", 12). "
                       + BY_DEPOT.formatted("zone(d, z), w = t - t % z", "z"))),
           new Family(
               "widths by a quotient",
               DEPOTS_WINDOW,
-              false,
               List.of(
                   "zone(\"d0\", 7). zone(\"d1\", 12). "
                       + BY_DEPOT.formatted("z = max k : { zone(d, k) }, w = t / z * z", "z"))),
           new Family(
               "windows of ticks",
               List::getLast,
-              false,
               List.of(
                   "o(to_string(n), w) :- tick(4, w), scan{status: $S, at: t}, w - 12 < t, t <= w, n = count : { scan{status: $S, at: u}, w - 12 < u, u <= w }.")));
 
   /** Their rules are put together from parts. */
   static final List<Family> COMPOSED =
       List.of(
-          new Family(
-              "alerts from any scan", List::getFirst, false, ChangeFamilies::alertsFromAnyScan),
-          new Family("a list and a default", List::getFirst, false, ChangeFamilies::listAndDefault),
-          new Family("daily deadlines", DAY, true, ChangeFamilies::dailyDeadlines),
-          new Family("reports", DEPOTS_WINDOW, false, ChangeFamilies::reports),
-          new Family(
-              "windows from a table", DEPOTS_WINDOW, false, ChangeFamilies::windowsFromATable),
-          new Family("minima", List::getFirst, false, ChangeFamilies::minima));
+          new Family("alerts from any scan", List::getFirst, ChangeFamilies::alertsFromAnyScan),
+          new Family("a list and a default", List::getFirst, ChangeFamilies::listAndDefault),
+          new Family("daily deadlines", DAY, ChangeFamilies::dailyDeadlines),
+          new Family("reports", DEPOTS_WINDOW, ChangeFamilies::reports),
+          new Family("windows from a table", DEPOTS_WINDOW, ChangeFamilies::windowsFromATable),
+          new Family("rounded deadlines", List::getFirst, ChangeFamilies::roundedDeadlines),
+          new Family("minima", List::getFirst, ChangeFamilies::minima));
 
   private static final String SCAN = "scan{parcel: p, depot: d, status: \"%s\", at: t, due: y}";
 
@@ -343,6 +322,20 @@ final class ChangeFamilies {
         .formatted(status, window, status, window.contains("s =") ? "s" : "w");
   }
 
+  /** A deadline that is rounded must not pass for a window. */
+  private static String roundedDeadlines(Choices choose) {
+    String rule = "o(p, x) :- " + SCAN.formatted("new") + ", %s, " + UNMET.formatted("x") + " ";
+    String split =
+        rule.formatted("d = \"d0\", x = bucket(t, 4) + 36")
+            + rule.formatted("d != \"d0\", x = bucket(t, 4) + 8");
+    return choose.anew(
+        List.of(
+            rule.formatted("shift(d, h), x = bucket(t, 4) + 4 + h * 4"),
+            rule.formatted("x = bucket(t, 4) + 36"),
+            split,
+            split.replace("d0", "d1")));
+  }
+
   private static String minima(Choices choose) {
     return "o(p, m + %s) :- %s, shift(d, h), m = min u : { scan{parcel: p, status: \"%s\", at: u}, t < u, u <= %s }."
         .formatted(
@@ -352,7 +345,29 @@ final class ChangeFamilies {
             choose.often("end", "y", "y + 5", "t + 40", "t + h * 5"));
   }
 
-  static String text(Family family, Choices choices, SplittableRandom random) {
+  static ChangeChain chain(Family family, long seed) {
+    var random = new SplittableRandom(seed);
+    String schema = random.nextBoolean() ? SCHEMA : SCHEMA.replaceFirst("symbol", "symbol blinded");
+    List<Event> history = history(family, random);
+    var choices = new Choices(random);
+    var version =
+        new Case(
+            schema, tables(random), List.of("d0", "d1"), text(family, choices, random), 0, history);
+    ChangeChain chain =
+        ChangeChain.of(family.name(), new Reading(family.subject(), false), version);
+    for (long at : ChangeChain.times(random, 40, 90)) {
+      int kind = random.nextInt(7);
+      version =
+          kind < 3
+              ? version.withStatics(tables(random))
+              : version.withProgram(
+                  kind < 6 ? text(family, choices, random) : version.program() + " // edited");
+      chain = chain.then(version, at, random);
+    }
+    return chain;
+  }
+
+  private static String text(Family family, Choices choices, SplittableRandom random) {
     return ".decl seen(p: symbol, t: time, y: time) .decl on, zone, o(p: symbol, t: time) .output o "
         + family
             .rules
@@ -364,7 +379,7 @@ final class ChangeFamilies {
   }
 
   /** Most rows stay from one table to the next. */
-  static Map<String, List<List<Object>>> tables(SplittableRandom random) {
+  private static Map<String, List<List<Object>>> tables(SplittableRandom random) {
     var promises = new ArrayList<List<Object>>();
     for (int i = 0; i < PARCELS; i++) {
       if (random.nextInt(8) > 0) {
@@ -394,7 +409,7 @@ final class ChangeFamilies {
   }
 
   /** Each parcel is picked up, and half are delivered. Some scans are late. */
-  static List<Event> history(Family family, SplittableRandom random) {
+  private static List<Event> history(Family family, SplittableRandom random) {
     var history = new ArrayList<Event>();
     for (int i = 0; i < PARCELS; i++) {
       long at = random.nextLong(20 + 4L * i);

@@ -62,7 +62,7 @@ class FinalTimesTest {
     Derivations derivations = subject.oracle().derivations(subject.facts(), horizon);
     for (Answer answer : answers(subject, plan.get(), seed)) {
       Row row = answer.row();
-      Set<Derivation> ways = derivations.of(row.relation(), row.values(), Stretch.ALL);
+      Set<Derivation> ways = derivations.of(row.relation(), row.values());
       List<FinalTime> times = ways.stream().map(Derivation::finalTime).distinct().toList();
       rows++;
       exact += times.stream().allMatch(FinalTime::isExact) ? 1 : 0;

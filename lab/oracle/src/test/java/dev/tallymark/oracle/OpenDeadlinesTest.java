@@ -2,12 +2,12 @@ package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,17 +35,17 @@ class OpenDeadlinesTest {
   private final List<Long> times = new ArrayList<>();
 
   @Test
-  void aHolidayThatMovesWithTheHourIsNoMovedDeadline() {
+  void aHolidayThatMovesIsCalledOffAndTheDayThatItLeftCatchesUp() {
     moveTheHolidayAndTheHour("w");
 
-    assertThat(rows()).isEqualTo("a0 a72");
+    assertThat(rows()).isEqualTo("a0 a24 a72");
   }
 
   @Test
-  void norIfTheRowShowsTheHour() {
+  void deadlinesCatchUpFromTheLastThatHadPassed() {
     moveTheHolidayAndTheHour("x");
 
-    assertThat(rows()).isEqualTo("a10 a86");
+    assertThat(rows()).isEqualTo("a10 a14 a38 a86");
   }
 
   private void moveTheHolidayAndTheHour(String shown) {
@@ -72,7 +72,7 @@ class OpenDeadlinesTest {
     put("holiday", 48);
     from(50, rules);
 
-    assertThat(rows()).isEqualTo("a0 a72 b0 b24 b48 b72");
+    assertThat(rows()).isEqualTo("a0 a24 a72 b0 b24 b48 b72");
   }
 
   @Test
@@ -97,7 +97,7 @@ class OpenDeadlinesTest {
   }
 
   @Test
-  void aDeadlineAtMidnightThatIsPutOffComesOnce() {
+  void aDeadlineAtMidnightThatIsPutOffComesWithBothTimes() {
     String rules =
         "o(p, x) :- hour(p, _), tick(24, w), w < 72, x = w + %d,"
             + " !{ scan{parcel: p, at: u}, x - 2 < u, u <= x }.";
@@ -105,7 +105,7 @@ class OpenDeadlinesTest {
     from(Event.NEVER, rules.formatted(0));
     from(30, rules.formatted(5));
 
-    assertThat(rows()).isEqualTo("a0 a24 a53");
+    assertThat(rows()).isEqualTo("a0 a24 a29 a53");
   }
 
   @Test
@@ -157,18 +157,14 @@ class OpenDeadlinesTest {
             List.of(new Event.Close("scan", "d0", 150), new Event.Close("scan_late", "d0", 150))));
   }
 
-  /** Fails if a change is refused. */
   private String rows() {
-    var chain = new VersionChain(versions.getFirst(), new Layout.Fleet(1));
+    ChangeChain chain = ChangeChain.of("deadlines", Reading.EACH_ROW, versions.getFirst());
     for (int place = 1; place < versions.size(); place++) {
-      assertThat(chain.change(versions.get(place), times.get(place), true)).as("refused").isEmpty();
+      chain = chain.then(versions.get(place), Beginning.at(times.get(place)));
     }
     var rows = new TreeSet<String>();
-    for (int place = 0; place < versions.size(); place++) {
-      chain
-          .run(place, times.get(place), chain.lastStampOf(place), new SplittableRandom(0))
-          .forEach(row -> rows.add("" + row.values().getFirst() + row.values().getLast()));
-    }
+    ChangeChecker.rowsOf(chain)
+        .forEach(row -> rows.add("" + row.values().getFirst() + row.values().getLast()));
     return String.join(" ", rows);
   }
 }

@@ -10,11 +10,11 @@ import java.util.List;
 final class SwapFamilies {
   static final List<Family> ALL =
       List.of(
-          new Family("swapped alerts", row -> row, false, SwapFamilies::alerts),
-          new Family("swapped days", row -> row, false, SwapFamilies::days),
-          new Family("swapped alerts", row -> row, false, SwapFamilies::alerts),
-          new Family("swapped measures", row -> row, false, SwapFamilies::measures),
-          new Family("counts by a field", List::getLast, false, SwapFamilies::countsByAField));
+          new Family("swapped alerts", row -> row, SwapFamilies::alerts),
+          new Family("swapped days", row -> row, SwapFamilies::days),
+          new Family("swapped alerts", row -> row, SwapFamilies::alerts),
+          new Family("swapped measures", row -> row, SwapFamilies::measures),
+          new Family("counts by a field", List::getLast, SwapFamilies::countsByAField));
 
   private static final String SEEN =
       "seen(p, t, y) :- scan{parcel: p, depot: d, status: s, at: t, due: y}, %s. ";

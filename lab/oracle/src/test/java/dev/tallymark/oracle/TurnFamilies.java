@@ -12,9 +12,9 @@ import java.util.List;
 final class TurnFamilies {
   static final List<Family> ALL =
       List.of(
-          new Family("daily turns", DAY, true, TurnFamilies::daily),
-          new Family("daily turns", DAY, true, TurnFamilies::daily),
-          new Family("listed turns", List::getFirst, true, TurnFamilies::listed));
+          new Family("daily turns", DAY, TurnFamilies::daily),
+          new Family("daily turns", DAY, TurnFamilies::daily),
+          new Family("listed turns", List::getFirst, TurnFamilies::listed));
 
   private TurnFamilies() {}
 

@@ -2,16 +2,16 @@ package dev.tallymark.oracle;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
-import dev.tallymark.analyzer.lookback.ClockBounds;
-import dev.tallymark.analyzer.lookback.Division;
-import dev.tallymark.analyzer.lookback.PassedOver;
+import dev.tallymark.analyzer.lookback.ColumnRange;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.Sequel;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.TableChange;
+import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
@@ -20,121 +20,228 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.oracle.ChangeChain.Step;
+import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Versions of a program, as the analyzer divides and plans them, and as engines run them. */
+/**
+ * Plays a fleet's part in a chain of changes: the compiler plans each version and its catch-up,
+ * engines run them on the facts that are kept, and a row or a key that has come does not come
+ * again.
+ */
 final class VersionChain {
-  private record Version(Case subject, long from, ClockBounds bounds, Division division) {}
+  /**
+   * @param steps those that made a version, each with what it said of expired facts
+   * @param given the rows that came from each of them
+   */
+  record Outcome(List<Step> steps, List<Set<Row>> given, List<Step> refused, int caughtUp) {}
 
-  private final List<Version> versions = new ArrayList<>();
+  private record Version(
+      Step step, VersionRules rules, StartPoint start, Optional<Compiler.Compiled> catchUp) {}
+
+  private static final long LONG_AGO = -LookBack.LAST_CLOCK / 2;
+
+  private final ChangeChain chain;
   private final Layout.Fleet layout;
+  private final SplittableRandom random;
+  private final Case first;
   private final Schema schema;
+  private final List<Version> versions = new ArrayList<>();
+  private final List<Step> refused = new ArrayList<>();
 
-  /** The tables of each later version, under the names by which the one before reads them. */
-  private final Map<String, List<List<Object>>> laterTables = new TreeMap<>();
+  /** By the names that plans have for them. */
+  private final Map<String, List<List<Object>>> tables;
 
-  VersionChain(Case first, Layout.Fleet layout) {
+  private VersionChain(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
+    this.chain = chain;
     this.layout = layout;
+    this.random = random;
+    first = chain.steps().getFirst().version();
     schema = Language.schema(new Source("schema.dl", first.schema())).orElseThrow();
-    versions.add(new Version(first, Time.NEVER, boundsOf(first), Division.NONE));
+    tables = new TreeMap<>(first.statics());
   }
 
-  /** Gives the reasons for which a fleet would refuse it. It is made all the same. */
-  List<String> change(Case next, long at, boolean handsOver) {
-    var doubts = new ArrayList<String>();
-    Version old = versions.getLast();
-    ClockBounds bounds = boundsOf(next);
-    Division division =
-        handsOver
-            ? Division.between(
-                old.bounds,
-                old.division,
-                bounds,
-                tableChange(old.subject, next),
-                at,
-                next.since(),
-                doubts::add)
-            : Division.givingUp(at);
-    versions.add(new Version(next, at, bounds, division));
-    return doubts;
+  static Outcome run(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
+    var fleet = new VersionChain(chain, layout, random);
+    chain.steps().forEach(fleet::put);
+    return fleet.deliver();
   }
 
-  void undo() {
-    versions.removeLast();
+  private void put(Step step) {
+    Program program = Language.check(schema, sourceOf(step)).orElseThrow();
+    var rules = new VersionRules(program, laterTables(step.version()));
+    Beginning beginning = step.beginning();
+    OptionalLong since = first.since() == 0 ? OptionalLong.empty() : OptionalLong.of(first.since());
+    var scope = new RunScope(Time.FOR_EVER, rules.tables(), List.of());
+    var start = new StartPoint(beginning.from(), since, scope);
+    if (versions.isEmpty()) {
+      versions.add(new Version(step, rules, start, Optional.empty()));
+      return;
+    }
+    VersionRules old = versions.getLast().rules;
+    if (Changes.sameRules(old.rules(), program) && old.tables().equals(rules.tables())) {
+      return;
+    }
+    if (chain.retention().isEmpty()) {
+      versions.add(plan(step, rules, start));
+    } else {
+      long firstKept = beginning.from() - chain.retention().getAsLong();
+      withinKeptFacts(step, rules, start, firstKept)
+          .ifPresentOrElse(versions::add, () -> refused.add(step));
+    }
   }
 
-  List<Case> cases() {
-    return versions.stream().map(Version::subject).toList();
+  /** A version that would read all facts leaves out the rows of those that are gone. */
+  private Optional<Version> withinKeptFacts(
+      Step step, VersionRules rules, StartPoint start, long firstKept) {
+    Program scoped = ScopedProgram.of(rules.rules(), start);
+    RunScope ranged = start.scope().with(ColumnRange.allIn(scoped, this::answers));
+    Version version = plan(step, rules, new StartPoint(start.start(), start.since(), ranged));
+    long firstFact = firstFactOf(version);
+    var told = new Step(step.version(), step.beginning().keepingFrom(firstKept));
+    long keptFrom = firstKept;
+    for (int tries = firstFact < LONG_AGO ? 3 : 0; tries > 0 && firstFact < firstKept; tries--) {
+      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(keptFrom));
+      version = plan(told, rules, narrow);
+      firstFact = firstFactOf(version);
+      keptFrom += firstFact < LONG_AGO ? 0 : firstKept - firstFact;
+    }
+    return firstFact >= firstKept ? Optional.of(version) : Optional.empty();
   }
 
-  List<Tenure.Change> changes() {
-    return versions.stream()
-        .map(
-            one ->
-                new Tenure.Change(
-                    one.from,
-                    one.division.clocks(),
-                    Math.max(one.from, one.division.factlessUntil()),
-                    one.division.givesUpEarlier(),
-                    keptAt(one.division)))
-        .toList();
+  /** Only those that the text names, since no other makes a version. */
+  private TreeMap<String, String> laterTables(Case version) {
+    var names = new TreeMap<String, String>();
+    version
+        .statics()
+        .forEach(
+            (relation, rows) -> {
+              if (!rows.equals(first.statics().get(relation))
+                  && version.program().contains(relation)) {
+                names.put(relation, RunScope.tableName(relation, rows.toString().hashCode()));
+                tables.put(requireNonNull(names.get(relation)), rows);
+              }
+            });
+    return names;
   }
 
-  /** The progress at which a version's run ends. */
-  long lastStampOf(int place) {
-    List<Version> later = versions.subList(place + 1, versions.size());
-    return later.isEmpty()
-        ? Time.FOR_EVER
-        : Math.max(
-            later.getFirst().from,
-            later.stream()
-                .mapToLong(one -> one.division.olderUntil())
-                .reduce(later.getFirst().division.previousUntil(), Math::min));
+  private Version plan(Step step, VersionRules rules, StartPoint start) {
+    var earlier = new ArrayList<VersionRules.Stopped>();
+    long stoppedAt = start.start();
+    boolean handsOver = step.beginning().catchesUp();
+    for (int place = versions.size() - 1; place >= 0 && handsOver; place--) {
+      Version old = versions.get(place);
+      earlier.addFirst(new VersionRules.Stopped(old.rules, stoppedAt));
+      stoppedAt = old.start.start();
+      handsOver = old.step.beginning().catchesUp();
+    }
+    long requestedStart = versions.getFirst().start.start();
+    Optional<Compiler.Compiled> catchUp =
+        earlier.isEmpty()
+            ? Optional.empty()
+            : Changes.catchUp(rules.rules(), start, earlier, requestedStart, this::answers, layout)
+                .orElseThrow();
+    return new Version(step, rules, start, catchUp);
   }
 
-  /** What a run of a version gives, if it is planned for the stamps between two times. */
-  Set<Row> run(int place, long after, long until, SplittableRandom random) {
+  private long firstFactOf(Version version) {
+    return Stream.concat(
+            Stream.of(compile(version, version.start.start(), Time.FOR_EVER)),
+            version.catchUp.stream())
+        .mapToLong(run -> run.lookBack().earliest())
+        .min()
+        .orElseThrow();
+  }
+
+  private Outcome deliver() {
+    var given = new ArrayList<Set<Row>>();
+    int caughtUp = 0;
+    for (int place = 0; place < versions.size(); place++) {
+      Version version = versions.get(place);
+      UnaryOperator<Row> keyOf = keysOf(version.rules.rules());
+      var keys = new HashSet<Row>();
+      given.forEach(earlier -> earlier.forEach(row -> keys.add(keyOf.apply(row))));
+      Set<Row> rows = inForce(place);
+      rows.removeIf(row -> keys.contains(keyOf.apply(row)));
+      if (version.catchUp.isPresent()) {
+        for (Row row : rowsOf(version.catchUp.get())) {
+          caughtUp += !keys.contains(keyOf.apply(row)) && rows.add(row) ? 1 : 0;
+        }
+      }
+      given.add(rows);
+    }
+    return new Outcome(versions.stream().map(Version::step).toList(), given, refused, caughtUp);
+  }
+
+  private static UnaryOperator<Row> keysOf(Program program) {
+    var keys = new HashMap<String, List<Integer>>();
+    program.outputs().forEach(o -> ReportKeys.of(program, o).ifPresent(key -> keys.put(o, key)));
+    return row ->
+        keys.get(row.relation()) instanceof List<Integer> key
+            ? new Row(row.relation(), key.stream().map(row.values()::get).toList())
+            : row;
+  }
+
+  /**
+   * Half the runs are planned again midway, as a resume does. A suspended one has streamed a few
+   * rows beyond its progress.
+   */
+  private Set<Row> inForce(int place) {
     Version version = versions.get(place);
-    Case whole = version.subject;
-    Division end = place + 1 < versions.size() ? versions.get(place + 1).division : Division.NONE;
-    var stretches = version.bounds.stretches(version.division, version.from, end);
-    var scope = new RunScope(until, RunScope.WHOLE.tables(), List.of(), stretches);
-    OptionalLong since = whole.since() == 0 ? OptionalLong.empty() : OptionalLong.of(whole.since());
-    Compiler.Compiled compiled =
-        Compiler.compile(schema, sourceOf(whole), layout, new StartPoint(after, since, scope))
-            .orElseThrow();
-    Plan plan = PlanCodec.decode(PlanCodec.encode(compiled.plan()), schema);
-    var subject =
-        new Case(
-            whole.schema(),
-            allTables(whole),
-            whole.depots(),
-            whole.program(),
-            compiled.lookBack().earliest(),
-            whole.history());
-    var kept = new LinkedHashSet<Row>();
+    Beginning next =
+        place + 1 < versions.size()
+            ? versions.get(place + 1).step.beginning()
+            : Beginning.at(Time.FOR_EVER);
+    long from = version.start.start();
+    long midway = Math.min(next.from(), Math.max(from, 0) + random.nextLong(1, 20));
+    var rows = new LinkedHashSet<Row>();
+    if (midway < next.from() && random.nextBoolean()) {
+      rows.addAll(rowsOf(compile(version, from, midway)));
+      from = midway;
+    }
+    rows.addAll(rowsOf(compile(version, from, next.from())));
+    if (next.from() < next.orderedAt()) {
+      rowsOf(compile(version, next.from(), next.orderedAt())).stream()
+          .filter(row -> row.values().hashCode() % 3 == 0)
+          .forEach(rows::add);
+    }
+    return rows;
+  }
+
+  private Compiler.Compiled compile(Version version, long after, long until) {
+    var start = new StartPoint(after, version.start.since(), version.start.scope().endingAt(until));
+    return Compiler.compile(schema, sourceOf(version.step), layout, start).orElseThrow();
+  }
+
+  private Set<Row> rowsOf(Compiler.Compiled run) {
+    StartPoint start = run.lookBack().startPoint();
+    var rows = new LinkedHashSet<Row>();
     Consumer<Answer> keep =
         answer -> {
-          if (answer.stamp() == Time.NEVER || (after < answer.stamp() && answer.stamp() <= until)) {
-            kept.add(answer.row());
+          long stamp = answer.stamp();
+          if (stamp == Time.NEVER || (start.start() < stamp && stamp <= start.scope().until())) {
+            rows.add(answer.row());
           }
         };
+    Plan plan = PlanCodec.decode(PlanCodec.encode(run.plan()), schema);
+    var subject =
+        new Case(
+            first.schema(), tables, first.depots(), "", run.lookBack().earliest(), first.history());
     Runner runner = new Fleet(subject, plan, layout.shards(), random, keep);
     runner.announce();
     subject.history().forEach(runner::take);
@@ -142,76 +249,22 @@ final class VersionChain {
       subject.depots().forEach(d -> runner.take(new Event.Close(stream.name(), d, Event.FOR_EVER)));
     }
     runner.settle();
-    return kept;
+    return rows;
   }
 
-  private static Map<String, Tenure.Kept> keptAt(Division division) {
-    var kept = new HashMap<String, Tenure.Kept>();
-    division.passedOver().forEach((output, one) -> kept.put(output, keptOf(one)));
-    return kept;
-  }
-
-  private static Tenure.Kept keptOf(PassedOver one) {
-    var entries = new ArrayList<Tenure.Deadlines>();
-    for (var entry : one.deadlines().entries()) {
-      var row = new HashMap<Integer, Object>();
-      entry.row().forEach((column, value) -> row.put(column, valueOf(value)));
-      entries.add(new Tenure.Deadlines(row, entry.first(), entry.last()));
-    }
-    return new Tenure.Kept(
-        one.lastTick(),
-        new Tenure.Listed(entries, one.deadlines().isOfExceptions(), one.lastDeadline()),
-        one.lastWindow().map(edge -> new Tenure.Windows(edge.column(), edge.last())),
-        one.endsTicks(),
-        one.readsBack(),
-        one.bridge().isPresent());
-  }
-
-  private static Object valueOf(Term constant) {
-    if (constant instanceof Term.Numeric(long bits, Type type)) {
-      return type == Type.FLOAT ? (Object) Double.longBitsToDouble(bits) : (Object) bits;
-    }
-    return ((Term.Symbol) constant).value();
-  }
-
-  private TableChange tableChange(Case old, Case next) {
-    var changed = new TreeSet<>(next.statics().keySet());
-    changed.removeIf(
-        name -> requireNonNull(next.statics().get(name)).equals(old.statics().get(name)));
-    var names = new ArrayList<String>();
-    for (String relation : changed) {
-      names.add(RunScope.tableName(relation, laterTables.size() + 1));
-      laterTables.put(names.getLast(), requireNonNull(next.statics().get(relation)));
-    }
-    return new TableChange(
-        changed,
-        probe -> answers(probe, old),
-        probe -> answers(probe, next),
-        new Sequel(next.program(), names));
-  }
-
-  private Map<String, List<List<Object>>> allTables(Case version) {
-    var all = new TreeMap<>(laterTables);
-    all.putAll(version.statics());
-    return all;
-  }
-
-  private Optional<List<List<Object>>> answers(Program probe, Case old) {
+  private Optional<List<List<Object>>> answers(Program probe) {
     Plan plan =
-        QuestionPlan.ofProbe(probe, layout, StartPoint.BEGINNING, Time.NEVER)
+        QuestionPlan.ofProbe(probe, new Layout.OneProcess(), StartPoint.BEGINNING, Time.NEVER)
             .orElseThrow()
             .compiled()
             .plan();
-    var tables = new Case(old.schema(), old.statics(), old.depots(), old.program(), 0, List.of());
     var rows = new ArrayList<List<Object>>();
     Runner runner =
-        new Fleet(
-            tables,
+        new OneProcess(
+            new Case(first.schema(), tables, first.depots(), "", 0, List.of()),
             plan,
-            layout.shards(),
             new SplittableRandom(0),
             answer -> rows.add(answer.row().values().stream().map(VersionChain::bitsOf).toList()));
-    runner.announce();
     runner.settle();
     return Optional.of(rows);
   }
@@ -220,19 +273,7 @@ final class VersionChain {
     return value instanceof Double real ? (Object) Double.doubleToLongBits(real) : value;
   }
 
-  private ClockBounds boundsOf(Case subject) {
-    return new ClockBounds(
-        Language.check(schema, sourceOf(subject)).then(Analyzer::analyze).orElseThrow(),
-        (relation, column) -> rangeOf(requireNonNull(allTables(subject).get(relation)), column));
-  }
-
-  private static Optional<LongSummaryStatistics> rangeOf(List<List<Object>> rows, int column) {
-    return rows.stream().allMatch(row -> row.get(column) instanceof Long)
-        ? Optional.of(rows.stream().mapToLong(row -> (Long) row.get(column)).summaryStatistics())
-        : Optional.empty();
-  }
-
-  private static Source sourceOf(Case subject) {
-    return new Source("program.dl", subject.program());
+  private static Source sourceOf(Step step) {
+    return new Source("program.dl", step.version().program());
   }
 }

@@ -20,6 +20,7 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.twin.Lacks;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
   record Row(String relation, List<Object> values) {}
 
-  private record Given(Row row, int version) {}
+  private record Given(Row row, int version, boolean catchesUp) {}
 
   private record Overtaken(Row row, long progress, long expiredThrough) {}
 
@@ -230,6 +231,10 @@ final class Judge {
     return answers.keySet().stream().filter(given -> given.version > 1).count();
   }
 
+  long answersThatCaughtUp() {
+    return answers.keySet().stream().filter(Given::catchesUp).count();
+  }
+
   /** How many answers came from a look-back that left some facts unread. */
   long answersOnPart() {
     boolean cut =
@@ -267,7 +272,8 @@ final class Judge {
   Row answered(Tally.Answer answer, Tally at, boolean counts) {
     Row row = ProgramModel.rowOf(answer.relation(), answer.values());
     if (answer.need().writtenOff().isEmpty()) {
-      answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
+      answers.putIfAbsent(
+          new Given(row, answer.version(), answer.catchUp()), cluster.world().now());
     } else {
       labeled.add(row);
     }
@@ -275,7 +281,7 @@ final class Judge {
     if (counts && rows.add(row) && idleSince.isPresent()) {
       Violation.check(
           !wasDueWhenIdle(row, answer.need(), answer.version())
-              || (answer.stamp() == Time.NEVER && !hadBegunWhenIdle(answer.version())),
+              || (waitsForItsVersion(answer) && !hadBegunWhenIdle(answer.version())),
           "an answer waits for its need and nothing else",
           row,
           answer.need(),
@@ -339,7 +345,8 @@ final class Judge {
 
   /** Only when every depot has closed for ever. */
   void checkWhatCame() {
-    models.checkDivisions();
+    models.checkVersions();
+    checkTotals();
     answers.forEach(
         (given, at) -> {
           Violation.check(
@@ -349,7 +356,7 @@ final class Judge {
               "at " + at,
               program);
           Violation.check(
-              models.isInTenure(given.row, given.version),
+              models.mayGive(given.row, given.version, given.catchesUp),
               "each version gives only the answers of its own time",
               given,
               "at " + at,
@@ -363,6 +370,33 @@ final class Judge {
           one,
           program);
     }
+  }
+
+  /** The oracle's own checker tries the keys. Here they are taken from the catalog. */
+  private void checkTotals() {
+    var first = new HashMap<Row, Given>();
+    answers.keySet().stream()
+        .sorted(Comparator.comparingInt(Given::version))
+        .filter(_ -> !mayHaveLostAnswers())
+        .forEach(
+            given -> {
+              Row key = models.keyOf(given.row, given.version);
+              first.putIfAbsent(key, given);
+              Given earlier = requireNonNull(first.get(key));
+              Violation.check(
+                  earlier.version == given.version || earlier.row.equals(given.row),
+                  "a report's key keeps its first total",
+                  earlier,
+                  given,
+                  program);
+            });
+  }
+
+  private boolean waitsForItsVersion(Tally.Answer answer) {
+    return answer.stamp() == Time.NEVER
+        || answer.catchUp()
+        || (answer.version() > 1
+            && models.of(answer.version()).mayBeAReport(answer.relation().name()));
   }
 
   private boolean wasDueWhenIdle(Row row, Need need, int version) {
@@ -387,7 +421,7 @@ final class Judge {
         && rules.givenFrom(withTicks, Time.NEVER, Time.FOR_EVER).contains(row);
   }
 
-  /** An answer from tables alone waits until progress or the time of day reaches its version. */
+  /** Such an answer waits until progress or the time of day reaches its version. */
   private boolean hadBegunWhenIdle(int version) {
     long begins = models.beginningOf(version);
     return begins <= idleTimeOfDay

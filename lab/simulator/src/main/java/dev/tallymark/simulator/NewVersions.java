@@ -39,8 +39,6 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
-  private static final Pattern ALTERED =
-      Pattern.compile("alters (?:(an aggregate)|both which facts give the rows) of `([^`]+)`");
   private static final Pattern FORGOTTEN =
       Pattern.compile("gave up to (-?\\d+), but those answers");
   private static final int TRIES = 20;
@@ -197,24 +195,10 @@ final class NewVersions {
   }
 
   private boolean mayKeepFromStarting(String name, String reason, long askedUnder) {
-    // A random change may leave a row with no fact in doubt. Other tests judge ordinary changes.
-    if (reason.contains("nothing tells which were moved")
-        || reason.contains("a wait whose end the tables do not tell")) {
-      return shapesOf(name).anyMatch(RuleShapes::mayAnswerWithNoFact);
-    }
     if (reason.contains("which `local_work=depots` forbids")) {
       return cluster.fleets().values().stream()
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
           .anyMatch(program -> program.options().localWork() == LocalWork.AT_DEPOTS);
-    }
-    Matcher altered = ALTERED.matcher(reason);
-    if (altered.find()) {
-      return shapesOf(name)
-          .anyMatch(
-              rules ->
-                  altered.group(1) == null
-                      ? rules.mayShowAComputedValue(altered.group(2))
-                      : rules.mayShowAnAggregate(altered.group(2)));
     }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()
@@ -238,12 +222,6 @@ final class NewVersions {
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
-  }
-
-  private Stream<RuleShapes> shapesOf(String name) {
-    return cluster.fleets().values().stream()
-        .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
-        .map(RuleShapes::of);
   }
 
   private Stream<Judge> judgesOf(String name) {

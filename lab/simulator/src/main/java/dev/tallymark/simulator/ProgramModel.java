@@ -60,6 +60,7 @@ final class ProgramModel {
   private final Map<Long, Set<Row>> finals = new HashMap<>();
   private final Map<List<Long>, Set<Row>> between = new HashMap<>();
   private final Map<Long, Compiler.Compiled> plans = new HashMap<>();
+  private final Map<String, Boolean> reports = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
   private @Nullable Derivations derivations;
@@ -117,16 +118,16 @@ final class ProgramModel {
   /** How each row follows from all the facts. Only when every depot has closed for ever. */
   Derivations derivations() {
     if (derivations == null) {
-      derivations = derivationsFrom(factsThrough(Time.FOR_EVER), horizon());
+      List<Fact> facts = Revisions.forOracle(version.schemaRevision(), factsThrough(Time.FOR_EVER));
+      derivations = oracle.derivations(facts, horizon());
     }
     return derivations;
   }
 
-  Derivations derivationsFrom(List<Fact> facts, long horizon) {
-    Schema schema = Revisions.schema(version.schemaRevision());
-    List<Fact> known =
-        facts.stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList();
-    return oracle.derivations(Revisions.forOracle(version.schemaRevision(), known), horizon);
+  /** Whether the output may show an aggregate of facts. */
+  boolean mayBeAReport(String output) {
+    return reports.computeIfAbsent(
+        output, _ -> !oracle.derivations(List.of(), Time.NEVER).waitsOf(output).totals().isEmpty());
   }
 
   Map<String, List<List<Object>>> statics() {
@@ -149,19 +150,6 @@ final class ProgramModel {
     long firstFact = Math.max(since, compiled.lookBack().earliest());
     return between.computeIfAbsent(
         List.of(start, through), _ -> finalThrough(compiled.plan(), firstFact, start, through));
-  }
-
-  /** The same, from only the facts up to a time. */
-  Set<Row> givenBetween(long start, long through, long lastFact) {
-    Compiler.Compiled compiled = planFrom(start);
-    var cut =
-        new Cut(
-            new Roster(cluster.depots().keySet()),
-            Revisions.schema(version.schemaRevision()).streams().size(),
-            Math.min(horizon(), through),
-            (_, _) -> through);
-    long firstFact = Math.max(since, compiled.lookBack().earliest());
-    return run(compiled.plan(), firstFact, factsThrough(lastFact), cut, stamp -> stamp > start);
   }
 
   private Compiler.Compiled planFrom(long start) {

@@ -755,8 +755,7 @@ public final class Simulation {
     seen.put(
         "answers on part of the history", running.stream().mapToLong(Judge::answersOnPart).sum());
     seen.put(
-        "answers handed over",
-        running.stream().mapToLong(judge -> judge.models().rowsHandedOver()).sum());
+        "answers that caught up", running.stream().mapToLong(Judge::answersThatCaughtUp).sum());
     seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
   }
 

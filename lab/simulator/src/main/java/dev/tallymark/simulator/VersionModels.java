@@ -1,18 +1,18 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.node.fleet.ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
-import dev.tallymark.oracle.Tenure;
+import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a program means over all its versions. Of the catalog it takes the sources and tables that
- * were put, their times, and the clocks at which they divide the outputs, which it checks.
+ * were put, and their times.
  */
 final class VersionModels {
   private record Meaning(
@@ -71,14 +71,6 @@ final class VersionModels {
     return owed;
   }
 
-  /** How many rows their versions decide only after the next has begun. */
-  long rowsHandedOver() {
-    return shares().stream()
-        .filter(one -> one.tenure().endsAt() != Time.FOR_EVER)
-        .flatMap(one -> one.owed().filter(row -> !one.owes(row, one.tenure().endsAt())))
-        .count();
-  }
-
   boolean isOwedBy(Row row, long progress) {
     return shares().stream().anyMatch(one -> one.owes(row, progress));
   }
@@ -110,49 +102,39 @@ final class VersionModels {
   }
 
   /** Whether that version may give it. One that was overridden before it began gives nothing. */
-  boolean isInTenure(Row row, int number) {
-    return shares().stream().anyMatch(one -> one.version().number() == number && one.mayGive(row));
+  boolean mayGive(Row row, int number, boolean asCatchUp) {
+    return shares().stream()
+        .anyMatch(one -> one.version().number() == number && one.mayGive(row, asCatchUp));
+  }
+
+  /** The part of a row that its version takes for a report's key, or else the whole row. */
+  Row keyOf(Row row, int number) {
+    return version(number).handover().keys().get(row.relation()) instanceof List<Integer> key
+        ? new Row(row.relation(), key.stream().map(row.values()::get).toList())
+        : row;
   }
 
   /** All else takes the catalog's list of versions on trust. */
-  void checkDivisions() {
-    List<VersionShare> all = shares();
-
-    all.forEach(this::checkTablesWithin);
-  }
-
-  /**
-   * It has rows even with no facts at all, and no row has a positive one. Such an output needs no
-   * clock.
-   */
-  private static boolean restsOnTablesAlone(VersionShare share, String output) {
-    var all = share.model().derivations();
-    return !rowsWithNoFacts(share, output).isEmpty()
-        && all.rows(output).stream()
-            .flatMap(row -> all.of(output, row, share.tenure().stretchOf(output)).stream())
-            .noneMatch(way -> way.surelyHasAFact());
-  }
-
-  /** The text has changed, and some row that needed no fact no longer comes without one. */
-  private static boolean gainsAFact(VersionShare old, VersionShare next, String output) {
-    return !old.version().source().equals(next.version().source())
-        && !rowsWithNoFacts(next, output).containsAll(rowsWithNoFacts(old, output));
-  }
-
-  private static Set<List<Object>> rowsWithNoFacts(VersionShare share, String output) {
-    return share.model().derivationsFrom(List.of(), share.model().horizon()).rows(output);
-  }
-
-  /** On the facts of this run. Others could rule out more clocks. */
-  private static long leastValidClock(String output, long at, ProgramModel old, ProgramModel next) {
-    return Math.max(
-        old.derivations().leastValidClock(output, at),
-        next.derivations().leastValidClock(output, at));
+  void checkVersions() {
+    for (VersionShare share : shares()) {
+      ProgramVersion version = share.version();
+      Violation.check(
+          version.handover().catchesUp()
+              || version.from() <= start()
+              || history().stream()
+                  .anyMatch(
+                      one ->
+                          one.from() == version.from() && one.cause() == REPLACED_WITHOUT_HANDOVER),
+          "open candidates are given up only on request",
+          version);
+      checkTablesWithin(share);
+    }
   }
 
   private void checkTablesWithin(VersionShare share) {
     ProgramVersion version = share.version();
-    for (long time : tableTimes().subSet(version.from(), false, share.tenure().endsAt(), false)) {
+    long begins = beginningOf(version.number());
+    for (long time : tableTimes().subSet(begins, false, share.replacedAt(), false)) {
       Violation.check(
           haveTheSameRows(share.model(), model(version, time, lastFleet())),
           "a table that changes a program's rows begins a version",
@@ -186,28 +168,36 @@ final class VersionModels {
       byTime.put(version.from(), version);
     }
     List<ProgramVersion> versions = List.copyOf(byTime.values());
-    List<Tenure> tenures =
-        Tenure.of(versions.stream().map(VersionModels::changeOf).toList(), start());
-    return IntStream.range(0, versions.size())
-        .mapToObj(
-            i ->
-                new VersionShare(
-                    versions.get(i),
-                    of(versions.get(i).number()),
-                    tenures.get(i),
-                    versions.stream().skip(i + 1L).findFirst().map(next -> of(next.number()))))
-        .toList();
-  }
-
-  private static Tenure.Change changeOf(ProgramVersion version) {
-    return new Tenure.Change(version.from(), Map.of(), version.from(), true, Map.of());
-  }
-
-  private static Object valueOf(Term constant) {
-    if (constant instanceof Term.Numeric(long bits, Type type)) {
-      return type == Type.FLOAT ? (Object) Double.longBitsToDouble(bits) : (Object) bits;
+    var beginnings = new ArrayList<Beginning>();
+    long next = Time.FOR_EVER;
+    for (ProgramVersion version : versions.reversed()) {
+      next = Math.max(start(), Math.min(next, version.stoppedAt()));
+      long orderedAt = Math.max(start(), version.from());
+      boolean catchesUp = version.handover().catchesUp() && version.from() > start();
+      beginnings.addFirst(new Beginning(next, orderedAt, catchesUp, keptFrom(version)));
     }
-    return ((Term.Symbol) constant).value();
+    List<ProgramModel> meanings = versions.stream().map(one -> of(one.number())).toList();
+    var chain = new VersionShare.Chain(versions, meanings, beginnings);
+    return IntStream.range(0, versions.size()).mapToObj(i -> new VersionShare(chain, i)).toList();
+  }
+
+  /** From where on its runs have kept to the facts that had not expired. */
+  private long keptFrom(ProgramVersion version) {
+    long first =
+        cluster.fleets().values().stream()
+            .flatMap(Fleet::restartable)
+            .filter(run -> run.origin() == program.origin())
+            .filter(run -> run.tenure().version() == version.number())
+            .mapToLong(run -> run.startPoint().scope().keptFrom())
+            .reduce(Time.NEVER, Math::max);
+    Violation.check(
+        first == Time.NEVER
+            || cluster.newestFleet().retention().expiredThrough() != Time.NEVER
+            || cluster.hasLostSite(),
+        "a run leaves out no fact while all are kept",
+        first,
+        version);
+    return first;
   }
 
   private long start() {

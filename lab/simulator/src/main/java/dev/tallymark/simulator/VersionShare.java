@@ -1,109 +1,142 @@
 package dev.tallymark.simulator;
 
 import dev.tallymark.node.fleet.ProgramVersion;
-import dev.tallymark.oracle.Derivation;
-import dev.tallymark.oracle.Tenure;
-import dev.tallymark.oracle.naive.Derivations;
+import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.change.Succession;
+import dev.tallymark.oracle.change.Version;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The rows that one version must give, and those that it may. The oracle alone says whose a
- * derivation is. Where it cannot read a wait off the rules, one engine that runs the undivided
- * program says when the row is final.
+ * The rows that one version must give, and those that it may. The oracle's {@link Succession} says
+ * what catches up. It cannot read every wait off the rules, so one engine that runs the version
+ * alone says when a row is final.
  */
-record VersionShare(
-    ProgramVersion version, ProgramModel model, Tenure tenure, Optional<ProgramModel> next) {
-  /** Those that are final by what has been heard. */
-  Collection<Row> dueFrom(Heard heard) {
-    Set<Row> rows = model.givenFrom(heard, tenure.after(), tenure.givenUpAt());
-    if (!tenure.isDivided() || rows.isEmpty()) {
-      return rows;
+record VersionShare(Chain chain, int place) {
+  /** The versions that were not overridden before they began. */
+  record Chain(
+      List<ProgramVersion> versions, List<ProgramModel> models, List<Beginning> beginnings) {
+    Succession of(String output) {
+      return new Succession(
+          IntStream.range(0, versions.size())
+              .mapToObj(
+                  i ->
+                      new Version(
+                          versions.get(i).source(), models.get(i).derivations(), beginnings.get(i)))
+              .toList(),
+          output);
     }
-    Derivations all = model.derivationsFrom(heard.facts(), heard.horizon());
-    return rows.stream().filter(row -> ownsEachWay(all, row, tenure.givenUpAt())).toList();
+  }
+
+  ProgramVersion version() {
+    return chain.versions.get(place);
+  }
+
+  ProgramModel model() {
+    return chain.models.get(place);
+  }
+
+  /** A suspended version has stopped sooner. */
+  long replacedAt() {
+    return isLast() ? Time.FOR_EVER : chain.beginnings.get(place + 1).orderedAt();
+  }
+
+  /** Those that are final by what has been heard. A report waits for the earlier versions. */
+  Collection<Row> dueFrom(Heard heard) {
+    if (beginning().orderedAt() >= until() || beginning().keptFrom() != Time.NEVER) {
+      return List.of();
+    }
+    return model().givenFrom(heard, beginning().orderedAt(), until()).stream()
+        .filter(row -> place == 0 || !model().mayBeAReport(row.relation()))
+        .toList();
   }
 
   /** This and all that follows only when every depot has closed for ever. */
   Stream<Row> owed() {
-    return model.followingFrom(tenure.givenUpAt()).stream().filter(row -> owes(row, Time.FOR_EVER));
+    return model().followingFrom(until()).stream().filter(row -> owes(row, Time.FOR_EVER));
   }
 
   boolean owes(Row row, long progress) {
-    long through = Math.min(progress, tenure.givenUpAt());
-    if (through <= tenure.after() || !model.isFinalThrough(row, through)) {
+    long through = Math.min(progress, until());
+    return beginning().orderedAt() < through
+        && model().isFinalThrough(row, through)
+        && (isFinalAfter(beginning().orderedAt(), row, through) || owesACatchUp(row))
+        && !mayGiveWay(row);
+  }
+
+  boolean mayGive(Row row, boolean asCatchUp) {
+    long began = beginning().orderedAt();
+    if (asCatchUp) {
+      return beginning().catchesUp()
+          && model().coveredBy(began).contains(row)
+          && (wasSuspendedOver(row) || succession(row).mayCatchUp(place, row.values()));
+    }
+    return began < replacedAt()
+        && model().coveredBy(replacedAt()).contains(row)
+        && isFinalAfter(began, row, replacedAt());
+  }
+
+  private boolean owesACatchUp(Row row) {
+    if (place == 0 || !beginning().catchesUp()) {
       return false;
     }
-    if (!tenure.isDivided()) {
-      return isFinalAfterItBegan(row, through);
+    Succession versions = succession(row);
+    long at = beginning().from();
+    return wasSuspendedOver(row)
+        || versions
+            .predecessors(place)
+            .filter(old -> chain.models.get(old).followingFrom(Time.FOR_EVER).contains(row))
+            .filter(old -> !chain.models.get(old).coveredBy(at).contains(row))
+            .anyMatch(old -> versions.standsInFor(old, row.values(), place, row.values()));
+  }
+
+  private boolean wasSuspendedOver(Row row) {
+    return beginning().from() < beginning().orderedAt()
+        && isFinalAfter(beginning().from(), row, beginning().orderedAt());
+  }
+
+  /** To an earlier total for its key, or because its facts had expired. */
+  private boolean mayGiveWay(Row row) {
+    if (beginning().keptFrom() != Time.NEVER && succession(row).mayBeLeftOut(place, row.values())) {
+      return true;
     }
-    Derivations all = model.derivations();
-    boolean bounded = all.hasBoundedSpan(row.relation());
-    long sooner = Math.min(through, tenure.factlessUntil());
-    return ways(all, row)
-            .anyMatch(
-                way -> tenureOf(row).owes(row.relation(), row.values(), way, bounded, through))
-        || owesWhicheverWay(row, through)
-        || (tenure.after() < sooner && owesWhicheverWay(row, sooner));
+    if (place == 0 || !model().mayBeAReport(row.relation())) {
+      return false;
+    }
+    List<List<Object>> earlier =
+        IntStream.range(0, place)
+            .mapToObj(old -> new VersionShare(chain, old))
+            .flatMap(old -> old.model().coveredBy(old.replacedAt()).stream())
+            .filter(other -> other.relation().equals(row.relation()) && !other.equals(row))
+            .map(Row::values)
+            .toList();
+    return succession(row).mayYieldTo(place, row.values(), earlier);
   }
 
-  boolean mayGive(Row row) {
-    return tenure.after() < tenure.givenUpAt()
-        && model.coveredBy(tenure.givenUpAt()).contains(row)
-        && isFinalAfterItBegan(row, tenure.givenUpAt())
-        && (!tenure.isDivided()
-            || ways(model.derivations(), row)
-                .anyMatch(way -> tenureOf(row).mayGive(row.relation(), row.values(), way))
-            || isPassedOverByTheNext(row));
+  /** Of a row that is final by {@code through}. One that follows from tables alone counts too. */
+  private boolean isFinalAfter(long after, Row row, long through) {
+    return after == Time.NEVER
+        || !model().coveredBy(after).contains(row)
+        || model().givenBetween(after, through).contains(row);
   }
 
-  private boolean isPassedOverByTheNext(Row row) {
-    return next.filter(
-            one ->
-                tenure.mayBridge(
-                    model.derivations(),
-                    one.derivations(),
-                    one.derivationsFrom(List.of(), one.horizon()),
-                    row.relation(),
-                    row.values()))
-        .isPresent();
+  private Succession succession(Row row) {
+    return chain.of(row.relation());
   }
 
-  private boolean owesWhicheverWay(Row row, long through) {
-    return ownsEachWay(model.derivations(), row, through)
-        && model.isFinalThrough(row, through)
-        && isFinalAfterItBegan(row, through)
-        && (tenure.isEverInForce() || !model.coveredBy(Time.NEVER).contains(row));
+  private Beginning beginning() {
+    return chain.beginnings.get(place);
   }
 
-  /** Of a row that is final by that time. One that follows from tables alone counts too. */
-  private boolean isFinalAfterItBegan(Row row, long through) {
-    return tenure.after() == Time.NEVER
-        || !model.coveredBy(tenure.after()).contains(row)
-        || model.givenBetween(tenure.after(), through).contains(row);
+  private long until() {
+    return isLast() ? Time.FOR_EVER : chain.beginnings.get(place + 1).from();
   }
 
-  /** Whether each derivation that may be final between its beginning and a time is its own. */
-  private boolean ownsEachWay(Derivations all, Row row, long through) {
-    boolean bounded = all.hasBoundedSpan(row.relation());
-    return ways(all, row)
-        .filter(way -> way.finalTime().mayBeWithin(tenure.after(), through))
-        .allMatch(
-            way ->
-                tenureOf(row).surelyOwns(row.relation(), way, bounded)
-                    && Math.min(through, way.finalTime().latest()) <= tenure.lastTimeFor(way));
-  }
-
-  private Stream<Derivation> ways(Derivations all, Row row) {
-    return all.of(row.relation(), row.values(), tenureOf(row).stretchOf(row.relation())).stream();
-  }
-
-  private Tenure tenureOf(Row row) {
-    return tenure.forRow(row.relation(), row.values());
+  private boolean isLast() {
+    return place + 1 == chain.versions.size();
   }
 }

@@ -48,7 +48,7 @@ class DrillsTest {
             "sites on old machines",
             "tally nodes silent while depots closed",
             "names used again",
-            "answers handed over")
+            "answers that caught up")
         .allSatisfy(count -> assertThat(count).isPositive());
   }
 }

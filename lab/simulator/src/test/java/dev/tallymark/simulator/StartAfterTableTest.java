@@ -15,7 +15,6 @@ import dev.tallymark.node.fleet.Versions;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -235,7 +234,7 @@ class StartAfterTableTest {
   @Test
   void theyComeToAProgramThatAnEarlierBuildPlanned() {
     var tables = startAfterAShorterTable().startPoint().scope().tables();
-    var scope = new RunScope(Time.FOR_EVER, tables, List.of(), new TreeMap<>());
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
     var alone = new StartPoint(START.start(), START.since(), scope);
     CompiledProgram earlier =
         CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("old", MISSING), alone)

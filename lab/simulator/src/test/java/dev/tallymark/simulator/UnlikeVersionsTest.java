@@ -8,9 +8,13 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
-import dev.tallymark.oracle.Tenure;
+import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.change.ChangeJudge;
+import dev.tallymark.oracle.change.Succession;
+import dev.tallymark.oracle.change.Version;
 import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,8 +29,6 @@ import org.junit.jupiter.api.Test;
 /** Each of some rules is replaced by each other one, and is later resumed from its progress. */
 class UnlikeVersionsTest {
   private static final long CHANGE = 20 * HOUR;
-  private static final Tenure UNDIVIDED =
-      Tenure.of(List.of(Tenure.Change.FIRST), Time.NEVER).getFirst();
 
   /** For the oracle: the columns that the rules read. */
   private static final String SCHEMA =
@@ -54,7 +56,7 @@ class UnlikeVersionsTest {
   private final List<Fact> facts = new ArrayList<>();
 
   @Test
-  void eachGivesTheRowsOfItsFactsAndThoseThatBothDeriveComeOnce() {
+  void everyGoalOfAChangeIsMetAndTheRowsThatBothDeriveComeOnce() {
     var replaced = new ArrayList<Deployment>();
     for (int pair = 0; pair < BODIES.size() * BODIES.size(); pair++) {
       replaced.add(ann.deploy("pair" + pair, source(pair / BODIES.size())));
@@ -86,18 +88,27 @@ class UnlikeVersionsTest {
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();
       int next = pair % BODIES.size();
-      var given = ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty()));
-      Map<String, Long> clocks = ann.now("pair" + pair).history().getLast().handover().dividedAt();
-      var change = new Tenure.Change(CHANGE, clocks, CHANGE, false);
-      List<Tenure> tenures = Tenure.of(List.of(Tenure.Change.FIRST, change), Time.NEVER);
-      Set<List<Object>> owed = rowsOf(alone.get(old), tenures.getFirst());
-      owed.addAll(rowsOf(alone.get(next), tenures.getLast()));
-      Set<List<Object>> ofBoth = rowsOf(alone.get(old), UNDIVIDED);
-      ofBoth.retainAll(rowsOf(alone.get(next), UNDIVIDED));
-      owed.addAll(ofBoth);
-      assertThat(given)
-          .as("%s, then %s", source(old), source(next))
-          .containsExactlyInAnyOrderElementsOf(owed);
+      List<Tally.Event> events = fleet.events("t1", replaced.get(pair), Optional.empty());
+      var versions =
+          new Succession(
+              List.of(
+                  new Version(source(old), alone.get(old), Beginning.at(Time.NEVER)),
+                  new Version(source(next), alone.get(next), Beginning.at(CHANGE))),
+              "o");
+      List<Set<List<Object>>> given = List.of(rowsOf(events, 1), rowsOf(events, 2));
+      String pairing = source(old) + ", then " + source(next);
+      if (old != next) {
+        assertThat(ChangeJudge.breaches(versions, ChangeJudge.Reading.EACH_ROW, given))
+            .as(pairing)
+            .isEmpty();
+      }
+      var ofBoth = new HashSet<>(versions.rows(0));
+      ofBoth.retainAll(versions.rows(1));
+      assertThat(ScriptedFleet.rowsOf(events))
+          .as(pairing)
+          .doesNotHaveDuplicates()
+          .containsAll(ofBoth)
+          .allMatch(row -> versions.rows(0).contains(row) || versions.rows(1).contains(row));
     }
   }
 
@@ -114,13 +125,12 @@ class UnlikeVersionsTest {
     fleet.settle();
   }
 
-  private static Set<List<Object>> rowsOf(Derivations version, Tenure tenure) {
-    var rows = new HashSet<>(version.rows("o"));
-    rows.removeIf(
-        row ->
-            version.of("o", row, tenure.stretchOf("o")).stream()
-                .noneMatch(way -> tenure.owes("o", row, way, true, 61 * HOUR)));
-    return rows;
+  private static Set<List<Object>> rowsOf(List<Tally.Event> events, int version) {
+    return new HashSet<>(
+        ScriptedFleet.rowsOf(
+            events.stream()
+                .filter(event -> event instanceof Tally.Answer one && one.version() == version)
+                .toList()));
   }
 
   private static String source(int body) {

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.ProgramVersion.Cause;
@@ -24,8 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The simulator's model demands and refuses the right rows, and catches forged lists of versions.
@@ -47,37 +46,66 @@ class VersionModelsTest {
 
   /** Under the founding table, the rules wait for 20 ms. */
   VersionModelsTest() {
-    list(Cause.DEPLOYED, Time.NEVER, Division.NONE);
+    list(Cause.DEPLOYED, Time.NEVER, Handover.NONE);
   }
 
   @Test
-  void aCandidateThatAShorterWaitPassesOverIsTheOldVersions() {
+  void aCandidateThatAShorterWaitPassesOverCatchesUp() {
     scan(24);
-    waitFrom(30, 5, dividedAt(25));
+    waitFrom(30, 5);
 
     VersionModels models = startingAt(Time.NEVER);
-    assertThat(giversIn(models)).containsExactly(1);
-    assertThat(models.isOwedBy(ROW, 43)).isFalse();
-    assertThat(models.isOwedBy(ROW, 44)).isTrue();
-    assertThat(models.rowsHandedOver()).isOne();
+    assertThat(giversIn(models)).containsExactly("2 catches up");
+    assertThat(models.isOwedBy(ROW, 30)).isFalse();
+    assertThat(models.isOwedBy(ROW, 31)).isTrue();
   }
 
   @Test
-  void oneAfterTheClockIsTheNewVersions() {
+  void oneThatIsFinalLaterIsAnOrdinaryAnswer() {
     scan(26);
-    waitFrom(30, 5, dividedAt(25));
+    waitFrom(30, 5);
 
-    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly(2);
+    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly("2");
     assertThat(startingAt(Time.NEVER).isOwedBy(ROW, 31)).isTrue();
   }
 
   @Test
-  void aRowThatAnEarlierTableWasWaitingOnAtTheStartMustCome() {
+  void aReplacedTableGivesNothingForTheCandidatesThatItHadOpen() {
     scan(24);
-    waitFrom(30, 5, dividedAt(25));
+    put("quota", 30, "Q", 20L);
+    list(Cause.NEW_TABLE, 30, Handover.asked(30, true));
 
-    assertThat(giversIn(startingAt(40))).containsExactly(1);
-    assertThat(giversIn(startingAt(44))).isEmpty();
+    assertThat(giversIn(startingAt(Time.NEVER))).isEmpty();
+  }
+
+  @Test
+  void aCandidateThatTheOldTableHadFinishedWithStaysFinished() {
+    scan(1);
+    scan(12);
+    put("quota", 40, "P", 5L);
+    list(Cause.NEW_TABLE, 40, Handover.asked(40, true));
+
+    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly("1");
+  }
+
+  @Test
+  void whatIsFinalAfterTheProgressOfASuspendedProgramCatchesUp() {
+    scan(1);
+    put("quota", 30, "P", 21L);
+    list(Cause.NEW_TABLE, 30, Handover.asked(10, true));
+
+    VersionModels models = startingAt(Time.NEVER);
+    assertThat(giversIn(models)).contains("2 catches up");
+    assertThat(models.isOwedBy(ROW, 30)).isFalse();
+  }
+
+  @Test
+  void aChangeBeforeTheStartHasNoCatchUp() {
+    scan(24);
+    waitFrom(30, 5);
+
+    assertThat(giversIn(startingAt(40))).isEmpty();
+    assertThat(giversIn(startingAt(29))).containsExactly("2 catches up");
   }
 
   @Test
@@ -85,103 +113,34 @@ class VersionModelsTest {
     scan(1);
     scan(100);
     put("region", 30, "d000", "south");
-    list(Cause.REPLACED, 50, dividedAt(30));
+    list(Cause.REPLACED, 50, Handover.asked(50, true));
 
-    assertThat(giversIn(startingAt(40))).containsExactly(2);
-  }
-
-  @Test
-  void norDoesAnEarlierTableThatDerivesItOnlyFromALaterFact() {
-    scan(1);
-    scan(32);
-    waitFrom(30, 5, dividedAt(25));
-
-    assertThat(giversIn(startingAt(40))).isEmpty();
-  }
-
-  @Test
-  void aRowThatTheWaitingTableDerivesASecondTimeMustCome() {
-    scan(1);
-    scan(24);
-    waitFrom(30, 5, dividedAt(25));
-
-    assertThat(giversIn(startingAt(40))).containsExactly(1);
-  }
-
-  @Test
-  void aRowThatATableInBetweenGaveBeforeTheStartIsRefused() {
-    scan(26);
-    waitFrom(30, 5, dividedAt(25));
-    waitFrom(35, 3, dividedAt(32));
-    put("region", 38, "d000", "south");
-
-    assertThat(giversIn(startingAt(40))).isEmpty();
-  }
-
-  @Test
-  void aRowThatATableBeforeTheWaitingOneGaveIsRefused() {
-    scan(1);
-    waitFrom(25, 44, dividedAt(5));
-    waitFrom(30, 5, dividedAt(25));
-
-    assertThat(giversIn(startingAt(40))).isEmpty();
+    assertThat(giversIn(startingAt(40))).containsExactly("2");
   }
 
   @Test
   void aVersionThatWasOverriddenGivesNothing() {
     scan(40);
-    list(Cause.REPLACED, 50, dividedAt(30));
-    list(Cause.REPLACED, 45, dividedAt(25));
+    list(Cause.REPLACED, 50, Handover.asked(50, true));
+    list(Cause.REPLACED, 45, Handover.asked(45, true));
 
-    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly(3);
+    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly("3");
   }
 
   @Test
-  void withNoHandOverTheOpenCandidatesOfAllEarlierVersionsAreGivenUp() {
+  void withNoHandOverNothingCatchesUp() {
     scan(24);
-    waitFrom(30, 5, dividedAt(25));
-    list(Cause.REPLACED_WITHOUT_HANDOVER, 35, Division.givingUp(35));
+    put("quota", 30, "P", 5L);
+    list(Cause.REPLACED_WITHOUT_HANDOVER, 30, Handover.asked(30, false));
 
     assertThat(giversIn(startingAt(Time.NEVER))).isEmpty();
   }
 
   @Test
   void nobodyElseMayGiveThemUp() {
-    list(Cause.REPLACED, 35, Division.givingUp(35));
+    list(Cause.REPLACED, 35, Handover.asked(35, false));
 
     assertCaught("only on request");
-  }
-
-  @Test
-  void aClockThatIsTooEarlyForTheNewRulesIsCaught() {
-    scan(24);
-    waitFrom(30, 5, dividedAt(23));
-
-    assertCaught("is final by the change");
-  }
-
-  @Test
-  void soIsOneThatIsTooEarlyForTheOldRules() {
-    scan(10);
-    waitFrom(30, 25, dividedAt(9));
-
-    assertCaught("is final by the change");
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {29, 41})
-  void aClockBelowThePreviousOneOrAfterTheChangeIsCaught(long clock) {
-    list(Cause.REPLACED, 30, dividedAt(30));
-    list(Cause.REPLACED, 40, dividedAt(clock));
-
-    assertCaught("between the previous clock and the change");
-  }
-
-  @Test
-  void aChangeWithNoClockIsCaught() {
-    list(Cause.REPLACED, 30, Division.NONE);
-
-    assertCaught("between the previous clock and the change");
   }
 
   @Test
@@ -192,46 +151,45 @@ class VersionModelsTest {
     assertCaught("begins a version");
   }
 
-  @Test
-  void anEarlierTableThatIsLeftOutThoughItOwesARowIsCaught() {
-    scan(24);
-    history.clear();
-    waitFrom(30, 5, Division.NONE);
-
-    assertThat(giversIn(startingAt(44))).isEmpty();
-    assertThatThrownBy(startingAt(40)::checkDivisions).hasMessageContaining("has a version");
-  }
-
   private void assertCaught(String promise) {
-    assertThatThrownBy(startingAt(Time.NEVER)::checkDivisions).hasMessageContaining(promise);
+    assertThatThrownBy(startingAt(Time.NEVER)::checkVersions).hasMessageContaining(promise);
   }
 
   /** The versions that may give the row. It must come just if there is one. */
-  private List<Integer> giversIn(VersionModels models) {
-    models.checkDivisions();
-    List<Integer> givers =
-        history.stream()
-            .map(ProgramVersion::number)
-            .filter(n -> models.isInTenure(ROW, n))
-            .toList();
+  private List<String> giversIn(VersionModels models) {
+    models.checkVersions();
+    var givers = new ArrayList<String>();
+    for (ProgramVersion version : history) {
+      if (models.mayGive(ROW, version.number(), false)) {
+        givers.add("" + version.number());
+      }
+      if (models.mayGive(ROW, version.number(), true)) {
+        givers.add(version.number() + " catches up");
+      }
+    }
     assertThat(models.owed()).isEqualTo(givers.isEmpty() ? Set.of() : Set.of(ROW));
     return givers;
   }
 
-  private static Division dividedAt(long clock) {
-    return new Division(
-        new TreeMap<>(Map.of("o", clock)), Time.NEVER, Time.FOR_EVER, Time.FOR_EVER);
-  }
-
-  private void waitFrom(long from, long wait, Division division) {
+  private void waitFrom(long from, long wait) {
     put("quota", from, "P", wait);
-    list(Cause.NEW_TABLE, from, division);
+    list(Cause.NEW_TABLE, from, Handover.asked(from, true));
   }
 
-  private void list(Cause cause, long from, Division division) {
+  private void list(Cause cause, long from, Handover handover) {
+    int number = history.size() + 1;
     history.add(
-        ProgramVersion.ofText(MISSING, 0)
-            .withTables(history.size() + 1, from, new TreeMap<>(), "ann", 0));
+        new ProgramVersion(
+            number,
+            from,
+            cause,
+            MISSING,
+            0,
+            LocalWork.AT_DEPOTS,
+            new TreeMap<>(),
+            "ann",
+            0,
+            handover));
   }
 
   private void scan(long at) {

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.oracle.Derivation;
-import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.FinalTime;
-import dev.tallymark.oracle.Stretch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -28,8 +26,10 @@ public final class Derivations {
   private final BiFunction<Clause, Map<String, Object>, List<Object>> heads;
   private final Waits waits;
   private final Map<Clause, List<Map<String, Object>>> solutions = new IdentityHashMap<>();
-  private final Map<Stretch, Search> searches = new HashMap<>();
-  private final Map<String, Boolean> boundedSpans = new HashMap<>();
+  private final Map<String, WaitBounds> waitBounds = new HashMap<>();
+  private final Map<String, Map<List<Object>, Set<Derivation>>> found = new LinkedHashMap<>();
+  private final List<String> entered = new ArrayList<>();
+  private boolean metACycle;
 
   Derivations(
       Relations relations,
@@ -43,157 +43,130 @@ public final class Derivations {
     waits = new Waits(relations);
   }
 
-  /** The derivations of a row, each with its place with respect to the stretch. */
-  public Set<Derivation> of(String relation, List<Object> row, Stretch stretch) {
-    return rows(relation).contains(row)
-        ? searches.computeIfAbsent(stretch, Search::new).completed(relation, row)
-        : Set.of();
+  public Set<Derivation> of(String relation, List<Object> row) {
+    if (!rows(relation).contains(row)) {
+      return Set.of();
+    }
+    ofRow(relation, row);
+    while (metACycle) {
+      metACycle = false;
+      for (String each : List.copyOf(found.keySet())) {
+        boolean grew = derive(each);
+        metACycle |= grew;
+      }
+    }
+    return ofRow(relation, row);
   }
 
   public Set<List<Object>> rows(String relation) {
     return solver.rows(relation);
   }
 
-  /**
-   * A change at that time may not divide the output at any earlier clock, since a derivation with a
-   * later positive fact is final by then. The time of the change itself always qualifies.
-   */
-  public long leastValidClock(String output, long changeAt) {
-    return rows(output).stream()
-        .flatMap(row -> of(output, row, Stretch.ALL).stream())
-        .filter(way -> way.finalTime().latest() <= changeAt)
-        .mapToLong(way -> Math.min(way.lastClock(), changeAt))
-        .reduce(Event.NEVER, Math::max);
+  /** What the text and the tables alone say of an output's waits. */
+  public WaitBounds waitsOf(String output) {
+    return waitBounds.computeIfAbsent(output, _ -> new WaitBounds(relations, solver, output));
   }
 
-  /** Whether constants bound how far apart a derivation's positive facts are. */
-  public boolean hasBoundedSpan(String relation) {
-    return boundedSpans.computeIfAbsent(relation, _ -> Spans.areBounded(relations, relation));
+  private Set<Derivation> ofRow(String relation, List<Object> row) {
+    if (relations.isStream(relation)) {
+      long clock = (Long) row.get(relations.clockColumn(relation));
+      return relations.late().arrivals(relation, row, clock, held).stream()
+          .map(
+              time ->
+                  Derivation.of(new Derivation.Ground(relation, clock, row), Math.max(clock, time)))
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+    if (relations.rulesOf(relation).isEmpty()) {
+      return GIVEN;
+    }
+    metACycle |= entered.contains(relation);
+    if (found.putIfAbsent(relation, new HashMap<>()) == null) {
+      entered.add(relation);
+      derive(relation);
+      entered.removeLast();
+    }
+    return requireNonNull(found.get(relation)).getOrDefault(row, Set.of());
   }
 
-  private final class Search {
-    private final Stretch stretch;
-    private final Map<String, Map<List<Object>, Set<Derivation>>> found = new LinkedHashMap<>();
-    private final List<String> entered = new ArrayList<>();
-    private boolean metACycle;
-
-    Search(Stretch stretch) {
-      this.stretch = stretch;
+  /** Says whether it found any that is new. */
+  private boolean derive(String relation) {
+    boolean grew = false;
+    for (Clause rule : relations.rulesOf(relation)) {
+      for (Map<String, Object> bindings : bindingsOf(rule)) {
+        List<Object> row = heads.apply(rule, bindings);
+        var ways = new ArrayList<>(ofBody(rule.body(), rule, bindings));
+        Map<List<Object>, Set<Derivation>> known = requireNonNull(found.get(relation));
+        ways.addAll(known.getOrDefault(row, Set.of()));
+        Set<Derivation> merged = Derivation.merged(ways);
+        grew |= !merged.equals(known.put(row, merged));
+      }
     }
+    return grew;
+  }
 
-    Set<Derivation> completed(String relation, List<Object> row) {
-      ofRow(relation, row);
-      while (metACycle) {
-        metACycle = false;
-        for (String each : List.copyOf(found.keySet())) {
-          boolean grew = derive(each);
-          metACycle |= grew;
-        }
-      }
-      return ofRow(relation, row);
+  private Set<Derivation> ofBody(List<Subgoal> body, Clause rule, Map<String, Object> bindings) {
+    Set<Derivation> ways = GIVEN;
+    for (Scoping.Turn turn : solver.turnsOf(body)) {
+      ways = both(ways, ofTurn(turn, rule, bindings));
     }
+    return ways;
+  }
 
-    private Set<Derivation> ofRow(String relation, List<Object> row) {
-      if (relations.isStream(relation)) {
-        long clock = (Long) row.get(relations.clockColumn(relation));
-        return relations.late().arrivals(relation, row, clock, held).stream()
-            .map(time -> Derivation.withNoFact(FinalTime.at(time)))
-            .map(Derivation.ofFact(clock, clock, stretch, true)::and)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
-      }
-      if (relations.rulesOf(relation).isEmpty()) {
-        return GIVEN;
-      }
-      metACycle |= entered.contains(relation);
-      if (found.putIfAbsent(relation, new HashMap<>()) == null) {
-        entered.add(relation);
-        derive(relation);
-        entered.removeLast();
-      }
-      return requireNonNull(found.get(relation)).getOrDefault(row, Set.of());
-    }
+  private Set<Derivation> ofTurn(Scoping.Turn turn, Clause rule, Map<String, Object> bindings) {
+    return switch (turn.subgoal()) {
+      case Subgoal.Match(String relation, List<String> arguments) ->
+          ofRow(relation, arguments.stream().map(bindings::get).toList());
+      case Subgoal.Tick(_, String time) ->
+          waiting(FinalTime.at((Long) requireNonNull(bindings.get(time))));
+      case Subgoal.Read read -> waiting(waits.ofPositive(read, new UpperBounds(bindings)));
+      case Subgoal.None none -> waiting(waits.of(none, outerOf(turn, bindings)));
+      case Subgoal.Fold fold -> ofFold(turn, fold, rule, bindings);
+      case Subgoal.Compare _, Subgoal.Range _ -> GIVEN;
+    };
+  }
 
-    /** Says whether it found any that is new. */
-    private boolean derive(String relation) {
-      boolean grew = false;
-      for (Clause rule : relations.rulesOf(relation)) {
-        for (Map<String, Object> bindings : bindingsOf(rule)) {
-          Set<Derivation> ways = ofBody(rule.body(), rule, bindings);
-          grew |=
-              requireNonNull(found.get(relation))
-                  .computeIfAbsent(heads.apply(rule, bindings), _ -> new LinkedHashSet<>())
-                  .addAll(ways);
-        }
+  private Set<Derivation> ofFold(
+      Scoping.Turn turn, Subgoal.Fold fold, Clause rule, Map<String, Object> bindings) {
+    FoldUse use = turn.witnesses().isEmpty() ? FoldUse.of(fold, rule) : FoldUse.WAITS;
+    FinalTime wait = waits.of(fold, outerOf(turn, bindings));
+    if (use == FoldUse.WAITS) {
+      // The least of some clocks is final as soon as no earlier fact can come.
+      Set<Derivation> decided = waiting(fold.fold() == Literal.Fold.MIN ? wait.orSooner() : wait);
+      if (!turn.witnesses().isEmpty()) {
+        return both(decided, ofMembers(turn, fold, rule, bindings));
       }
-      return grew;
+      // The least member may be found by a join, as a witness is.
+      if (fold.fold() != Literal.Fold.MIN) {
+        return decided;
+      }
     }
+    Set<Derivation> members = ofMembers(turn, fold, rule, bindings);
+    Derivation anyOfThem =
+        members.stream()
+            .map(Derivation::perhaps)
+            .reduce(Derivation.withNoFact(FinalTime.AT_ONCE), Derivation::and);
+    if (use != FoldUse.STREAMS) {
+      return both(Set.of(anyOfThem), waiting(wait.orSooner()));
+    }
+    // Each member reaches the threshold together with some of the others.
+    return members.isEmpty() ? GIVEN : both(members, Set.of(anyOfThem));
+  }
 
-    private Set<Derivation> ofBody(List<Subgoal> body, Clause rule, Map<String, Object> bindings) {
-      Set<Derivation> ways = GIVEN;
-      for (Scoping.Turn turn : solver.turnsOf(body)) {
-        ways = both(ways, ofTurn(turn, rule, bindings));
-      }
-      return ways;
+  /** Of an aggregate with witnesses, only the members that give those their values. */
+  private Set<Derivation> ofMembers(
+      Scoping.Turn turn, Subgoal.Fold fold, Clause rule, Map<String, Object> bindings) {
+    var wanted = new HashMap<String, Object>();
+    for (String witness : turn.witnesses()) {
+      wanted.put(witness, requireNonNull(bindings.get(witness)));
+      wanted.put(fold.target(), requireNonNull(bindings.get(fold.result())));
     }
-
-    private Set<Derivation> ofTurn(Scoping.Turn turn, Clause rule, Map<String, Object> bindings) {
-      return switch (turn.subgoal()) {
-        case Subgoal.Match(String relation, List<String> arguments) ->
-            ofRow(relation, arguments.stream().map(bindings::get).toList());
-        case Subgoal.Tick(long period, String time) -> {
-          long tick = (Long) requireNonNull(bindings.get(time));
-          yield Set.of(Derivation.ofFact(tick, tick + period - 1, stretch.forTicks(), false));
-        }
-        case Subgoal.Read read -> waiting(waits.ofPositive(read, new UpperBounds(bindings)));
-        case Subgoal.None none -> waiting(waits.of(none, outerOf(turn, bindings)));
-        case Subgoal.Fold fold -> ofFold(turn, fold, rule, bindings);
-        case Subgoal.Compare _, Subgoal.Range _ -> GIVEN;
-      };
+    var members = new LinkedHashSet<Derivation>();
+    for (List<Subgoal> branch : fold.body()) {
+      solver.beneath(turn, branch, bindings).stream()
+          .filter(member -> member.entrySet().containsAll(wanted.entrySet()))
+          .forEach(member -> members.addAll(ofBody(branch, rule, member)));
     }
-
-    private Set<Derivation> ofFold(
-        Scoping.Turn turn, Subgoal.Fold fold, Clause rule, Map<String, Object> bindings) {
-      FoldUse use = turn.witnesses().isEmpty() ? FoldUse.of(fold, rule) : FoldUse.WAITS;
-      FinalTime wait = waits.of(fold, outerOf(turn, bindings));
-      if (use == FoldUse.WAITS) {
-        // The least of some clocks is final as soon as no earlier fact can come.
-        Set<Derivation> decided = waiting(fold.fold() == Literal.Fold.MIN ? wait.orSooner() : wait);
-        if (!turn.witnesses().isEmpty()) {
-          return both(decided, ofMembers(turn, fold, rule, bindings));
-        }
-        // The least member may be found by a join, as a witness is.
-        if (fold.fold() != Literal.Fold.MIN) {
-          return decided;
-        }
-      }
-      Set<Derivation> members = ofMembers(turn, fold, rule, bindings);
-      Derivation anyOfThem =
-          members.stream()
-              .map(Derivation::perhaps)
-              .reduce(Derivation.withNoFact(FinalTime.AT_ONCE), Derivation::and);
-      if (use != FoldUse.STREAMS) {
-        return both(Set.of(anyOfThem), waiting(wait.orSooner()));
-      }
-      // Each member reaches the threshold together with some of the others.
-      return members.isEmpty() ? GIVEN : both(members, Set.of(anyOfThem));
-    }
-
-    /** Of an aggregate with witnesses, only the members that give those their values. */
-    private Set<Derivation> ofMembers(
-        Scoping.Turn turn, Subgoal.Fold fold, Clause rule, Map<String, Object> bindings) {
-      var wanted = new HashMap<String, Object>();
-      for (String witness : turn.witnesses()) {
-        wanted.put(witness, requireNonNull(bindings.get(witness)));
-        wanted.put(fold.target(), requireNonNull(bindings.get(fold.result())));
-      }
-      var members = new LinkedHashSet<Derivation>();
-      for (List<Subgoal> branch : fold.body()) {
-        solver.beneath(turn, branch, bindings).stream()
-            .filter(member -> member.entrySet().containsAll(wanted.entrySet()))
-            .forEach(member -> members.addAll(ofBody(branch, rule, member)));
-      }
-      return members;
-    }
+    return members;
   }
 
   private List<Map<String, Object>> bindingsOf(Clause rule) {
@@ -211,8 +184,8 @@ public final class Derivations {
   }
 
   private static Set<Derivation> both(Set<Derivation> left, Set<Derivation> right) {
-    var joined = new LinkedHashSet<Derivation>();
+    var joined = new ArrayList<Derivation>();
     left.forEach(one -> right.forEach(other -> joined.add(one.and(other))));
-    return joined;
+    return Derivation.merged(joined);
   }
 }

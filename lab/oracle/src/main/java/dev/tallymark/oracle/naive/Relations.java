@@ -2,8 +2,10 @@ package dev.tallymark.oracle.naive;
 
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.syntax.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Which relations are streams, and the rules of the others. */
@@ -28,6 +30,31 @@ final class Relations {
 
   boolean isStream(String relation) {
     return clockColumn(relation) >= 0;
+  }
+
+  /** Whether it reads a stream or a tick, at any depth. */
+  boolean isTimed(Subgoal subgoal) {
+    return isTimed(subgoal, new HashSet<>());
+  }
+
+  private boolean isTimed(Subgoal subgoal, Set<String> entered) {
+    return switch (subgoal) {
+      case Subgoal.Match(String relation, _) ->
+          isStream(relation)
+              || (entered.add(relation)
+                  && rulesOf(relation).stream()
+                      .flatMap(rule -> rule.body().stream())
+                      .anyMatch(one -> isTimed(one, entered)));
+      case Subgoal.Point point ->
+          point.body().stream().flatMap(List::stream).anyMatch(one -> isTimed(one, entered));
+      case Subgoal.Read _, Subgoal.Tick _ -> true;
+      case Subgoal.Compare _, Subgoal.Range _ -> false;
+    };
+  }
+
+  boolean isTime(String relation, int column) {
+    return declarations.get(relation) instanceof Statement.Declaration declared
+        && declared.columns().get(column).type().text().equals("time");
   }
 
   /** The clock of a late stream is the time at which the depot recorded the fact. */

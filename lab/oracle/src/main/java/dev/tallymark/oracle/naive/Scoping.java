@@ -177,7 +177,7 @@ final class Scoping {
     }
   }
 
-  private static boolean isReady(Turn turn, Set<String> known) {
+  static boolean isReady(Turn turn, Set<String> known) {
     return turn.subgoal() instanceof Subgoal.Point
         ? known.containsAll(turn.outer())
         : canBind(turn.subgoal(), known);
@@ -200,7 +200,7 @@ final class Scoping {
   }
 
   // Comparisons first, then the atom with the most that is known, and points last.
-  private static long urgency(Subgoal subgoal, Set<String> known) {
+  static long urgency(Subgoal subgoal, Set<String> known) {
     return switch (subgoal) {
       case Subgoal.Compare _ -> Long.MAX_VALUE;
       case Subgoal.Point _ -> -1;

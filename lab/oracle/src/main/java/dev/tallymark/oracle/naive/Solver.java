@@ -65,7 +65,7 @@ final class Solver {
     return derived.apply(relation).all();
   }
 
-  private void extend(Turn turn, Map<String, Object> bindings, List<Map<String, Object>> out) {
+  void extend(Turn turn, Map<String, Object> bindings, List<Map<String, Object>> out) {
     switch (turn.subgoal()) {
       case Subgoal.Match(String relation, List<String> arguments) ->
           matching(derived.apply(relation), arguments, bindings)

@@ -22,6 +22,7 @@ final class UpperBounds {
   private final Map<String, Object> known;
   private final Map<String, Long> greatest = new HashMap<>();
   private boolean followedAll = true;
+  private boolean canHold = true;
 
   UpperBounds(Map<String, Object> known) {
     this.known = new HashMap<>(known);
@@ -37,6 +38,7 @@ final class UpperBounds {
   UpperBounds renamed(List<String> from, List<String> to) {
     var other = new UpperBounds(Map.of());
     other.followedAll = followedAll;
+    other.canHold = canHold;
     for (int i = 0; i < from.size(); i++) {
       other.greatest.merge(to.get(i), greatest(from.get(i)), Math::min);
     }
@@ -48,8 +50,9 @@ final class UpperBounds {
     var inner = new UpperBounds(known);
     inner.greatest.putAll(greatest);
     inner.followedAll = followedAll;
+    inner.canHold = canHold;
     Map<String, Long> before = null;
-    for (int round = 0; round <= body.size() && !inner.greatest.equals(before); round++) {
+    for (int round = 0; round <= 2 * body.size() + 1 && !inner.greatest.equals(before); round++) {
       before = new HashMap<>(inner.greatest);
       for (Subgoal subgoal : body) {
         if (subgoal instanceof Subgoal.Compare compare) {
@@ -58,13 +61,27 @@ final class UpperBounds {
       }
     }
     // Bounds that keep falling come from a window that is empty.
-    inner.followedAll &= inner.greatest.equals(before) && body.stream().allMatch(inner::isFollowed);
+    inner.canHold &= inner.greatest.equals(before);
+    inner.followedAll &= body.stream().allMatch(inner::isFollowed);
     return inner;
   }
 
   /** If not, the true bounds may be lower. */
   boolean followedAll() {
     return followedAll;
+  }
+
+  /** If not, the comparisons contradict each other, and the bounds mean nothing. */
+  boolean canHold() {
+    return canHold;
+  }
+
+  /** Whether the comparisons of the body may hold with a variable at that value or below. */
+  boolean allows(List<Subgoal> body, String variable, long most) {
+    var limited = new UpperBounds(known);
+    limited.greatest.putAll(greatest);
+    limited.greatest.merge(variable, most, Math::min);
+    return limited.within(body).canHold;
   }
 
   long greatest(String variable) {
@@ -134,7 +151,7 @@ final class UpperBounds {
 
   private void limit(Expr expr, long most) {
     // From comparisons that cannot all hold, any bound follows.
-    followedAll &= !(value(expr) instanceof Long value && value > most);
+    canHold &= !(value(expr) instanceof Long value && value > most);
     switch (expr) {
       case Expr.Variable variable -> greatest.merge(variable.name(), most, Math::min);
       case Expr.Cast cast -> limit(cast.value(), most);

@@ -32,7 +32,7 @@ final class Waits {
 
   private FinalTime ofBody(List<Subgoal> body, UpperBounds outer) {
     UpperBounds bounds = outer.within(body);
-    if (!bounds.followedAll()) {
+    if (!bounds.canHold()) {
       return FinalTime.UNKNOWN;
     }
     FinalTime time = FinalTime.AT_ONCE;
@@ -45,14 +45,15 @@ final class Waits {
             .filter(one -> one instanceof Subgoal.Match || one instanceof Subgoal.Read)
             .count();
     boolean onlyStreams = body.stream().filter(this::isStream).count() == atoms;
-    return atoms == 1 || onlyStreams ? time : time.orSooner();
+    boolean isAlone = atoms == 1 && body.stream().noneMatch(Subgoal.Point.class::isInstance);
+    return bounds.followedAll() && (isAlone || onlyStreams) ? time : time.orSooner();
   }
 
-  private boolean isStream(Subgoal subgoal) {
+  boolean isStream(Subgoal subgoal) {
     return subgoal instanceof Subgoal.Match match && relations.isStream(match.relation());
   }
 
-  private FinalTime ofSubgoal(Subgoal subgoal, UpperBounds bounds) {
+  FinalTime ofSubgoal(Subgoal subgoal, UpperBounds bounds) {
     return switch (subgoal) {
       case Subgoal.Match match when isStream(match) -> {
         long clock = bounds.greatest(relations.clockOf(match));

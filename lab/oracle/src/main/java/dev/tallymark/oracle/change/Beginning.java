@@ -1,0 +1,21 @@
+package dev.tallymark.oracle.change;
+
+import dev.tallymark.oracle.Event;
+
+/**
+ * How a version takes over from the one before.
+ *
+ * @param from the time of the change, or the progress of a program that was suspended
+ * @param orderedAt the time of the change. A suspended program may have streamed rows up to then.
+ * @param catchesUp false for a change with no hand-over
+ * @param keptFrom the change has said that it leaves out what needs a fact from before this clock
+ */
+public record Beginning(long from, long orderedAt, boolean catchesUp, long keptFrom) {
+  public static Beginning at(long time) {
+    return new Beginning(time, time, true, Event.NEVER);
+  }
+
+  public Beginning keepingFrom(long firstKept) {
+    return new Beginning(from, orderedAt, catchesUp, firstKept);
+  }
+}

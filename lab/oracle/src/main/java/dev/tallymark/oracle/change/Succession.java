@@ -1,0 +1,183 @@
+package dev.tallymark.oracle.change;
+
+import dev.tallymark.oracle.Derivation;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.FinalTime;
+import dev.tallymark.oracle.naive.WaitBounds;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One output of a program, through its versions: which rows each of them may give, and which it
+ * owes. Where the oracle cannot tell when a row is final, it allows the row and does not demand it.
+ *
+ * @param versions in the order of their times. The first begins at the program's start
+ */
+public record Succession(List<Version> versions, String output) {
+  private static final int MOST_VERSIONS_BACK = 5;
+
+  public long from(int place) {
+    return beginning(place).from();
+  }
+
+  private Beginning beginning(int place) {
+    return versions.get(place).beginning();
+  }
+
+  public long until(int place) {
+    return place + 1 < versions.size() ? from(place + 1) : Event.FOR_EVER;
+  }
+
+  public Set<List<Object>> rows(int place) {
+    return versions.get(place).model().rows(output);
+  }
+
+  Set<Derivation> ways(int place, List<Object> row) {
+    return versions.get(place).model().of(output, row);
+  }
+
+  Stream<FinalTime> times(int place, List<Object> row) {
+    return ways(place, row).stream().map(Derivation::finalTime);
+  }
+
+  public boolean mayBeFinalByItsEnd(int place, List<Object> row) {
+    long end = place + 1 < versions.size() ? beginning(place + 1).orderedAt() : Event.FOR_EVER;
+    return times(place, row).anyMatch(time -> time.earliest() <= end);
+  }
+
+  /** A row that follows from the tables alone comes when its version begins. */
+  public boolean mayBeFinalAfterItBegan(int place, List<Object> row) {
+    return ways(place, row).stream()
+        .anyMatch(
+            way ->
+                way.finalTime().mayBeWithin(from(place), Event.FOR_EVER)
+                    || (way.facts().isEmpty() && way.finalTime().earliest() == Event.NEVER));
+  }
+
+  public boolean isFinalInForce(int place, List<Object> row) {
+    return times(place, row).anyMatch(time -> time.isSurelyWithin(from(place), until(place)));
+  }
+
+  /** Whether some earlier version could still have been waiting on it. */
+  public boolean mayCatchUp(int place, List<Object> row) {
+    return predecessors(place).anyMatch(old -> mayHaveAwaited(old, place, row));
+  }
+
+  /** The earlier versions, back to the last change that gave up what was open. */
+  public IntStream predecessors(int place) {
+    return IntStream.iterate(
+        place - 1, old -> old >= 0 && beginning(old + 1).catchesUp(), old -> old - 1);
+  }
+
+  private boolean mayHaveAwaited(int old, int place, List<Object> row) {
+    long at = from(place);
+    WaitBounds waits = waitsOf(old);
+    WaitBounds own = waitsOf(place);
+    if (isEdit(old, place)
+        && Stream.of(waits, own).anyMatch(Succession::mayShowNoTime)
+        && times(place, row).anyMatch(time -> time.mayBeWithin(from(0), at))) {
+      return true;
+    }
+    var copied = new HashSet<>(waits.copiedColumns());
+    copied.retainAll(own.copiedColumns());
+    if (waits.hasFinished(row, copied, at)) {
+      return false;
+    }
+    Predicate<Derivation> wasAwaited =
+        way ->
+            way.possibleFacts().stream().anyMatch(fact -> waits.mayWaitForFact(fact, at))
+                || (way.facts().isEmpty()
+                    && waits.mayWaitForNames(row, way.finalTime().latest(), at));
+    return waits.mayWaitForRow(row, at)
+        || ways(place, row).stream()
+            .filter(way -> way.finalTime().earliest() <= beginning(place).orderedAt())
+            .anyMatch(wasAwaited);
+  }
+
+  private static boolean mayShowNoTime(WaitBounds waits) {
+    return waits.totals().containsAll(waits.timeColumns());
+  }
+
+  /**
+   * Whether a row that was past for a version when it began must stand in for one that an earlier
+   * version had open. It need not if the two rest on different facts, since nothing that one depot
+   * holds then ties them. They are tied all the same if they are one row, which bounds the old
+   * wait, or if an edit has left them with no time to show. Two rows that rest on no fact are tied
+   * unless the past one is as old as a deadline that the old version had decided.
+   */
+  public boolean standsInFor(int old, List<Object> open, int place, List<Object> past) {
+    long at = from(place);
+    if (!isAnswerableTo(old, place)) {
+      return false;
+    }
+    if (isEdit(old, place)
+        && IntStream.of(old, place).allMatch(one -> waitsOf(one).timeColumns().isEmpty())
+        && times(place, past).anyMatch(time -> time.isSurelyWithin(from(0), Event.FOR_EVER))) {
+      return true;
+    }
+    if (open.equals(past) && waitsOf(old).waitsForRow(open, at)) {
+      return true;
+    }
+    BiPredicate<Derivation, Derivation> areTied =
+        (way, other) ->
+            way.possibleFacts().isEmpty() && other.possibleFacts().isEmpty()
+                ? !waitsOf(old).mayHaveADeadline(past, other.finalTime().earliest(), at)
+                : !Collections.disjoint(way.facts(), other.facts());
+    return ways(old, open).stream()
+        .filter(way -> way.finalTime().latest() > at)
+        .anyMatch(way -> ways(place, past).stream().anyMatch(other -> areTied.test(way, other)));
+  }
+
+  /**
+   * A table that has been followed by another for the same text has had its last word: what the
+   * next one dropped was cancelled.
+   */
+  private boolean isAnswerableTo(int old, int place) {
+    return predecessors(place).limit(MOST_VERSIONS_BACK).anyMatch(one -> one == old)
+        && IntStream.range(old + 1, place).allMatch(later -> isEdit(old, later));
+  }
+
+  /** Whether it needs a fact that had expired, of which the change has told. */
+  public boolean mayBeLeftOut(int place, List<Object> row) {
+    long keptFrom = beginning(place).keptFrom();
+    return keptFrom != Event.NEVER
+        && (mayReadBefore(place, row, keptFrom)
+            || ways(place, row).stream()
+                .flatMap(way -> way.possibleFacts().stream())
+                .anyMatch(fact -> fact.clock() < keptFrom));
+  }
+
+  /** Whether a wait for the row may read a fact from before that clock. */
+  public boolean mayReadBefore(int place, List<Object> row, long clock) {
+    WaitBounds waits = waitsOf(place);
+    return waits.mayReadBefore(row, clock)
+        && ways(place, row).stream()
+            .anyMatch(way -> way.facts().stream().allMatch(one -> waits.mayReadBefore(one, clock)));
+  }
+
+  /** Whether a row of a report may give way to these, because one of them has its key. */
+  public boolean mayYieldTo(int place, List<Object> row, Collection<List<Object>> earlier) {
+    Set<Integer> totals = waitsOf(place).totals();
+    return !totals.isEmpty()
+        && earlier.stream()
+            .anyMatch(
+                other ->
+                    IntStream.range(0, row.size())
+                        .allMatch(i -> totals.contains(i) || row.get(i).equals(other.get(i))));
+  }
+
+  private boolean isEdit(int old, int place) {
+    return !versions.get(old).hasTheRulesOf(versions.get(place));
+  }
+
+  private WaitBounds waitsOf(int place) {
+    return versions.get(place).model().waitsOf(output);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tallymark.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.oracle.ChangeChain.Step;
+import dev.tallymark.oracle.change.ChangeJudge;
+import dev.tallymark.oracle.change.Goal;
+import dev.tallymark.oracle.change.Goal.Breach;
+import dev.tallymark.oracle.change.Succession;
+import dev.tallymark.oracle.change.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Runs chains of changes through the compiler and the engines, twice, and holds what they give
+ * against each {@link Goal}. It shrinks the first failures of each kind.
+ */
+final class ChangeChecker {
+  private static final int SHRUNK_OF_EACH_KIND = Integer.getInteger("tallymark.shrink", 1);
+  private static final long LONG_AGO = -1_000;
+
+  private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+  private final Map<String, NavigableSet<Long>> failures = new ConcurrentSkipListMap<>();
+
+  private ChangeChecker() {}
+
+  /** Gives how often each thing happened, so that a caller can see that it did. */
+  static Map<String, Integer> run(int usually, LongFunction<Optional<ChangeChain>> chains) {
+    var checker = new ChangeChecker();
+    try (var pool = new ForkJoinPool(Runtime.getRuntime().availableProcessors())) {
+      pool.submit(
+              () ->
+                  Campaign.seeds(usually)
+                      .parallel()
+                      .forEach(seed -> chains.apply(seed).ifPresent(c -> checker.note(c, seed))))
+          .join();
+      System.out.println(checker.counts);
+      checker.failures.forEach(
+          (kind, seeds) ->
+              System.out.printf(
+                  "  FAILED %d: %s, seeds %s%n",
+                  seeds.size(), kind, seeds.stream().limit(6).toList()));
+      System.out.println(pool.submit(() -> checker.report(chains)).join());
+    }
+    assertThat(checker.failures.keySet()).as("kinds of failure").isEmpty();
+    return checker.counts;
+  }
+
+  /** Gives the rows that came, if no goal is broken. */
+  static Set<Row> rowsOf(ChangeChain chain) {
+    assertThat(new ChangeChecker().breaches(chain, 0)).isEmpty();
+    return allOf(VersionChain.run(chain, new Layout.Fleet(2), new SplittableRandom(0)).given());
+  }
+
+  private void note(ChangeChain chain, long seed) {
+    for (String kind : findings(chain, seed).keySet()) {
+      failures
+          .computeIfAbsent(kind + " in " + chain.name(), _ -> new ConcurrentSkipListSet<>())
+          .add(seed);
+    }
+  }
+
+  /** The first of each kind. */
+  private Map<String, String> findings(ChangeChain chain, long seed) {
+    try {
+      return breaches(chain, seed).stream()
+          .collect(Collectors.toMap(one -> one.goal().name(), Breach::detail, (first, _) -> first));
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      var frames = Arrays.stream(failure.getStackTrace()).limit(8).toList();
+      return Map.of(failure.getClass().getSimpleName(), failure + " " + frames);
+    }
+  }
+
+  private List<Breach> breaches(ChangeChain chain, long seed) {
+    var breaches = new ArrayList<Breach>();
+    VersionChain.Outcome outcome = run(chain, seed);
+    List<Version> versions =
+        outcome.steps().stream().map(one -> Version.of(one.version(), one.beginning())).toList();
+    for (String output : chain.steps().getFirst().version().oracle().outputs()) {
+      List<Set<List<Object>>> given =
+          outcome.given().stream().map(rows -> valuesOf(rows, output)).toList();
+      breaches.addAll(
+          ChangeJudge.breaches(new Succession(versions, output), chain.reading(), given));
+    }
+    for (Step step : outcome.refused()) {
+      if (chain.retention().isEmpty() || !readsAllHistory(step)) {
+        breaches.add(Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach("%s", step.beginning()));
+      }
+    }
+    Set<Row> once = allOf(outcome.given());
+    Set<Row> again = allOf(run(chain, ~seed).given());
+    if (!once.equals(again)) {
+      breaches.add(Goal.ORDER_DOES_NOT_SHOW.breach("%s, and then %s", once, again));
+    }
+    count(outcome, once);
+    return breaches;
+  }
+
+  private void count(VersionChain.Outcome outcome, Set<Row> rows) {
+    counts.merge("chains", 1, Integer::sum);
+    counts.merge("changes", outcome.steps().size() - 1, Integer::sum);
+    counts.merge("rows", rows.size(), Integer::sum);
+    counts.merge("rows that caught up", outcome.caughtUp(), Integer::sum);
+    counts.merge("refused for expired facts", outcome.refused().size(), Integer::sum);
+    for (Step step : outcome.steps()) {
+      var beginning = step.beginning();
+      counts.merge("suspended", beginning.from() < beginning.orderedAt() ? 1 : 0, Integer::sum);
+      counts.merge("told of expiry", beginning.keptFrom() == Event.NEVER ? 0 : 1, Integer::sum);
+    }
+  }
+
+  /** No retention is long enough for a wait that has no beginning. */
+  private static boolean readsAllHistory(Step step) {
+    List<Version> alone = List.of(Version.of(step.version(), step.beginning()));
+    return step.version().oracle().outputs().stream()
+        .map(output -> new Succession(alone, output))
+        .anyMatch(one -> one.rows(0).stream().anyMatch(row -> one.mayReadBefore(0, row, LONG_AGO)));
+  }
+
+  private static VersionChain.Outcome run(ChangeChain chain, long seed) {
+    var random = new SplittableRandom(seed);
+    return VersionChain.run(chain, new Layout.Fleet(random.nextInt(1, 4)), random);
+  }
+
+  private static Set<Row> allOf(List<Set<Row>> given) {
+    return given.stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
+  private static Set<List<Object>> valuesOf(Set<Row> rows, String output) {
+    var values = new HashSet<List<Object>>();
+    rows.stream().filter(row -> row.relation().equals(output)).forEach(r -> values.add(r.values()));
+    return values;
+  }
+
+  private String report(LongFunction<Optional<ChangeChain>> chains) {
+    return failures.entrySet().stream()
+        .flatMap(
+            e ->
+                e.getValue().stream().limit(SHRUNK_OF_EACH_KIND).map(s -> Map.entry(e.getKey(), s)))
+        .toList()
+        .parallelStream()
+        .map(
+            one -> shrunk(chains.apply(one.getValue()).orElseThrow(), one.getKey(), one.getValue()))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String shrunk(ChangeChain chain, String label, long seed) {
+    String kind = label.substring(0, label.indexOf(' '));
+    var quiet = new ChangeChecker();
+    ChangeChain smallest =
+        ChainShrinker.shrink(chain, one -> quiet.findings(one, seed).containsKey(kind));
+    return "== seed %d, %s: %s%n%s"
+        .formatted(seed, kind, quiet.findings(smallest, seed).get(kind), smallest);
+  }
+}
