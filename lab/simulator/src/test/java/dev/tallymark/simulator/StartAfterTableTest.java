@@ -15,7 +15,6 @@ import dev.tallymark.node.fleet.Versions;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -208,6 +207,30 @@ class StartAfterTableTest {
         .isEqualTo(done(100 * HOUR, "p"));
   }
 
+<<<<<<< HEAD
+=======
+  /** An earlier build's plan has the table at the start, and none from before it. */
+  @Test
+  void theyComeToAProgramThatAnEarlierBuildPlanned() {
+    var tables = startAfterAShorterTable().startPoint().scope().tables();
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
+    var alone = new StartPoint(START.start(), START.since(), scope);
+    CompiledProgram earlier =
+        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("old", MISSING), alone)
+            .orElseThrow()
+            .asOfAnEarlierBuild(ScriptedFleet.SCHEMA);
+    var add = new Change.AddProgram("old", MISSING, 0, true).with(earlier);
+    var single = new Versions(Tenure.FIRST, List.of(), List.of(), /* tablesKnown= */ 2);
+    fleet.catalog.apply(add.with(add.options().withVersions(single)));
+    close(100);
+
+    List<String> parcels = parcelsOf(ann.now("old"));
+    assertThat(parcels).contains("own");
+    assertThat(parcels)
+        .as("the rows of an earlier build's plan")
+        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
+  }
+>>>>>>> changes
 
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);

@@ -8,9 +8,13 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
-import dev.tallymark.oracle.Tenure;
+import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.change.ChangeJudge;
+import dev.tallymark.oracle.change.Succession;
+import dev.tallymark.oracle.change.Version;
 import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Each of some rules is replaced by each other one, and is later resumed from its progress. */
 class UnlikeVersionsTest {
   private static final long CHANGE = 20 * HOUR;
+
   /** For the oracle: the columns that the rules read. */
   private static final String SCHEMA =
       ".stream scan(parcel: symbol, at: time clock, status: symbol)";
@@ -51,7 +56,7 @@ class UnlikeVersionsTest {
   private final List<Fact> facts = new ArrayList<>();
 
   @Test
-  void eachGivesTheRowsOfItsTimeAndThoseThatBothDeriveComeOnce() {
+  void everyGoalOfAChangeIsMetAndTheRowsThatBothDeriveComeOnce() {
     var replaced = new ArrayList<Deployment>();
     for (int pair = 0; pair < BODIES.size() * BODIES.size(); pair++) {
       replaced.add(ann.deploy("pair" + pair, source(pair / BODIES.size())));
@@ -65,39 +70,46 @@ class UnlikeVersionsTest {
     }
     scanAndClose(20, 22);
     for (Deployment program : replaced) {
-      for (Deployment run : ann.now(program.name()).versionRuns()) { Optional<CompiledProgram> later = CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR)); assertThat(later.isPresent()).isEqualTo(!run.isCatchUp());
+      for (Deployment run : ann.now(program.name()).versionRuns()) {
+        Optional<CompiledProgram> later =
+            CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR));
+        assertThat(later).isPresent();
         fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1, later));
       }
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
 
-    List<Set<List<Object>>> byTheChange = alone(CHANGE);
-    List<Set<List<Object>>> inTheEnd = alone(61 * HOUR);
+    List<Derivations> alone =
+        IntStream.range(0, BODIES.size())
+            .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
+            .map(oracle -> oracle.derivations(facts, 61 * HOUR))
+            .toList();
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();
       int next = pair % BODIES.size();
-      var allowed = new HashSet<>(byTheChange.get(old));
-      allowed.addAll(inTheEnd.get(next));
-      var owed = new HashSet<>(inTheEnd.get(next));
-      owed.removeIf(row -> byTheChange.get(next).contains(row) && !inTheEnd.get(old).contains(row));
-      owed.addAll(byTheChange.get(old));
-
-      assertThat(ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty())))
-          .as("%s, then %s", source(old), source(next))
+      List<Tally.Event> events = fleet.events("t1", replaced.get(pair), Optional.empty());
+      var versions =
+          new Succession(
+              List.of(
+                  new Version(source(old), alone.get(old), Beginning.at(Time.NEVER)),
+                  new Version(source(next), alone.get(next), Beginning.at(CHANGE))),
+              "o");
+      List<Set<List<Object>>> given = List.of(rowsOf(events, 1), rowsOf(events, 2));
+      String pairing = source(old) + ", then " + source(next);
+      if (old != next) {
+        assertThat(ChangeJudge.breaches(versions, ChangeJudge.Reading.EACH_ROW, given))
+            .as(pairing)
+            .isEmpty();
+      }
+      var ofBoth = new HashSet<>(versions.rows(0));
+      ofBoth.retainAll(versions.rows(1));
+      assertThat(ScriptedFleet.rowsOf(events))
+          .as(pairing)
           .doesNotHaveDuplicates()
-          .isSubsetOf(allowed)
-          .containsAll(owed);
+          .containsAll(ofBoth)
+          .allMatch(row -> versions.rows(0).contains(row) || versions.rows(1).contains(row));
     }
-  }
-
-  /** What each of the rules gives by itself, on the facts and closes up to a time. */
-  private List<Set<List<Object>>> alone(long through) {
-    List<Fact> soFar = facts.stream().filter(fact -> fact.clock() <= through).toList();
-    return IntStream.range(0, BODIES.size())
-        .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0).derivations(soFar, through))
-        .<Set<List<Object>>>map(version -> rowsOf(version, through))
-        .toList();
   }
 
   private void scanAndClose(int fromHour, int throughHour) {
@@ -113,13 +125,12 @@ class UnlikeVersionsTest {
     fleet.settle();
   }
 
-  private static Set<List<Object>> rowsOf(Derivations version, Tenure tenure) {
-    var rows = new HashSet<>(version.rows("o"));
-    rows.removeIf(
-        row ->
-            version.of("o", row, tenure.stretchOf("o")).stream()
-                .noneMatch(way -> tenure.owes("o", row, way, true, 61 * HOUR)));
-    return rows;
+  private static Set<List<Object>> rowsOf(List<Tally.Event> events, int version) {
+    return new HashSet<>(
+        ScriptedFleet.rowsOf(
+            events.stream()
+                .filter(event -> event instanceof Tally.Answer one && one.version() == version)
+                .toList()));
   }
 
   private static String source(int body) {
