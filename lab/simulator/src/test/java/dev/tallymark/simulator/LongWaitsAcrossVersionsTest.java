@@ -36,7 +36,8 @@ class LongWaitsAcrossVersionsTest {
     fleet.scan("A", "d000", 10 * HOUR, "arrive");
     fleet.scan("departs too late", "d000", 10 * HOUR, "arrive");
     assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
-    assertThat(rowsThrough(20 * HOUR, program)).containsExactlyInAnyOrder("A v2", "departs too late v2");
+    assertThat(rowsThrough(20 * HOUR, program))
+        .containsExactlyInAnyOrder("A v2", "departs too late v2");
   }
 
   @Test
@@ -179,7 +180,7 @@ class LongWaitsAcrossVersionsTest {
     fleet.scan("before", "d001", 1000, "depart");
 
     assertThat(replace(join.formatted("lost"), 1000)).isEmpty();
-fleet.scan("old join", "d001", 1001, "depart");
+    fleet.scan("old join", "d001", 1001, "depart");
     fleet.scan("new join", "d001", 1001, "lost");
     assertThat(rowsThrough(HOUR, program)).containsExactly("before v1", "new join v2");
   }
@@ -237,7 +238,9 @@ fleet.scan("old join", "d001", 1001, "depart");
 
     List<Deployment> waitingAfter(long time) {
       return new Reviser(fleet, "t0")
-          .now("p").earlierRuns().stream().filter(run -> !run.isCatchUp() && run.tenure().until() > time).toList();
+          .now("p").earlierRuns().stream()
+              .filter(run -> !run.isCatchUp() && run.tenure().until() > time)
+              .toList();
     }
   }
 

@@ -5,13 +5,15 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** The rows that an earlier version was waiting on are given up only if the author says so, or is told. */
+/**
+ * The rows that an earlier version was waiting on are given up only if the author says so, or is
+ * told.
+ */
 class OwedRowsTest {
   private static final String ENDLESS = missing("strlen(p) * 100h");
 
@@ -29,7 +31,8 @@ class OwedRowsTest {
     replaceAt(23, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v2"); assertThat(ann.now("p").earlierRuns()).isEmpty();
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v2");
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test
@@ -75,9 +78,6 @@ class OwedRowsTest {
     assertThat(done.warnings()).singleElement().asString().contains("longer than facts are kept");
     assertThat(ann.rowsAt("t0", program)).containsExactly("kept v2");
   }
-
-
-
 
   @Test
   void nothingIsGivenUpByAVersionThatIsOverriddenBeforeItBegins() {

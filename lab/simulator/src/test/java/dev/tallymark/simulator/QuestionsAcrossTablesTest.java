@@ -158,8 +158,7 @@ class QuestionsAcrossTablesTest {
   @Test
   void norIfItsWindowIsInAnotherRelation() {
     assertThat(afterTwoTables(SILENT + "o(p) :- silent(p, _)."))
-        .containsExactlyElementsOf(
-            hours(136, 157));
+        .containsExactlyElementsOf(hours(136, 157));
   }
 
   @Test

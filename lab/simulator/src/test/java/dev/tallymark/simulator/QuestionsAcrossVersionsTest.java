@@ -3,7 +3,6 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -65,11 +64,10 @@ class QuestionsAcrossVersionsTest {
     fleet.world.run(5_000);
 
     assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
- assertThat(why(fleet).version()).isEqualTo(2);
+    assertThat(why(fleet).version()).isEqualTo(2);
   }
 
   @Test
-  
   void aRowThatEachTextGivesAloneComes() {
     var fleet = new ScriptedFleet(2, 2, 1);
     var ann = new Reviser(fleet, "t0");

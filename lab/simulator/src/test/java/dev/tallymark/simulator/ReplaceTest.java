@@ -258,7 +258,7 @@ class ReplaceTest {
     fleet.world.run(40_000);
     assertThat(now("seen").earlierRuns()).map(Deployment::isCatchUp).containsExactly(false, true);
 
- fleet.tally("t1").resume();
+    fleet.tally("t1").resume();
     fleet.world.run(20_000);
     assertThat(now("seen").earlierRuns()).isEmpty();
   }

@@ -3,7 +3,6 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.replace.ReplaceOutcome;
@@ -37,7 +36,6 @@ class ReplacedRunawayTest {
     assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
   }
 
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatHasAnsweredPastItsProgressCatchesUpFromThereUnlessThatIsGivenUp(boolean handover) {
@@ -54,7 +52,9 @@ class ReplacedRunawayTest {
     String mended = PAIRS.formatted("p", "p", "");
     fleet.scan("P8", "d001", 2 * HOUR + 2, "depart");
     ReplaceOutcome outcome =
-        handover ? ann.replace(program, mended, 3 * HOUR) : ann.replaceWithoutHandover(program, mended, OptionalLong.of(3 * HOUR));
+        handover
+            ? ann.replace(program, mended, 3 * HOUR)
+            : ann.replaceWithoutHandover(program, mended, OptionalLong.of(3 * HOUR));
     assertThat(outcome).isEqualTo(Reviser.done(3 * HOUR, "p"));
     assertThat(((ReplaceOutcome.Done) outcome).warnings())
         .hasSize(handover ? 0 : 1)
@@ -63,7 +63,7 @@ class ReplacedRunawayTest {
     fleet.close(20 * HOUR, "d000", "d001");
     fleet.world.run(20_000);
     assertThat(ann.rowsAt("t0", ann.now("p"))).anyMatch(row -> row.startsWith("P7"));
- assertThat(ann.rowsAt("t0", ann.now("p")).contains("P8 v2")).isEqualTo(handover);
+    assertThat(ann.rowsAt("t0", ann.now("p")).contains("P8 v2")).isEqualTo(handover);
     assertThat(ann.progressAt("t0", ann.now("p")))
         .as("the mended version's progress")
         .isEqualTo(20 * HOUR);

@@ -49,15 +49,16 @@ class ResumedVersionsTest {
     fleet.tally("t2").call(node -> node.savedProgress(program, _ -> {}));
     fleet.settle();
     fleet.tally("t2").crash();
- fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 1));
- close(100);
+    fleet.catalog.apply(new Change.ResumeProgram(catchUp().id(), 1));
+    close(100);
     fleet.world.run(60_000);
     assertThat(ann.now("p").earlierRuns()).isEmpty();
 
     Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
     fleet.tally("t2").start();
     fleet.world.run(10_000);
-    assertThat(ann.progressAt("t2", program)).isEqualTo(30 * HOUR); allowCopies.run();
+    assertThat(ann.progressAt("t2", program)).isEqualTo(30 * HOUR);
+    allowCopies.run();
     fleet.world.run(30_000);
     assertThat(ann.progressAt("t2", program)).isEqualTo(100 * HOUR);
     assertThat(ann.rowsAt("t2", program)).containsExactly("old v2");
@@ -67,11 +68,14 @@ class ResumedVersionsTest {
     Deployment program = ann.deploy("p", MISSING.formatted(24));
     ann.replace(program, MISSING.formatted(12), 30 * HOUR);
     return program;
-}
+  }
 
- private Deployment catchUp() {
- return ann.now("p").earlierRuns().stream().filter(Deployment::isCatchUp).findAny().orElseThrow();
-}
+  private Deployment catchUp() {
+    return ann.now("p").earlierRuns().stream()
+        .filter(Deployment::isCatchUp)
+        .findAny()
+        .orElseThrow();
+  }
 
   private void close(int hour) {
     fleet.close(hour * HOUR, "d000");

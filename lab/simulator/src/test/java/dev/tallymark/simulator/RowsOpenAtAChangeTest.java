@@ -178,7 +178,7 @@ class RowsOpenAtAChangeTest {
     put("promise", List.of(List.of("P7", 40 * DAY)));
     close(21 * DAY);
 
-     assertThat(rows()).contains(List.of("P1", 5 * DAY)).doesNotContain(List.of("P9", 19 * DAY));
+    assertThat(rows()).contains(List.of("P1", 5 * DAY)).doesNotContain(List.of("P9", 19 * DAY));
   }
 
   @Test
@@ -193,7 +193,6 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
-    
     edit(old.replace("void", "pickup"));
     close(10 * DAY);
 
@@ -250,7 +249,7 @@ class RowsOpenAtAChangeTest {
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
     put("cut_off", List.of(List.of("pickup", 0L)));
-scanDueOnDay5("P1", 3 * DAY, "early");
+    scanDueOnDay5("P1", 3 * DAY, "early");
     close(10 * DAY);
     assertThat(rows()).containsExactly(List.of("P1", 5 * DAY));
   }
@@ -292,11 +291,13 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     close(13 * DAY);
     fleet.world.run(120_000);
     assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThanOrEqualTo(HOUR);
-    put("cut_off", List.of(List.of("pickup", 0L))); scanDueOnDay5("P2", 13 * DAY + 1, "depart"); close(13 * DAY + HOUR);
+    put("cut_off", List.of(List.of("pickup", 0L)));
+    scanDueOnDay5("P2", 13 * DAY + 1, "depart");
+    close(13 * DAY + HOUR);
     put("cut_off", List.of(List.of("pickup", 0L), List.of("depart", 0L)));
     close(15 * DAY);
 
- assertThat(rows()).as("only by the table in force").containsExactly(List.of("P2"));
+    assertThat(rows()).as("only by the table in force").containsExactly(List.of("P2"));
   }
 
   @Test
@@ -309,9 +310,10 @@ scanDueOnDay5("P1", 3 * DAY, "early");
         """);
     scanDueOnDay5("P1", DAY, "early");
     close(2 * DAY);
-    put("cut_off", List.of(List.of("early", 12L), List.of("evening", 3L))); close(10 * DAY);
+    put("cut_off", List.of(List.of("early", 12L), List.of("evening", 3L)));
+    close(10 * DAY);
 
- assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 12 * HOUR));
+    assertThat(rows()).containsExactly(List.of("P1", 5 * DAY + 12 * HOUR));
   }
 
   @Test
@@ -347,7 +349,6 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     close(10 * DAY);
     assertThat(rows()).as("the rows that both tables give").hasSize(2);
   }
-
 
   @Test
   void anEditOfAGraceLosesNoRowOfAParcelWithTwoPickups() {
@@ -394,7 +395,6 @@ scanDueOnDay5("P1", 3 * DAY, "early");
 
     assertThat(rows()).hasSize(1);
   }
-
 
   @Test
   void aCountForEachParcelGetsOneTotal() {
@@ -500,7 +500,9 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     scanDueOnDay5("P1", DAY, "pickup");
     close(2 * DAY);
 
-    put("promise", List.of(List.of("P1", 19 * DAY))); fleet.world.run(200_000); scanDueOnDay5("P1", 4 * DAY, "delivered");
+    put("promise", List.of(List.of("P1", 19 * DAY)));
+    fleet.world.run(200_000);
+    scanDueOnDay5("P1", 4 * DAY, "delivered");
     close(6 * DAY);
     fleet.world.run(200_000);
 
@@ -525,7 +527,7 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     close(5 * DAY);
 
     assertThat(rows()).containsExactly(List.of("early", 0L, 9L), List.of("early", 27 * HOUR, 27L));
-}
+  }
 
   @Test
   void aWindowThatSpansAnEditOfItsLengthSeesTheTableThatComesWhileItIsOpen() {
@@ -625,20 +627,27 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     put("workday", threeDaysFrom(2 * DAY + 5 * HOUR));
     close(10 * DAY);
 
-    assertThat(rows()).containsExactly(List.of(DAY + 20 * HOUR), List.of(2 * DAY + 5 * HOUR), List.of(3 * DAY + 5 * HOUR), List.of(4 * DAY + 5 * HOUR));
+    assertThat(rows())
+        .containsExactly(
+            List.of(DAY + 20 * HOUR),
+            List.of(2 * DAY + 5 * HOUR),
+            List.of(3 * DAY + 5 * HOUR),
+            List.of(4 * DAY + 5 * HOUR));
   }
 
   @Test
   void aCatchUpSendsOnlyAnswersAndNoneFromBeforeTheStart() {
-    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p")).containsExactly("parcel-between", "parcel-open");
+    assertThat(sentAfterAnEditToPickups("parcel: symbol", "p"))
+        .containsExactly("parcel-between", "parcel-open");
     assertThat(rows()).containsExactlyInAnyOrder(List.of("parcel-between"), List.of("parcel-open"));
   }
 
   @Test
-  void alsoIfTheRowShowsItsDeadline() { assertThat(sentAfterAnEditToPickups("parcel: symbol, due: time", "p, due")).containsExactly("parcel-open");
+  void alsoIfTheRowShowsItsDeadline() {
+    assertThat(sentAfterAnEditToPickups("parcel: symbol, due: time", "p, due"))
+        .containsExactly("parcel-open");
     assertThat(rows()).containsExactly(List.of("parcel-open", 5 * DAY));
   }
-
 
   /** The parcels that leave a depot, if the program starts on day 2 and is edited on day 4. */
   private List<String> sentAfterAnEditToPickups(String columns, String row) {
@@ -663,7 +672,8 @@ scanDueOnDay5("P1", 3 * DAY, "early");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"to_string(t / 1d)", "format_time(t, \"%F\")", "cat(d, to_string(bucket(t, 1d)))"})
+  @ValueSource(
+      strings = {"to_string(t / 1d)", "format_time(t, \"%F\")", "cat(d, to_string(bucket(t, 1d)))"})
   void noRowLeavesItsDepotThatIsNoAnswer(String day) {
     String old =
         ".decl seen(parcel: symbol, day: symbol) .output seen seen(p, %s) :- scan{parcel: p, depot: d, status: \"depart\", at: t}."
@@ -674,7 +684,8 @@ scanDueOnDay5("P1", 3 * DAY, "early");
     close(DAY + 2 * HOUR);
     StringBuilder sent = sentFromNowOn();
 
-    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS)).isInstanceOf(ReplaceOutcome.Done.class);
+    assertThat(offer(old.replace("depart", "arrive"), LocalWork.AT_DEPOTS))
+        .isInstanceOf(ReplaceOutcome.Done.class);
     scanDueOnDay5("parcel-old", DAY + 3 * HOUR, "depart");
     close(3 * DAY);
 

@@ -79,7 +79,6 @@ class RowsWithNoFactTest {
         .containsExactlyInAnyOrder("12:1 v2", "3:1 v3", "14:1 v3", "30:1 v3");
   }
 
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDeadlineThatMovesIntoThePastIsKept(boolean isDeployedFirst) {
@@ -124,7 +123,8 @@ class RowsWithNoFactTest {
     ann.deploy("p", OVERDUE);
     put(20 * HOUR, "done 5", "postponed 40", "sooner 21", "history 5");
 
-    close(21); assertThat(ann.now("p").earlierRuns()).isEmpty();
+    close(21);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test

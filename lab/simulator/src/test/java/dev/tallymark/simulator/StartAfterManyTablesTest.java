@@ -20,12 +20,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A reader with a start needs no plan for the tables before it.
-*/
+/** A reader with a start needs no plan for the tables before it. */
 class StartAfterManyTablesTest {
   private static final int TABLES = 10;
 

@@ -2,7 +2,6 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.Language;
@@ -72,11 +71,13 @@ class TablesAfterExpiryTest {
   }
 
   @Test
-  
   void andOneThatWaitsForEachFactsOwnDeadline() {
     deployAndExpire("sla(r, _), scan{parcel: p, at: t, due: e}, " + NO_OTHER + "t < u, u <= e }");
 
- assertThat(((ReplaceOutcome.Done) putHours(9, true)).warnings()).singleElement().asString().contains("longer than facts are kept", "before " + (50 * HOUR + 1));
+    assertThat(((ReplaceOutcome.Done) putHours(9, true)).warnings())
+        .singleElement()
+        .asString()
+        .contains("longer than facts are kept", "before " + (50 * HOUR + 1));
   }
 
   @Test
@@ -114,7 +115,6 @@ class TablesAfterExpiryTest {
   }
 
   @Test
-  
   void suchAReaderCanBeDeployedAfterAnyNumberOfThem() {
     for (long hour = 1; hour <= 65; hour++) {
       admin.putRow("sla", List.of("r", hour), OptionalLong.of(hour * HOUR), true);

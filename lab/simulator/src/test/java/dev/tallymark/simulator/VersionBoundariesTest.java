@@ -44,7 +44,11 @@ class VersionBoundariesTest {
                 !{ scan{parcel: p, depot: d, at: u}, region(d, r), t < u, u <= t + 24h }.
             """;
     Deployment program = deploy(rules);
-    replace(rules.replace("o(p) :-", "o(p) :- p != \"x\",").replace(") :- scan", ") :- p != \"x\", scan"), 5 * HOUR);
+    replace(
+        rules
+            .replace("o(p) :-", "o(p) :- p != \"x\",")
+            .replace(") :- scan", ") :- p != \"x\", scan"),
+        5 * HOUR);
     fleet.scan("A", "d000", HOUR, "no such region");
     fleet.close(50 * HOUR, "d000", "d001");
 
@@ -61,7 +65,11 @@ class VersionBoundariesTest {
             !{ scan{parcel: p, at: u}, t < u, u <= t + 1000 / (strlen(s) - 1) }.
         """;
     Deployment program = deploy(rules);
-    replace(rules.replace("o(p) :-", "o(p) :- p != \"x\",").replace(") :- scan", ") :- p != \"x\", scan"), 5 * HOUR);
+    replace(
+        rules
+            .replace("o(p) :-", "o(p) :- p != \"x\",")
+            .replace(") :- scan", ") :- p != \"x\", scan"),
+        5 * HOUR);
     fleet.scan("A", "d000", HOUR, "x");
     fleet.close(50 * HOUR, "d000", "d001");
 
@@ -107,7 +115,8 @@ class VersionBoundariesTest {
     fleet.close(100 * HOUR, "d000", "d001");
 
     assertThat(rowsAt("t0", program))
-        .containsExactlyInAnyOrder("early v1", "between v2", "found in time for the old rules v2", "late v2");
+        .containsExactlyInAnyOrder(
+            "early v1", "between v2", "found in time for the old rules v2", "late v2");
   }
 
   @ParameterizedTest
@@ -147,7 +156,7 @@ class VersionBoundariesTest {
     Deployment program = deploy(stay.formatted("depart"));
     replace(stay.formatted("lost"), 30 * HOUR);
     fleet.scans(List.of("before", "lost"), "d000", 30 * HOUR, "arrive");
- fleet.scan("lost", "d001", 31 * HOUR, "lost");
+    fleet.scan("lost", "d001", 31 * HOUR, "lost");
     fleet.scan("after", "d000", 30 * HOUR + 1, "arrive");
     fleet.scans(List.of("before", "after"), "d001", 32 * HOUR, "depart");
     fleet.close(100 * HOUR, "d000", "d001");
@@ -179,9 +188,10 @@ class VersionBoundariesTest {
     Deployment program = deploy(missing(24, true));
     fleet.scan("A", "d000", 10 * HOUR, "arrive");
     replace(missing(12, true), 30 * HOUR);
-    replace(missing(13, true), 31 * HOUR); fleet.close(100 * HOUR, "d000", "d001");
+    replace(missing(13, true), 31 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
 
- assertThat(rowsAt("t0", program)).containsExactly("A v2");
+    assertThat(rowsAt("t0", program)).containsExactly("A v2");
   }
 
   @Test
@@ -189,7 +199,10 @@ class VersionBoundariesTest {
     deploy(missing(12, true));
     replace(missing(24, true), 30 * HOUR);
 
-    assertThat(now().earlierRuns()).filteredOn(run -> !run.isCatchUp()).map(run -> run.tenure().until()).containsExactly(30 * HOUR);
+    assertThat(now().earlierRuns())
+        .filteredOn(run -> !run.isCatchUp())
+        .map(run -> run.tenure().until())
+        .containsExactly(30 * HOUR);
   }
 
   @Test
@@ -204,11 +217,11 @@ class VersionBoundariesTest {
             """);
     putRegion("ten  hours", HOUR);
     fleet.scan("A", "d000", 15 * HOUR, "arrive");
-    putRegion("2h", 20 * HOUR); fleet.close(100 * HOUR, "d000", "d001");
+    putRegion("2h", 20 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
 
- assertThat(rowsAt("t0", program)).containsExactly("A v3");
+    assertThat(rowsAt("t0", program)).containsExactly("A v3");
   }
-
 
   @Test
   void aWindowMayGrowOnlyFromATimeAtWhichItReachesNoExpiredAnswer() {
@@ -226,7 +239,6 @@ class VersionBoundariesTest {
   }
 
   @Test
-  
   void aSubscriberSeesTheVersionThatARowEndsWith() {
     String rules =
         ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
@@ -238,7 +250,10 @@ class VersionBoundariesTest {
     fleet.scan("A", "d001", 200, "arrive");
     fleet.close(9000, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).as("the version that a subscriber saw").isEqualTo(seen).containsExactly("A v2");
+    assertThat(rowsAt("t0", program))
+        .as("the version that a subscriber saw")
+        .isEqualTo(seen)
+        .containsExactly("A v2");
   }
 
   @Test

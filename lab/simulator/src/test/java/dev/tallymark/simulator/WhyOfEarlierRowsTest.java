@@ -86,9 +86,14 @@ class WhyOfEarlierRowsTest {
     fleet.world.run(5_000);
 
     Deployment program = requireNonNull(fleet.catalog.fleet().programs().get("p"));
-    assertThat(fleet.why(program, "o", Map.of("parcel", "B")).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
- assertThat(fleet.why(program, "o", Map.of("parcel", "A")).verdict()).isEqualTo(Explanation.Verdict.NO_CANDIDATE);
- } @Test void aLaterStreamWithTheNameOfARelationHidesNoFactThatCameTooLate() {
+    assertThat(fleet.why(program, "o", Map.of("parcel", "B")).verdict())
+        .isEqualTo(Explanation.Verdict.DERIVED);
+    assertThat(fleet.why(program, "o", Map.of("parcel", "A")).verdict())
+        .isEqualTo(Explanation.Verdict.NO_CANDIDATE);
+  }
+
+  @Test
+  void aLaterStreamWithTheNameOfARelationHidesNoFactThatCameTooLate() {
     String scan = ".stream scan(parcel: symbol, depot: symbol owner, at: time clock) late 1h\n";
     var late = new QuestionFleet(1, scan, Map.of(), 1);
     Deployment program =

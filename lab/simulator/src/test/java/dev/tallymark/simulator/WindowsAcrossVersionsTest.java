@@ -18,9 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/**
- * Windows that overlap get one total each, for answers and for {@code why}.
-*/
+/** Windows that overlap get one total each, for answers and for {@code why}. */
 class WindowsAcrossVersionsTest {
   private static final String SLIDING =
       """
@@ -46,7 +44,8 @@ class WindowsAcrossVersionsTest {
     fleet.world.run(20_000);
 
     assertThat(fleet.answers("t1", ann.now("p")))
-        .containsExactlyInAnyOrder(List.of(7 * HOUR, 2L), List.of(8 * HOUR, 1L), List.of(9 * HOUR, 1L));
+        .containsExactlyInAnyOrder(
+            List.of(7 * HOUR, 2L), List.of(8 * HOUR, 1L), List.of(9 * HOUR, 1L));
     assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.SmallFleet;
@@ -18,10 +17,8 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -85,7 +82,10 @@ class ReplannedVersionTest {
   }
 
   private static StartPoint startOnKeptFacts() {
-    return new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.endingAt(42 * HOUR).keepingFrom(10 * HOUR + 1));
+    return new StartPoint(
+        31 * HOUR,
+        OptionalLong.empty(),
+        RunScope.WHOLE.endingAt(42 * HOUR).keepingFrom(10 * HOUR + 1));
   }
 
   private static String many(int hours) {

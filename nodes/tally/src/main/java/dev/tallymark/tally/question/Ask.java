@@ -365,7 +365,9 @@ public final class Ask {
 
   /** A catch-up has its own name for an output that is a stream. */
   private Tally.Answer caughtUp(Tally.Answer answer) {
-    Relation output = outputs.get(run.outputs().stream().map(Relation::name).toList().indexOf(answer.relation().name()));
+    Relation output =
+        outputs.get(
+            run.outputs().stream().map(Relation::name).toList().indexOf(answer.relation().name()));
     return new Tally.Answer(
         output,
         answer.values(),

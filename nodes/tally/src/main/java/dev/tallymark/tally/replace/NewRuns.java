@@ -1,6 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import java.util.function.BooleanSupplier;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -22,6 +21,7 @@ import dev.tallymark.tally.replace.RunPlanner.Stranding;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -73,8 +73,10 @@ record NewRuns(
     StartPoint start = startOf(version, from, until);
     // A wait for each fact's own deadline has no bound, but needs no fact from before that one.
     BooleanSupplier mayLeaveOut =
-        () -> program.id() != Deployment.NO_ID && waitsOnMissingFacts(version, from)
-            && readsAll(analyses.firstFactOfChange(version, from));
+        () ->
+            program.id() != Deployment.NO_ID
+                && waitsOnMissingFacts(version, from)
+                && readsAll(analyses.firstFactOfChange(version, from));
     Deployment run = plan(version, start, compile, mayLeaveOut, subject, "").orElseThrow();
     if (leavesOut(run)) {
       warnOfExpiredWaits();
@@ -99,7 +101,8 @@ record NewRuns(
             startOf(version, version.from(), Time.FOR_EVER),
             start -> analyses.catchUp(timeline, version, start, requested, layoutOf(version)),
             mayLeaveOut,
-            "version %d must catch up on what was open at %s".formatted(version.number(), timeText(stop)),
+            "version %d must catch up on what was open at %s"
+                .formatted(version.number(), timeText(stop)),
             HOW_TO_GIVE_UP);
     if (run.filter(NewRuns::leavesOut).isPresent()) {
       if (waitsOnMissingFacts(old, stop)) {
@@ -147,7 +150,9 @@ record NewRuns(
   private Optional<Deployment> plan(
       ProgramVersion version,
       StartPoint start,
-      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes, BooleanSupplier mayLeaveOut, String subject,
+      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes,
+      BooleanSupplier mayLeaveOut,
+      String subject,
       String wayOut) {
     Source source = sourceOf(version);
     Function<StartPoint, Result<Optional<CompiledProgram>>> compile =
@@ -156,7 +161,8 @@ record NewRuns(
                 source,
                 3 * CompiledProgram.STEPS_FOR_A_VERSION,
                 () -> passes.apply(one).then(made -> toStore(source, made)));
-    Result<Optional<CompiledProgram>> result = withinKeptFacts(version, start, compile, mayLeaveOut);
+    Result<Optional<CompiledProgram>> result =
+        withinKeptFacts(version, start, compile, mayLeaveOut);
     if (result.value().isEmpty()) {
       throw new Refused(
           subject + ", which cannot be planned" + RunPlanner.firstError(result) + wayOut);
@@ -198,7 +204,8 @@ record NewRuns(
       return whole;
     }
     Result<Optional<CompiledProgram>> part =
-        compile.apply(new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(kept)));
+        compile.apply(
+            new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(kept)));
     return firstRead(part) >= kept ? later(whole, part) : whole;
   }
 

@@ -51,8 +51,11 @@ public final class RunCoverage {
       add(period.tenure(), start, byVersion.getOrDefault(number, List.of()));
       if (period.hasCatchUpRun()) {
         // After a suspended version, progress stays where that stopped until the catch-up moves.
-    long stop = period.version().stoppedAt();
-    add(new Tenure(number, stop, Tenure.ofCatchUp(period.version()).until()), start, catchUps.getOrDefault(number, List.of()));
+        long stop = period.version().stoppedAt();
+        add(
+            new Tenure(number, stop, Tenure.ofCatchUp(period.version()).until()),
+            start,
+            catchUps.getOrDefault(number, List.of()));
       }
     }
   }

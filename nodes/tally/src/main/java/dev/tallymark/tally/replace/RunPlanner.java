@@ -168,9 +168,11 @@ final class RunPlanner {
               timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one);
           List<Timeline.Period> owing = owing(planned, start);
           // Those that run already are not the caller's doing, and must not bar the next table.
-    Set<Integer> haveRuns = running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
-    long inForce = owing.stream().filter(one -> !haveRuns.contains(one.version().number())).count();
-    return inForce > MAX_VERSIONS
+          Set<Integer> haveRuns =
+              running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
+          long inForce =
+              owing.stream().filter(one -> !haveRuns.contains(one.version().number())).count();
+          return inForce > MAX_VERSIONS
               ? new Failure(
                   "%d versions of it would run at once, and %d may. Give a later `start`"
                       .formatted(inForce, MAX_VERSIONS))

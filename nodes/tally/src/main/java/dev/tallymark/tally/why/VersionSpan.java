@@ -16,8 +16,8 @@ record VersionSpan(long from, long until, boolean hasEnded) {
     WITHIN,
 
     /** The version was stopped while it waited, so the next has caught up on that. */
- OPEN_AT_END,
- AFTER
+    OPEN_AT_END,
+    AFTER
   }
 
   boolean includes(long stamp) {
@@ -25,11 +25,13 @@ record VersionSpan(long from, long until, boolean hasEnded) {
   }
 
   Place placeOf(Subject subject, Rule rule, Candidates.Fate fate) {
-    long clock = rule.body().stream()
+    long clock =
+        rule.body().stream()
             .flatMap(literal -> subject.clockOf(literal).stream())
-            .map(term -> fate.key().getOrDefault(term, term)) .mapToLong(term -> term instanceof Term.Numeric time ? time.bits() : Time.NEVER)
+            .map(term -> fate.key().getOrDefault(term, term))
+            .mapToLong(term -> term instanceof Term.Numeric time ? time.bits() : Time.NEVER)
             .reduce(Time.NEVER, Math::max);
- long stamp = Math.max(clock, fate.waitsThrough());
+    long stamp = Math.max(clock, fate.waitsThrough());
     if (stamp > until || (hasEnded && fate.mayWaitLonger())) {
       return clock > until ? Place.AFTER : Place.OPEN_AT_END;
     }

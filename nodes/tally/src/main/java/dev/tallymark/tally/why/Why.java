@@ -418,7 +418,8 @@ public final class Why {
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           boolean derivesEarlier = derivedAt != Time.NEVER && derivedAt <= span.from();
           leavesEarlier = derivesEarlier || probe.hasCandidates(VersionSpan.Place.BEFORE);
-          leavesLater = derivedAt > span.until() || probe.hasCandidates(VersionSpan.Place.OPEN_AT_END);
+          leavesLater =
+              derivedAt > span.until() || probe.hasCandidates(VersionSpan.Place.OPEN_AT_END);
           if (fates.isEmpty() && probe.isDerived(outcome.rows()) && unreachable.isEmpty()) {
             return Optional.empty();
           }
