@@ -4,15 +4,10 @@ import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Tenure;
-import dev.tallymark.node.fleet.Versions;
-import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -90,15 +85,14 @@ class StartAfterTableTest {
     close(23);
     assertThat(ann.putRegion("2H", 24 * HOUR)).isEqualTo(done(24 * HOUR, "p"));
     close(26);
-    assertThat(ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 26 * HOUR))
+    assertThat(
+            ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 26 * HOUR))
         .isEqualTo(done(26 * HOUR, "p"));
     close(100);
 
     assertThat(parcelsOf(program)).contains("open", "open for long", "own");
   }
 
-
-  
   @Test
   void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced() {
     Deployment program = startAfterAShorterTable();
@@ -207,31 +201,6 @@ class StartAfterTableTest {
         .isEqualTo(done(100 * HOUR, "p"));
   }
 
-<<<<<<< HEAD
-=======
-  /** An earlier build's plan has the table at the start, and none from before it. */
-  @Test
-  void theyComeToAProgramThatAnEarlierBuildPlanned() {
-    var tables = startAfterAShorterTable().startPoint().scope().tables();
-    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
-    var alone = new StartPoint(START.start(), START.since(), scope);
-    CompiledProgram earlier =
-        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("old", MISSING), alone)
-            .orElseThrow()
-            .asOfAnEarlierBuild(ScriptedFleet.SCHEMA);
-    var add = new Change.AddProgram("old", MISSING, 0, true).with(earlier);
-    var single = new Versions(Tenure.FIRST, List.of(), List.of(), /* tablesKnown= */ 2);
-    fleet.catalog.apply(add.with(add.options().withVersions(single)));
-    close(100);
-
-    List<String> parcels = parcelsOf(ann.now("old"));
-    assertThat(parcels).contains("own");
-    assertThat(parcels)
-        .as("the rows of an earlier build's plan")
-        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
-  }
->>>>>>> changes
-
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);
     ann.putRegion("2h", 20 * HOUR);
@@ -241,7 +210,7 @@ class StartAfterTableTest {
 
   private void scanAroundTheTable() {
     fleet.scan("decided before the start", "d000", 9 * HOUR, "arrive");
- fleet.scan("first", "d000", 10 * HOUR, "arrive");
+    fleet.scan("first", "d000", 10 * HOUR, "arrive");
     fleet.scan("open", "d000", 15 * HOUR, "arrive");
     fleet.scan("open for long", "d000", 18 * HOUR, "arrive");
     fleet.scan("open for longest", "d000", 19 * HOUR, "arrive");
