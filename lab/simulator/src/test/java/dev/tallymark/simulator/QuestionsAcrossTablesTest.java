@@ -241,7 +241,7 @@ class QuestionsAcrossTablesTest {
 
   /** Each table counts only the scans of its own hour, and neither was in force for its scan. */
   @Test
-  void aRowThatEachTableDerivesOnlyFromTheOthersFactsIsNoAnswer() {
+  void aRowThatEachTableDerivesOnlyFromTheOthersFactsCatchesUp() {
     putPatience(5, 10);
     for (long hour : List.of(5L, 20L)) {
       fleet.play(new Fact("scan", "d000", hour * HOUR, List.of("1", "d000", hour * HOUR)));
@@ -256,7 +256,7 @@ class QuestionsAcrossTablesTest {
             o(p) :- scan{parcel: p, at: t}, patience(w), t = w.
             """);
 
-    assertThat(parcelsOf(ask)).isEmpty();
+    assertThat(parcelsOf(ask)).containsExactly(1);
   }
 
   private Ask start(String source) {

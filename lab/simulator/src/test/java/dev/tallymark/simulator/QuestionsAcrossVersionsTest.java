@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -57,7 +58,7 @@ class QuestionsAcrossVersionsTest {
 
   @Test
   void aRowThatCaughtUpIsDerivedByTheNewVersion() {
-    QuestionFleet fleet = replaced();
+    QuestionFleet fleet = replaced(true);
     scan(fleet, 500, "arrive");
     scan(fleet, 1500, "depart");
     fleet.closeAll(9000, "d000", "d001", "d002");
@@ -83,7 +84,7 @@ class QuestionsAcrossVersionsTest {
 
   @Test
   void aDerivationBeforeTheReplacementHidesNoLaterOne() {
-    QuestionFleet fleet = replaced();
+    QuestionFleet fleet = replaced(true);
     fleet.catalog.apply(new Change.ResumeProgram(now(fleet).id(), 0, Optional.empty()));
     fleet.world.run(5_000);
     scan(fleet, 500, "arrive");
@@ -92,7 +93,18 @@ class QuestionsAcrossVersionsTest {
     assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
   }
 
-  private static QuestionFleet replaced() {
+  @Test
+  void aRowThatWasGivenUpIsNotCalledAnAnswer() {
+    QuestionFleet fleet = replaced(false);
+    scan(fleet, 500, "arrive");
+    scan(fleet, 1500, "depart");
+    fleet.closeAll(9000, "d000", "d001", "d002");
+    fleet.world.run(5_000);
+
+    assertThatThrownBy(() -> why(fleet)).hasMessageContaining("not among the answers");
+  }
+
+  private static QuestionFleet replaced(boolean handover) {
     var fleet = new QuestionFleet(1, SCHEMA, Map.of(), 1);
     String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
     Deployment first = fleet.deploy("p", seen.formatted("depart"), StartPoint.BEGINNING);
@@ -105,7 +117,8 @@ class QuestionsAcrossVersionsTest {
             LocalWork.AT_DEPOTS,
             OptionalLong.of(1000),
             "ann",
-            0);
+            0,
+            handover);
     fleet.world.run(5_000);
     ReplaceOutcome outcome =
         fleet.await(

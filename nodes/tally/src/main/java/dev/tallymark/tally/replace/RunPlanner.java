@@ -353,7 +353,9 @@ final class RunPlanner {
                 .findFirst()
                 .map(run -> run.forDepots().withTenure(period.tenure()))
                 .orElseGet(() -> fresh.ofVersion(period, from));
-        if (period.hasCatchUpRun() && start <= version.from() && !own.isStranded()) {
+        if (own.isStranded() && version.stoppedAt() == version.from()) {
+          withoutCatchUp.add(version.number());
+        } else if (period.hasCatchUpRun() && start <= version.from()) {
           running.stream()
               .filter(run -> run.isCatchUp() && run.tenure().version() == version.number())
               .findFirst()

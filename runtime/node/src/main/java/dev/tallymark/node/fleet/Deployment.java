@@ -45,7 +45,7 @@ public record Deployment(
 
   /** Why such a run is suspended, and what its author can do. */
   public static final String WHY_STRANDED =
-      "it could not go on under its new table, since facts that it needs are gone. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
+      "it could not go on under its new table, for facts that are gone. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
 
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);

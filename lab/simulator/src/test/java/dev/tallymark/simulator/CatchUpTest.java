@@ -1,0 +1,258 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the answer logs make of a change: marks, stamps, first totals and versions. */
+class CatchUpTest {
+  private static final String MISSING =
+      """
+      .decl o(parcel: symbol, at: time) .output o
+      o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+      """;
+
+  /** The total comes first, so that no prefix of a row is its key. */
+  private static final String COUNT =
+      """
+      .decl o(scans: number, parcel: symbol, start: time) .output o
+      o(n, p, w) :- scan{parcel: p, depot: "d000", at: t}, w = bucket(t, 10h),
+          n = count : { scan{parcel: p, %s at: u}, w <= u, u < w + %s }.
+      """;
+
+  private static final String EVERYWHERE = COUNT.formatted("", "10h");
+  private static final String AT_ONE_DEPOT = COUNT.formatted("depot: \"d000\",", "20h");
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void aRowThatCatchesUpIsMarkedAndComesAfterTheProgressOfTheChange() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    fleet.scan("past", "d000", HOUR, "arrive");
+    fleet.scan("open", "d000", 10 * HOUR, "arrive");
+    fleet.scan("later", "d000", 20 * HOUR, "arrive");
+    close(30);
+    String cursor = fleet.events("t0", program, Optional.empty()).getLast().cursor();
+
+    assertThat(ann.replace(program, MISSING.formatted(12))).isEqualTo(done(30 * HOUR, "p"));
+    close(40);
+    fleet.tally("t1").crash();
+    fleet.tally("t1").start();
+    fleet.tally("t2").wipe();
+    fleet.tally("t2").start();
+    fleet.world.run(60_000);
+
+    for (String node : List.of("t0", "t1", "t2")) {
+      assertThat(answers(node, program, Optional.of(cursor)))
+          .map(one -> List.of(Values.decode(one.values()).getFirst(), one.stamp(), one.catchUp()))
+          .containsExactlyInAnyOrder(
+              List.of("open", 30 * HOUR + 1, true), List.of("later", 32 * HOUR, false));
+    }
+  }
+
+  @Test
+  void aScheduledChangeGivesNoneBeforeItsTimeAndCanBeOverridden() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    fleet.scan("found later", "d000", 10 * HOUR, "arrive");
+    ann.replace(program, MISSING.formatted(2), 30 * HOUR);
+    close(20);
+    assertThat(ann.rowsAt("t0", program)).isEmpty();
+
+    assertThat(ann.replace(program, MISSING.formatted(48))).isEqualTo(done(20 * HOUR, "p"));
+    fleet.scan("found later", "d000", 50 * HOUR, "arrive");
+    close(90);
+
+    assertThat(ann.rowsAt("t0", program)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a restart", "a lost disk"})
+  void aNewTotalWaitsUntilTheOldVersionHasGivenAllOfItsOwn(String meanwhile) {
+    Deployment program = ann.deploy("p", EVERYWHERE);
+    ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("B", "d000", 12 * HOUR, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    fleet.world.run(60_000);
+    assertThat(ann.rowsAt("t2", program)).isEmpty();
+    switch (meanwhile) {
+      case "a restart" -> fleet.tally("t2").crash();
+      case "a lost disk" -> fleet.tally("t2").wipe();
+      default -> {}
+    }
+    if (!fleet.tally("t2").isUp()) {
+      fleet.tally("t2").start();
+    }
+    fleet.world.run(60_000);
+
+    fleet.scan("A", "d001", 2 * HOUR, "depart");
+    close(50);
+
+    for (String node : List.of("t0", "t2")) {
+      assertThat(fleet.answers(node, program))
+          .containsExactlyInAnyOrder(List.of(2L, "A", 0L), List.of(1L, "B", 10 * HOUR));
+    }
+  }
+
+  /** There are more than a log indexes in one step. */
+  @Test
+  void manyKeysKeepTheirFirstTotalsThroughTwoChanges() {
+    List<String> parcels = IntStream.range(0, 2_500).mapToObj(i -> "P" + i).toList();
+    Deployment program = ann.deploy("p", EVERYWHERE);
+    fleet.scans(parcels, "d000", HOUR, "arrive");
+    close(10);
+    ann.replace(program, AT_ONE_DEPOT);
+    fleet.scans(parcels, "d000", 11 * HOUR, "arrive");
+    close(30);
+    ann.replace(program, COUNT.formatted("", "40h"));
+    fleet.scans(parcels, "d000", 31 * HOUR, "arrive");
+    close(100);
+
+    assertThat(ann.progressAt("t1", program)).isEqualTo(100 * HOUR);
+    assertThat(fleet.answers("t1", program))
+        .hasSize(3 * parcels.size())
+        .allMatch(row -> row.getFirst().equals(1L));
+  }
+
+  @Test
+  void aSealedRowBearsTheFirstVersionThatGivesItHoweverSlowThatIs() {
+    Deployment program = ann.deploy("p", MISSING.formatted(2));
+    ann.replace(program, MISSING.formatted(12), 5 * HOUR);
+    fleet.catalog.apply(new Change.ResumeProgram(oldRun().id(), 0));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    close(20);
+
+    fleet.catalog.apply(new Change.ResumeProgram(oldRun().id(), 1));
+    fleet.world.run(10_000);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v1");
+  }
+
+  @Test
+  void aStreamedRowOfTheNewVersionWaitsForNoSilentDepot() {
+    Deployment program = ann.deploy("p", Reviser.hits("arrive"));
+    ann.replace(program, Reviser.hits("depart"), 5 * HOUR);
+
+    fleet.scan("A", "d000", 6 * HOUR, "depart");
+    fleet.settle();
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v2");
+  }
+
+  @Test
+  void anEditOfCommentsAndNamesMakesNoVersionButIsKept() {
+    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p}.";
+    String edited = "// every parcel\n" + seen.replace("o(p)", "o(q)").replace(": p}", ": q}");
+    Deployment program = ann.deploy("p", seen);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    close(5);
+
+    assertThat(ann.replace(program, edited)).isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.scan("B", "d000", 6 * HOUR, "arrive");
+    close(9);
+
+    assertThat(ann.now("p").source()).isEqualTo(edited);
+    assertThat(ann.now("p").id()).isEqualTo(program.id());
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v1", "B v1");
+  }
+
+  @Test
+  void twoChangesOfASuspendedProgramCatchUpFromWhereItFirstStopped() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    fleet.scan("first", "d000", HOUR, "arrive");
+ close(30); fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+ awaitSuspension(); fleet.scan("A", "d000", 31 * HOUR, "arrive");
+    close(100);
+    assertThat(ann.replace(program, MISSING.formatted(12), 60 * HOUR))
+        .isEqualTo(done(60 * HOUR, "p"));
+    fleet.world.run(10_000);
+    assertThat(ann.progressAt("t0", program)).isLessThan(43 * HOUR);
+
+    assertThat(ann.replace(program, MISSING.formatted(11), 80 * HOUR))
+        .isEqualTo(done(80 * HOUR, "p"));
+    ann.now("p").runs().forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1)));
+    fleet.world.run(20_000);
+
+    assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("first v1", "A v3");
+  }
+
+  @Test
+  void aRestartStopsACatchUpThatIsStuckAndKeepsWhatIsScheduled() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    ann.replace(program, MISSING.formatted(12), 30 * HOUR);
+    long catchUp = ann.now("p").earlierRuns().getLast().id();
+    ann.replaceWithoutHandover(program, MISSING.formatted(1), OptionalLong.of(70 * HOUR));
+    fleet.catalog.apply(new Change.ResumeProgram(catchUp, 0));
+ fleet.scans(List.of("open", "found"), "d000", 10 * HOUR, "arrive");
+ fleet.scan("found", "d000", 11 * HOUR, "arrive"); close(25);
+ awaitSuspension();
+    fleet.scan("given up", "d000", 65 * HOUR, "arrive");
+    fleet.scan("last", "d000", 80 * HOUR, "arrive");
+    close(40);
+
+    var outcome = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(
+            node -> node.replacements().restart(fleet.catalogOf("t0"), ann.now("p"), outcome::add));
+    assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
+    close(81);
+
+    assertThat(ann.rowsAt("t1", program)).map(row -> row.replaceAll(" v[24]", "")).containsExactlyInAnyOrder("open", "found", "last v5");
+  }
+
+  @Test
+  void rowsCatchUpAgainWhenEveryNodeHasLostThem() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    fleet.scan("open", "d000", 10 * HOUR, "arrive");
+    ann.replace(program, MISSING.formatted(12), 30 * HOUR);
+    close(100);
+    fleet.world.run(60_000);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+
+    List<String> tallies = List.of("t0", "t1", "t2");
+    tallies.forEach(node -> fleet.tally(node).wipe());
+    tallies.forEach(node -> fleet.tally(node).start());
+    fleet.world.run(120_000);
+
+    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("open v2");
+  }
+
+  private void awaitSuspension() {
+    fleet.world.runUntil(() -> fleet.tally("t0").node().suspended(ann.now("p")).isPresent(), 60_000);
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isPresent();
+  }
+
+  private Deployment oldRun() {
+    return ann.now("p").earlierRuns().getFirst();
+  }
+
+  private List<Tally.Answer> answers(String node, Deployment program, Optional<String> cursor) {
+    return fleet.events(node, program, cursor).stream()
+        .filter(Tally.Answer.class::isInstance)
+        .map(Tally.Answer.class::cast)
+        .toList();
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000", "d001");
+    fleet.world.run(10_000);
+  }
+}
