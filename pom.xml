@@ -46,9 +46,12 @@
     <skipTests>false</skipTests>
     <skip.units>${skipTests}</skip.units>
     <skip.oracle>${skipTests}</skip.oracle>
-    <skip.tally>${skipTests}</skip.tally>
+    <skip.nodes>${skipTests}</skip.nodes>
+    <skip.tools>${skipTests}</skip.tools>
     <skip.simulator>${skipTests}</skip.simulator>
     <skip.module>${skip.units}</skip.module>
+    <!-- bin/test compiles with Error Prone into another, while the tests run from this one. -->
+    <build.folder>target</build.folder>
   </properties>
 
   <dependencyManagement>
@@ -185,6 +188,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-bench</artifactId>
   <description>Northgate traffic, and the runs that measure and check a cluster under it.</description>
 
+  <properties>
+    <skip.module>${skip.tools}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-fuzz</artifactId>
   <description>Fuzzes what nodes read from each other, from scanners and from analysts. It has only tests.</description>
 
+  <properties>
+    <skip.module>${skip.tools}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

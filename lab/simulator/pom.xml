@@ -14,8 +14,9 @@
 
   <properties>
     <skip.module>${skip.simulator}</skip.module>
-    <simulator.compilers>-XX:TieredStopAtLevel=1</simulator.compilers>
-    <simulator.forks>0.1875C</simulator.forks>
+    <simulator.compilers>-XX:TieredStopAtLevel=4</simulator.compilers>
+    <simulator.forks>0.125C</simulator.forks>
+    <simulator.heap>3g</simulator.heap>
   </properties>
 
   <dependencies>
@@ -51,13 +52,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The seeds, the mutants and the squeezes take minutes each: side by side on a large machine. -->
           <forkCount>${simulator.forks}</forkCount>
-          <!-- So that SqueezedTest and SimulationTest, which take longest, begin early. -->
-          <runOrder>reversealphabetical</runOrder>
-          <!-- Each mutant and squeeze loads the classes anew, and ends before the optimizing compiler
-               has paid for itself. See journal/the-mutants-run-without-the-optimizing-compiler.md. -->
-          <argLine>${test.jvm} ${simulator.compilers} -XX:ReservedCodeCacheSize=512m -XX:MetaspaceSize=512m -XX:+UseParallelGC</argLine>
+          <argLine>${test.jvm} -Xmx${simulator.heap} ${simulator.compilers} -XX:ReservedCodeCacheSize=512m -XX:MetaspaceSize=512m -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-catalog</artifactId>
   <description>Roster, programs, placement and tokens, on Raft.</description>
 
+  <properties>
+    <skip.module>${skip.nodes}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-depot</artifactId>
   <description>A depot's replicated log, and its part of each plan.</description>
 
+  <properties>
+    <skip.module>${skip.nodes}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

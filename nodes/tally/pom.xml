@@ -13,7 +13,7 @@
   <description>Shards on twins, and the answers that they find.</description>
 
   <properties>
-    <skip.module>${skip.tally}</skip.module>
+    <skip.module>${skip.nodes}</skip.module>
   </properties>
 
   <dependencies>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-cli</artifactId>
   <description>The tallymark command.</description>
 
+  <properties>
+    <skip.module>${skip.tools}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>
@@ -124,7 +128,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- Each test starts a fleet: one at a time on a small machine, more on a large one. -->
-          <forkCount>0.1875C</forkCount>
+          <forkCount>0.375C</forkCount>
         </configuration>
       </plugin>
     </plugins>

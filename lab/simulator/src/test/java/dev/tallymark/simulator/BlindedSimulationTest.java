@@ -9,12 +9,11 @@ import org.junit.jupiter.api.Test;
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 @Tag("seeds")
 class BlindedSimulationTest {
-  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
-
   @Test
   void withParcelsBlindedEveryPromiseIsKeptUnderEveryFault() throws InterruptedException {
     Campaign campaign =
-        Campaign.run(Workload.FIRST_BLINDED_SEED, 40, OptionalInt.empty(), THREADS, _ -> {});
+        Campaign.run(
+            Workload.FIRST_BLINDED_SEED, 40, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
     assertThat(
             campaign.failures().stream()
                 .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))

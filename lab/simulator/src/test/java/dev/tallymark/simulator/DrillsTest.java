@@ -12,12 +12,10 @@ class DrillsTest {
   static final int SEEDS = 80;
   static final int LATER_SEEDS = 40;
 
-  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
-
   @Test
   void everyPromiseIsKeptBesideSilentLostAndRestoredSites() throws InterruptedException {
     Campaign campaign =
-        Campaign.run(Drills.FIRST_SEED, SEEDS, OptionalInt.empty(), THREADS, _ -> {});
+        Campaign.run(Drills.FIRST_SEED, SEEDS, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
     assertThat(
             campaign.failures().stream()
                 .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
@@ -37,7 +35,8 @@ class DrillsTest {
   void andWhenTheCatalogLosesChangesASiteGoesBackOrATallyNodeIsSilent()
       throws InterruptedException {
     Campaign campaign =
-        Campaign.run(Drills.FIRST_LATER_SEED, LATER_SEEDS, OptionalInt.empty(), THREADS, _ -> {});
+        Campaign.run(
+            Drills.FIRST_LATER_SEED, LATER_SEEDS, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
     assertThat(
             campaign.failures().stream()
                 .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))

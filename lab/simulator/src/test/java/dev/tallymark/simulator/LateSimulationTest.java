@@ -9,12 +9,10 @@ import org.junit.jupiter.api.Test;
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 @Tag("seeds")
 class LateSimulationTest {
-  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
-
   @Test
   void withALatenessEveryPromiseIsKeptUnderEveryFault() throws InterruptedException {
     Campaign campaign =
-        Campaign.run(Workload.FIRST_LATE_SEED, 24, OptionalInt.empty(), THREADS, _ -> {});
+        Campaign.run(Workload.FIRST_LATE_SEED, 24, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
     assertThat(
             campaign.failures().stream()
                 .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,13 +14,11 @@ import java.util.stream.Stream;
 /**
  * A seeded bug, as {@code mutants.txt} describes it.
  *
- * @param checks each must fail: {@link #SEEDS}, {@link #DRILLS}, {@link #LATER_DRILLS}, or a test
+ * @param checks each must fail: a {@link SeedSearch}, or a test
  */
 record Mutant(String name, List<Edit> edits, List<String> checks) {
-  static final String SEEDS = "seeds";
-  static final String DRILLS = "drills";
-  static final String LATER_DRILLS = "later drills";
   static final Path HOME = Path.of(System.getProperty("tallymark.home"));
+  static final Path RESOURCES = HOME.resolve("lab/simulator/src/test/resources");
 
   /** {@code file} is {@code module/package/Class}. */
   record Edit(String file, String before, String after) {
@@ -50,6 +50,17 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
     }
   }
 
+  /** The text of each file after these edits. */
+  static Map<Path, String> sourcesAfter(List<Edit> edits) throws IOException {
+    var sources = new TreeMap<Path, String>();
+    for (Edit edit : edits) {
+      sources.put(
+          edit.path(),
+          edit.applyTo(sources.getOrDefault(edit.path(), Files.readString(edit.path()))));
+    }
+    return sources;
+  }
+
   static Path folderOf(String module) {
     return Stream.of("compiler", "runtime", "nodes", "lab")
         .map(group -> HOME.resolve(group, module))
@@ -61,8 +72,7 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
   static List<Mutant> read(String resource) throws IOException {
     var mutants = new ArrayList<Mutant>();
     String file = "";
-    for (String line :
-        Files.readAllLines(HOME.resolve("lab/simulator/src/test/resources/" + resource))) {
+    for (String line : Files.readAllLines(RESOURCES.resolve(resource))) {
       String[] parts = line.split(" ", 2);
       String rest = parts.length > 1 ? parts[1] : "";
       switch (parts[0]) {

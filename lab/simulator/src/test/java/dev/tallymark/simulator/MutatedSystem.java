@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.tools.FileObject;
@@ -62,29 +61,27 @@ final class MutatedSystem extends ClassLoader {
                 checks.stream()
                     .map(
                         check ->
-                            Stream.of(Mutant.SEEDS, Mutant.DRILLS, Mutant.LATER_DRILLS)
-                                    .anyMatch(check::startsWith)
-                                ? "simulator"
-                                : check.split("/")[0]))
+                            SeedSearch.of(check).isPresent() ? "simulator" : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)
             .min()
             .orElseThrow();
     reloaded.addAll(MODULES.subList(first, MODULES.size()));
-    var sources = new TreeMap<Path, String>();
-    for (Mutant.Edit edit : edits) {
-      sources.put(
-          edit.path(),
-          edit.applyTo(sources.getOrDefault(edit.path(), Files.readString(edit.path()))));
+    if (!edits.isEmpty()) {
+      compile(Mutant.sourcesAfter(edits));
     }
-    compile(sources);
+  }
+
+  /** {@code name} is {@code module/package/Class#method}. */
+  Method testNamed(String name) throws ReflectiveOperationException {
+    String[] parts = name.split("#");
+    return loadClass("dev.tallymark." + parts[0].replace('/', '.')).getDeclaredMethod(parts[1]);
   }
 
   /** The promise that the test found broken. Any other way to fail is thrown. */
   Optional<String> test(String name) throws ReflectiveOperationException {
-    String[] parts = name.split("#");
-    Class<?> type = loadClass("dev.tallymark." + parts[0].replace('/', '.'));
+    Method method = testNamed(name);
+    Class<?> type = method.getDeclaringClass();
     var constructor = type.getDeclaredConstructor();
-    var method = type.getDeclaredMethod(parts[1]);
     constructor.setAccessible(true);
     method.setAccessible(true);
     Object instance = constructor.newInstance();
@@ -103,20 +100,6 @@ final class MutatedSystem extends ClassLoader {
       }
       throw thrown;
     }
-  }
-
-  /**
-   * The first seed that breaks a promise with these first words. A mere exception does not count.
-   */
-  Optional<String> simulate(long first, int seeds, String promise)
-      throws ReflectiveOperationException {
-    for (long seed = first; seed < first + seeds; seed++) {
-      if (failureOf(seed).orElse(null) instanceof AssertionError broken
-          && String.valueOf(broken.getMessage()).startsWith(promise)) {
-        return Optional.of("seed " + seed + ": " + broken.getMessage());
-      }
-    }
-    return Optional.empty();
   }
 
   /** What one seed of the simulator threw. */

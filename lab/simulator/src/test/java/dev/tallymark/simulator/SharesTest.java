@@ -13,7 +13,8 @@ class SharesTest {
   void everyPromiseIsKeptInSeededRuns() throws InterruptedException {
     int seeds = Integer.getInteger("shares.seeds", 12);
     Campaign campaign =
-        Campaign.run(Workload.FIRST_SHARES_SEED, seeds, OptionalInt.empty(), 4, _ -> {});
+        Campaign.run(
+            Workload.FIRST_SHARES_SEED, seeds, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
 
     assertThat(campaign.failures())
         .extracting(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow())

@@ -12,11 +12,9 @@ import org.junit.jupiter.api.Test;
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 @Tag("seeds")
 class SimulationTest {
-  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
-
   @Test
   void everyPromiseIsKeptUnderEveryFault() throws InterruptedException {
-    Campaign campaign = Campaign.run(0, 400, OptionalInt.empty(), THREADS, _ -> {});
+    Campaign campaign = Campaign.run(0, 400, OptionalInt.empty(), TestThreads.COUNT, _ -> {});
     assertNoFailure(campaign);
     assertThat(campaign.fired()).hasSameSizeAs(Fault.values());
     assertThat(campaign.seen())
@@ -25,7 +23,7 @@ class SimulationTest {
 
   @Test
   void andInALargerFleet() throws InterruptedException {
-    assertNoFailure(Campaign.run(0, 4, OptionalInt.of(60), THREADS, _ -> {}));
+    assertNoFailure(Campaign.run(0, 4, OptionalInt.of(60), TestThreads.COUNT, _ -> {}));
   }
 
   @Test
