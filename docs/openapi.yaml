@@ -114,6 +114,7 @@ paths:
       summary: 'Store facts, all or none'
       description: Takes a scanner's token for this depot, or the depot's own.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
         - {name: Idempotency-Key, in: header, description: 'Random, and the same for each try of these lines or of some of them. A retry is then told what the first try was, however often the scanner has guessed.', schema: {type: string, minLength: 16, maxLength: 128}}
@@ -244,6 +245,7 @@ paths:
       summary: 'Count the depot''s facts afresh, to verify a seal'
       description: Takes an analyst's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: through, in: query, required: true, description: 'The latest clock to count.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: from, in: query, description: 'The `next` of the reply before.', schema: {type: string}}
@@ -270,6 +272,7 @@ paths:
       summary: 'Start a program'
       description: Takes an analyst's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: readers, in: query, description: 'The groups that may read it, with commas between them.', schema: {type: string}}
@@ -389,6 +392,7 @@ paths:
       summary: 'Replace a program with the source of an earlier version'
       description: Takes its author's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: number, in: path, required: true, schema: {type: integer}}
         - {name: start, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/TimeIn'}}
@@ -573,9 +577,11 @@ paths:
       summary: 'Give a static relation a new table, and each program that reads it a new version'
       description: Takes the admin's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: handover, in: query, description: '`false` accepts that a reader may lose the open rows of which it is unclear what the table does to them. The `warnings` name those readers.', schema: {type: boolean}}
         - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: facts_file, in: query, description: 'Whether the body is a `.facts` file, whose times are milliseconds if it has tabs and no header.', schema: {type: boolean}}
         - {name: header, in: query, description: 'For a first line of symbols that does not name the columns: `absent` takes it for a row, and `unknown` refuses it. By default it is a row only with a tab between two values, or in a table of one column.', schema: {type: string, enum: [absent, unknown]}}
         - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
@@ -599,6 +605,7 @@ paths:
       summary: 'All answers so far, and then each new one'
       description: Takes a reader's or an analyst's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
         - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
@@ -646,6 +653,7 @@ paths:
       summary: 'One page of the answers so far'
       description: Takes a reader's or an analyst's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
         - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
@@ -685,6 +693,7 @@ paths:
       summary: 'Run a program once over history'
       description: Takes an analyst's token. Closing the connection cancels it.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: start, in: query, description: 'As for adding a program. By default, as early as the facts that are kept allow.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: through, in: query, description: 'By default, how far every depot has closed the streams that it reads.', schema: {$ref: '#/components/schemas/TimeIn'}}
@@ -723,6 +732,7 @@ paths:
       summary: 'Estimate what a program would cost on this fleet'
       description: Takes an analyst's token.
       parameters:
+        - {$ref: '#/components/parameters/TimeUnit'}
         - {name: start, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
@@ -1136,6 +1146,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    TimeUnit: {name: time_unit, in: query, description: 'Of the numbers that are times, in the query and in the body. Only `ms` allows years outside 2000 to 2099. By default it is `unknown` on a wall clock, and `ms` under a manual one. Every call takes it.', schema: {enum: [s, ms, us, ns, unknown]}}
     IfMatch: {name: If-Match, in: header, description: 'The change is made only if this `ETag` is current. Keep it for every retry.', schema: {type: string}}
   headers:
     ETag: {description: 'Names the present state. It never recurs.', schema: {type: string}}
@@ -1167,7 +1178,7 @@ components:
         depots_reporting: {type: integer, format: int64}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
     ReadsFrom: {type: object, description: 'For each stream, the earliest clock that the program reads, or null for everything.', additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
-    TimeIn: {type: [integer, string], description: 'Milliseconds, or ISO 8601 with an offset.'}
+    TimeIn: {type: [number, string], description: 'Milliseconds, perhaps with `ms` after them, or ISO 8601 with an offset. On a wall clock a bare number must lie in the years 2000 to 2099, or be 0, -1, 31 December 9999 or 2^63 - 1.'}
     Row: {type: object, description: Values by column name., additionalProperties: {type: [string, number]}}
     Label:
       type: object

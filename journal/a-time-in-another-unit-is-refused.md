@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](a-bare-time-must-lie-in-this-century.md).
+
 # A time in another unit is refused
 
 The depot's clock no longer counts as evidence: see [W37](bugs/w37-files-were-misread-in-silence.md). [Fewer other times](bugs/w37-stray-dates-vouched-for-seconds.md) do, too.

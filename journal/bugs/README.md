@@ -363,6 +363,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An overlap sent rows off site against `local_work=depots`](an-overlap-sent-rows-against-local-work.md)
 - [Copies of long messages filled a slow line](copies-filled-a-slow-line.md)
 - [Open deadlines were paired wrongly at a change](deadlines-that-were-open-at-a-change.md)
+- [W52: days, short dates and seconds were taken for milliseconds](w52-days-and-seconds-were-taken-for-milliseconds.md)
+- [D31: exact times were rejected as rounded](d31-exact-times-were-rejected-as-rounded.md)
+- [M21: valid codes and dates were refused](m21-valid-codes-and-dates-were-refused.md)
+- [W54: a semicolon cut a filter short](w54-a-semicolon-cut-a-filter-short.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)

@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](../a-bare-time-must-lie-in-this-century.md).
+
 # A stray clock vouched for seconds in Kafka
 
 **Found by** an independent, model-written test of the clients, connectors and files.

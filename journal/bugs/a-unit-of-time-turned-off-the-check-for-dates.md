@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](../a-bare-time-must-lie-in-this-century.md).
+
 # A unit of time turned off the check for dates
 
 **Found by** an independent, model-written test of the clients, connectors and files.

@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](../a-bare-time-must-lie-in-this-century.md).
+
 # W37 again: short dates, seconds of other years, and `where`
 
 **Found by** an independent, model-written attempt to break the earlier fixes.

@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](../a-bare-time-must-lie-in-this-century.md).
+
 # W37 again: stray dates vouched for seconds
 
 **Found by** an independent, model-written attempt to break [the first fix](w37-files-were-misread-in-silence.md).

@@ -1,3 +1,5 @@
+Replaced by [A bare time must lie in this century](../a-bare-time-must-lie-in-this-century.md).
+
 # W37: the Kafka source took seconds for milliseconds
 
 **Found by** an independent, model-written test of the connectors. The third row was found while the readers were compared for this fix.

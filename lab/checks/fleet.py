@@ -63,7 +63,7 @@ def until(condition, seconds):
 
 def tallymark(*arguments):
     done = subprocess.run([HOME / "bin" / "tallymark", *map(str, arguments)], capture_output=True, text=True,
-                          env={**os.environ, "TALLYMARK_NO_BUILD": "1"})
+                          env={**os.environ, "TALLYMARK_NO_BUILD": "1", "TALLYMARK_TIME_UNIT": "ms"})
     if done.returncode:
         raise RuntimeError(f"tallymark {arguments[0]} exited with {done.returncode}: {done.stdout}{done.stderr}")
 

@@ -125,8 +125,20 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most tests' files have bare times of 1970. Those of the default name `unknown`. -->
+          <environmentVariables>
+            <TALLYMARK_TIME_UNIT>ms</TALLYMARK_TIME_UNIT>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <environmentVariables>
+            <TALLYMARK_TIME_UNIT>ms</TALLYMARK_TIME_UNIT>
+          </environmentVariables>
           <!-- Each test starts a fleet: one at a time on a small machine, more on a large one. -->
           <forkCount>0.375C</forkCount>
         </configuration>

@@ -464,7 +464,7 @@ class Run:
 
     def post(s, d, stream, facts):
         body = lines(dict(zip(COLUMNS[stream].split(), x)) for x in facts)
-        r = s.at_depot(d, f"/v1/facts/{stream}" + ("?late=keep" if s.wall else ""), body)
+        r = s.at_depot(d, f"/v1/facts/{stream}" + ("?late=keep&time_unit=ms" if s.wall else ""), body)
         if r.status != 200:
             raise RuntimeError(f"{d} did not take its facts: {r}")
         late = set(r.json.get("late", []))

@@ -31,7 +31,7 @@ def tallymark(*args, check=True):
         [str(PRODUCT / "bin/tallymark"), *map(str, args)],
         capture_output=True,
         text=True,
-        env={**os.environ, "TALLYMARK_NO_BUILD": "1"},
+        env={**os.environ, "TALLYMARK_NO_BUILD": "1", "TALLYMARK_TIME_UNIT": "ms"},
         stdin=subprocess.DEVNULL,
     )
     if d.returncode and check:

@@ -22,6 +22,7 @@ from typing import Any
 from ._subscribing import CaveatWatch, Seen
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
+YEAR_2000 = 946_684_800_000
 
 # A node says something on every stream at least every 15 s, and explains a row within 120 s.
 SILENCE_SECONDS = 45
@@ -131,7 +132,7 @@ class Client:
 
     def deploy(self, name, source, start=None, since=None, priority=None, readers=None):
         """Starts a program, and returns its analysis. `readers` is as for `set_readers`."""
-        query = {"start": _millis(start), "since": _millis(since), "priority": priority}
+        query = {"start": _time(start), "since": _time(since), "priority": priority}
         if readers is not None:
             query["readers"] = _groups(readers) or ""
         return self._call("PUT", _program(name), query, source)
@@ -172,7 +173,7 @@ class Client:
 
     def ask(self, source, start=None, through=None, since=None):
         """Runs a program once over history. It returns all of its answers, or raises."""
-        query = {"start": _millis(start), "through": _millis(through), "since": _millis(since)}
+        query = {"start": _time(start), "through": _time(through), "since": _time(since)}
         for _ in range(QUESTION_TRIES):
             try:
                 with self._open("POST", "/v1/ask", dict(query, progress="true"), source) as reply:
@@ -229,7 +230,7 @@ class Client:
 
     def why(self, name, relation, row):
         """Why a row is an answer, or is not. The row may leave columns out."""
-        body = json.dumps({"relation": relation, "row": row}, default=_millis)
+        body = json.dumps({"relation": relation, "row": row}, default=_time)
         return self._call("POST", _program(name) + "/why", body=body, timeout=WHY_SECONDS)
 
     def subscribe(self, name, through=None):
@@ -244,9 +245,17 @@ class Client:
             return _caveats(described.get("cautions", []), described.get("meters", {}).get("undefined_results"))
 
         with contextlib.closing(Seen()) as seen:
-            yield from self._follow(name, _millis(through), seen, CaveatWatch(caveats))
+            yield from self._follow(name, through, seen, CaveatWatch(caveats))
 
-    def _follow(self, name, end, seen, caveats):
+    def _refuse_seconds(self, through: Any, progress: int) -> None:
+        """No node sees the end of a subscription, so none can refuse one that is not in milliseconds."""
+        is_early = isinstance(through, (int, float)) and 0 < through < YEAR_2000 <= progress
+        if is_early and self._call("GET", "/v1/schema").get("clock") == "wall":
+            raise ValueError("`through` lies outside the years 2000 to 2099 as milliseconds. "
+                             "Give a datetime, or a string with `ms` after the number.")
+
+    def _follow(self, name, through, seen, caveats):
+        end = _millis(through)
         cursor = None
         progress = gone_at_first = -float("inf")
         written_off = None
@@ -288,6 +297,7 @@ class Client:
                                 written_off = data.get("written_off")
                                 _warn_of_write_off(written_off)
                             if end is not None and progress >= end:
+                                self._refuse_seconds(through, progress)
                                 _caution(caveats.news(last=True))
                                 return
                         if "id" in event:
@@ -514,8 +524,16 @@ def _groups(groups: Iterable[str] | None) -> list[str] | None:
     return None if groups is None else [groups] if isinstance(groups, str) else list(groups)
 
 
+def _time(moment: int | float | str | datetime.datetime | None) -> int | str | None:
+    """As a call takes it. A bare number stays bare, so that a wall clock can refuse one in seconds."""
+    millis = _millis(moment)
+    return f"{millis}ms" if isinstance(moment, (str, datetime.datetime)) else millis
+
+
 def _millis(moment):
-    """Takes milliseconds, ISO 8601, or a datetime. The last two must have an offset."""
+    """Takes milliseconds, such a number with "ms" after it, ISO 8601, or a datetime. The last two must have an offset."""
+    if isinstance(moment, str) and moment.endswith("ms"):
+        return int(moment[:-2])
     if isinstance(moment, str):
         moment = datetime.datetime.fromisoformat(moment.replace("Z", "+00:00"))
     if not isinstance(moment, datetime.datetime):

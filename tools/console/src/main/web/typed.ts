@@ -14,7 +14,10 @@ export function parseTime(text: string): number | undefined {
 }
 
 /** For a call. What is not a time here goes as it is, and the node judges it. */
-export const timeParameter = (text: string) => String(parseTime(text) ?? text.trim());
+export function timeParameter(text: string): string {
+  const time = parseTime(text);
+  return time === undefined ? text.trim() : `${time}ms`;
+}
 
 /** Spaces around a symbol count only inside quotes. */
 export function parseSymbol(typed: string): string {

@@ -43,7 +43,7 @@ export async function ask(
   tell();
   try {
     const query =
-      (start === undefined ? "" : `&start=${start}`) +
+      (start === undefined ? "" : `&start=${start}ms`) +
       (atDepots ? "&local_work=depots" : "") +
       (through && `&through=${encodeURIComponent(through)}`);
     const init = { method: "POST", body: source, signal };

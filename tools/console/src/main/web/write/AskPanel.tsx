@@ -24,7 +24,8 @@ const SPANS = [
 /** The span ends at `through`, or else now. Under a manual clock, now is the furthest close. */
 async function startOf(span: number, through: string, schema: Schema): Promise<number | undefined> {
   if (span === 0) return undefined;
-  if (/^\d+$/.test(through)) return Number(through) < span ? undefined : Number(through) - span;
+  const end = /^\d+(ms)?$/.test(through) ? parseInt(through) : undefined;
+  if (end !== undefined) return end < span ? undefined : end - span;
   if (through) throw new Error("`through` takes a time in UTC, such as 2026-03-02 08:00.");
   if (schema.clock === "wall") return Date.now() - span;
   const closes = Object.values((await json<Fleet>("fleet")).leading).filter((one) => one !== null);

@@ -5,7 +5,7 @@ import { parseExactly } from "../api/exact";
 import { text } from "../api/http";
 import type { Accepted, Schema, Trial } from "../api/types";
 import { some, time } from "../format";
-import { parseTime } from "../typed";
+import { timeParameter } from "../typed";
 import { Badge, Tabs } from "../ui/Bits";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Notice } from "../ui/States";
@@ -38,9 +38,7 @@ function listOf(stream: string, lines: string): string {
 }
 
 const timeOf = (typed: string) =>
-  /^\s*-?\d+\s*$/.test(typed)
-    ? String(BigInt(typed))
-    : JSON.stringify(parseTime(typed) ?? typed.trim());
+  /^\s*-?\d+\s*$/.test(typed) ? String(BigInt(typed)) : JSON.stringify(timeParameter(typed));
 
 export function TrialPanel({
   source,

@@ -33,6 +33,7 @@ final class CsvTable implements RowReader {
   private final boolean isBlank;
   private final Cells cells;
   private final ValueParser values;
+  private final ValueParser valuesWithNoHeader;
   private @Nullable Header header;
   private long rows;
   private long firstLine;
@@ -44,8 +45,9 @@ final class CsvTable implements RowReader {
 
   private boolean firstRowMayBeHeader;
 
-  CsvTable(RowText text, Fields fields, HeaderHint hint, ValueParser values) throws IOException {
-    this.hint = hint;
+  CsvTable(RowText text, Fields fields, TableReading reading, ValueParser values)
+      throws IOException {
+    hint = reading.header();
     this.fields = fields;
     required =
         (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
@@ -54,6 +56,8 @@ final class CsvTable implements RowReader {
     delimiter = delimiterOf(text);
     cells = new Cells(text, delimiter);
     this.values = values.inTextDelimitedBy(delimiter);
+    boolean hasTabs = delimiter == '\t' || fields.size() == 1;
+    valuesWithNoHeader = reading.isFactsFile() && hasTabs ? values.inMilliseconds() : this.values;
   }
 
   /**
@@ -177,7 +181,7 @@ final class CsvTable implements RowReader {
     for (int column = 0, cell = 0; column < read.length; column++) {
       if (!fields.get(column).hasDefault() || optional-- > 0) {
         try {
-          read[column] = values.ofCell(row[cell++], fields.get(column), line);
+          read[column] = valuesWithNoHeader.ofCell(row[cell++], fields.get(column), line);
         } catch (BadInput e) {
           throw rows > 0
               ? e

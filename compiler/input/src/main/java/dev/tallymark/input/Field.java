@@ -5,13 +5,17 @@ import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
 /** A column of a stream or a table, as far as reading its values goes. */
-public record Field(String name, Type type, boolean hasDefault) {
+public record Field(String name, Type type, boolean hasDefault, boolean isClock) {
   public enum Type {
     SYMBOL,
     NUMBER,
     UNSIGNED,
     FLOAT,
     TIME
+  }
+
+  public Field(String name, Type type, boolean hasDefault) {
+    this(name, type, hasDefault, false);
   }
 
   /** From the {@code columns} of a stream in the reply to {@code GET /v1/schema}. */
@@ -23,7 +27,8 @@ public record Field(String name, Type type, boolean hasDefault) {
                 new Field(
                     column.path("name").asString(),
                     Type.valueOf(column.path("type").asString().toUpperCase(Locale.ROOT)),
-                    column.has("default")))
+                    column.has("default"),
+                    column.path("role").asString("").equals("clock")))
         .toList();
   }
 }

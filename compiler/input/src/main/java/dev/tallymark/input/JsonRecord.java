@@ -6,7 +6,6 @@ import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
 
 /** Reads the value of a broker's record, which holds one fact as JSON. */
 public final class JsonRecord {
@@ -37,12 +36,12 @@ public final class JsonRecord {
    *
    * @throws BadInput if it is not one fact of that stream
    */
-  public static Row read(byte[] value, Fields fields, TimeUnit unit) throws IOException {
+  public static Row read(byte[] value, Fields fields, TimeRule times) throws IOException {
     var rows =
         new JsonRows(
             new RowText(new BufferedReader(new StringReader(text(value)), 1)),
             fields,
-            new ValueParser(ValueParser.Target.FACT, unit));
+            new ValueParser(ValueParser.Target.FACT, times));
     Row row = rows.next();
     if (row == null || rows.next() != null) {
       throw new BadInput(1, "is not one JSON object");

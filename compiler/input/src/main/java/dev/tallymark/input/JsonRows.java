@@ -89,7 +89,7 @@ final class JsonRows implements RowReader {
       return values.ofText(json.getString(), field, line);
     }
     if (token.isNumeric() && field.type() != Field.Type.SYMBOL) {
-      return values.ofText(json.getString(), field, line);
+      return values.ofJsonNumber(json.getString(), field, line);
     }
     throw ValueParser.wrongKind(
         token == JsonToken.VALUE_NULL ? "null" : "the wrong kind of value", field, line);

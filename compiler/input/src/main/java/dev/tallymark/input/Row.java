@@ -4,9 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The checked values of one fact, or of one row of a table. */
 public final class Row {
-  /** A time that was not written as a number, so that its unit is in no doubt. */
-  record SpelledTime(long millis) {}
-
   private final long line;
   private final @Nullable Object[] values;
 
@@ -25,11 +22,6 @@ public final class Row {
    * null if the input leaves the column to its default.
    */
   public @Nullable Object value(int position) {
-    Object value = position < values.length ? values[position] : null;
-    return value instanceof SpelledTime(long millis) ? (Object) millis : value;
-  }
-
-  boolean isSpelled(int position) {
-    return position < values.length && values[position] instanceof SpelledTime;
+    return position < values.length ? values[position] : null;
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows from delimited text or from JSON. The caller closes the bytes that it gave. */
@@ -20,13 +19,12 @@ public interface RowReader {
    * Facts of a stream: JSON objects, an array of them, or CSV with a header.
    *
    * @param delimiter of CSV, unless the header is to show it
-   * @param unit of the times that are written as numbers
    */
   static RowReader ofFacts(
-      InputStream bytes, Fields fields, Optional<Character> delimiter, TimeUnit unit)
+      InputStream bytes, Fields fields, Optional<Character> delimiter, TimeRule times)
       throws IOException {
     var text = new RowText(TextInput.decode(bytes));
-    var values = new ValueParser(ValueParser.Target.FACT, unit);
+    var values = new ValueParser(ValueParser.Target.FACT, times);
     return text.startsWithAnyOf("{[")
         ? new JsonRows(text, fields, values)
         : new CsvFacts(text, fields, values, delimiter);
@@ -37,24 +35,14 @@ public interface RowReader {
    * so no row may be used before that.
    *
    * @param columns in the order that rows have where there is no header
-   * @param times judges the times that are bare numbers. Without it they are milliseconds.
    */
-  static RowReader ofTable(
-      InputStream bytes, List<Field> columns, HeaderHint hint, Optional<TableTimeCheck> times)
+  static RowReader ofTable(InputStream bytes, List<Field> columns, TableReading reading)
       throws IOException {
     var text = new RowText(TextInput.decode(bytes));
     var fields = new Fields(columns);
-    var values = new ValueParser(ValueParser.Target.TABLE, TimeUnit.MILLISECONDS, false, times);
-    RowReader rows =
-        JsonRows.beginsWithAnObject(text.opening())
-            ? new JsonRows(text, fields, values)
-            : new CsvTable(text, fields, hint, values);
-    return () -> {
-      Row row = rows.next();
-      if (row == null && times.isPresent()) {
-        times.get().require();
-      }
-      return row;
-    };
+    var values = new ValueParser(ValueParser.Target.TABLE, reading.times());
+    return JsonRows.beginsWithAnObject(text.opening())
+        ? new JsonRows(text, fields, values)
+        : new CsvTable(text, fields, reading, values);
   }
 }

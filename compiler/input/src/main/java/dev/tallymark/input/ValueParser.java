@@ -4,21 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
  * Turns the text of one value into a value of its column.
  *
- * @param unit of the times that are written as numbers
  * @param pointMayGroup whether the text may come from a place where 1.234 is over a thousand
- * @param tableTimes is shown each time that is written as a bare number
  */
-record ValueParser(
-    Target target, TimeUnit unit, boolean pointMayGroup, Optional<TableTimeCheck> tableTimes) {
+record ValueParser(Target target, TimeRule times, boolean pointMayGroup) {
   enum Target {
     /** A depot takes only finite floats, and symbols up to a length. */
     FACT,
@@ -31,44 +25,46 @@ record ValueParser(
   /** From twelve digits on, a spreadsheet saves a number rounded, as in 1.79638E+12. */
   private static final BigDecimal ROUNDED_FROM = BigDecimal.TEN.pow(11);
 
-  private static final Pattern DECIMAL =
-      Pattern.compile("[-+]?\\d{1,40}(?:\\.\\d{0,40})?(?:[eE][-+]?\\d{1,2})?");
+  /** A double holds every whole number below this. */
+  private static final BigDecimal EXACT_BELOW = BigDecimal.TWO.pow(53);
+
   private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_SEPARATORS = Pattern.compile("[-+]?\\d++[.,'\\h][\\d.,'\\h]++");
 
-  /** What becomes of a barcode that is taken for a number, or guarded against that. */
+  /**
+   * What a spreadsheet makes of a barcode, or what guards one against that. No real code looks so.
+   * Real ones do look like 610910.00 and 01.002.003, which are therefore taken as they are.
+   */
   private static final Pattern RESPELLED_DIGITS =
+      Pattern.compile("\\d(?:[.,]\\d++)?[eE]\\+\\d{1,3}|=\".*\"|['\\t]\\d{5,}+");
+
+  /** What a failed formula leaves, in English and six other languages, or too narrow a column. */
+  private static final Pattern SPREADSHEET_ERROR =
       Pattern.compile(
           """
-          \\d (?: [.,]\\d++[eE]\\+? | [eE]\\+ ) \\d{1,3}   # 9.4E+21
-          | \\d{5,}+ [.,]0++                               # 94001100.0
-          | \\d{1,3}+ (?: (?:[.,'’\\h&&[^\\x20]]\\d{3}){2,}+ # 9.400.110
-                       | (?:\\x20\\d{3}){3,}+              # longer than a telephone number
-                       | (?:,\\d\\d){2,},\\d{3}            # 94,00,110
-                     ) (?:[.,]0++)?
-          | =".*" | '\\d{3,}+ | \\t.++                     # guards
+          \\# (?: N/[ABD] | NV | \\#{3,}+ | [¡¿]? (?: NAME | NAAM | NOM | NOME | NOMBRE ) \\?
+                | ¡? (?: DIV/0 | DEEL/0 | REF | RIF | BEZUG | VERW | NULL | NULO | NUL | LEEG
+                       | NUM | NÚM | NOMBRE | ZAHL | GETAL | SPILL | CALC | ERROR
+                       | VALUE | VALOR | VALORE | VALEUR | WERT | WAARDE ) ! )
           """,
           Pattern.COMMENTS);
-
-  /** What a failed formula leaves, in a spreadsheet's own language, or too narrow a column. */
-  private static final Pattern SPREADSHEET_ERROR =
-      Pattern.compile("#(?:N/[ABD]|NV|[\\p{Lu}¡¿][\\p{Lu}/0]{2,20}[!?]|#{3,}+)");
-
-  private static final Pattern IP_ADDRESS =
-      Pattern.compile("(?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.|$)){4}");
 
   private static final String NO_BREAK_SPACES = "\u00A0\u2007\u202F";
 
   /** They are invisible, but part of the spelling of some words, even at their end. */
   private static final String JOINERS = "\u200C\u200D";
 
-  ValueParser(Target target, TimeUnit unit) {
-    this(target, unit, false, Optional.empty());
+  ValueParser(Target target, TimeRule times) {
+    this(target, times, false);
+  }
+
+  ValueParser inMilliseconds() {
+    return new ValueParser(target, TimeRule.MILLISECONDS, pointMayGroup);
   }
 
   /** Spreadsheets put semicolons between values where the comma is the decimal mark. */
   ValueParser inTextDelimitedBy(char delimiter) {
-    return new ValueParser(target, unit, delimiter == ';', tableTimes);
+    return new ValueParser(target, times, delimiter == ';');
   }
 
   /** As {@link #ofText}, but a cell may have been typed or pasted, and so padded unseen. */
@@ -83,7 +79,7 @@ record ValueParser(
     if (field.type() == Field.Type.SYMBOL && isRespelled(cell)) {
       throw new BadInput(
           line,
-          "has digits in `%s` that a spreadsheet seems to have rounded or respelled, as in 9.4E+21 or 94001100.0. Export that column as plain text. If the value is meant, give the file as JSON"
+          "has digits in `%s` that a spreadsheet seems to have rounded or respelled, as in 9.4E+21 or =\"0094\". Export that column as plain text. If the value is meant, give the file as JSON"
               .formatted(field.name()));
     }
     if (cell.startsWith("#") && SPREADSHEET_ERROR.matcher(cell).matches()) {
@@ -102,12 +98,30 @@ record ValueParser(
         case NUMBER -> Long.valueOf(number(text.strip(), field, line));
         case UNSIGNED -> Long.valueOf(unsigned(text.strip(), field, line));
         case FLOAT -> Double.valueOf(real(text.strip(), field, line));
-        case TIME -> time(text.strip(), field, line);
+        case TIME -> Long.valueOf(typedTime(text.strip(), field, line));
       };
     } catch (NumberFormatException | ArithmeticException _) {
       TextInput.requireUnicode(text, line);
       throw wrongKind(describe(text.strip(), field), field, line);
     }
+  }
+
+  /**
+   * A number in JSON was written by a program, whose point is a point and which drops only zeros.
+   */
+  Object ofJsonNumber(String text, Field field, long line) throws BadInput {
+    if (field.type() == Field.Type.TIME) {
+      return time(text, field, line);
+    }
+    if (field.type() != Field.Type.FLOAT
+        && !isDigits(text)
+        && TimeRule.DECIMAL.matcher(text).matches()) {
+      BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+      if (number.scale() <= 0 && number.abs().compareTo(EXACT_BELOW) < 0) {
+        return ofText(number.toPlainString(), field, line);
+      }
+    }
+    return ofText(text, field, line);
   }
 
   static BadInput wrongKind(String found, Field field, long line) {
@@ -127,14 +141,14 @@ record ValueParser(
     if (text.isEmpty()) {
       return "an empty value";
     }
-    if (DECIMAL.matcher(text).matches()) {
+    if (TimeRule.DECIMAL.matcher(text).matches()) {
       return "a number that is out of range";
     }
-    if (field.type() == Field.Type.TIME && IsoTime.parse(text + "Z").isPresent()) {
+    if (field.type() == Field.Type.TIME && WrittenDates.parse(text + "Z").isPresent()) {
       return "a time with no zone or offset";
     }
     if (field.type() == Field.Type.TIME && text.matches("\\d+[-/.]\\d\\d?[-/.]\\d.*")) {
-      return "a date that is not valid ISO 8601";
+      return "a date that does not exist, or does not begin with its year or name its month,";
     }
     return WITH_SEPARATORS.matcher(text).matches()
         ? "a decimal comma or a thousands separator"
@@ -164,7 +178,7 @@ record ValueParser(
   }
 
   private static long unsigned(String text, Field field, long line) throws BadInput {
-    boolean plain = isDigits(text) || !DECIMAL.matcher(text).matches();
+    boolean plain = isDigits(text) || !TimeRule.DECIMAL.matcher(text).matches();
     return Numerals.unsigned(plain ? text : whole(text, field, line).toString());
   }
 
@@ -179,55 +193,45 @@ record ValueParser(
     return value;
   }
 
-  private Object time(String text, Field field, long line) throws BadInput {
-    boolean isDigits = isDigits(text);
-    if (isDigits
-        && (target == Target.FACT || tableTimes.isPresent())
-        && DateDigits.isPaddedDate(text)) {
-      throw wrongKind("a leading zero, as a date without its separators has,", field, line);
+  /** Only a spreadsheet's exponent has a plus sign. Java's has none, and is exact. */
+  private long typedTime(String text, Field field, long line) throws BadInput {
+    long time = time(text, field, line);
+    if (!isDigits(text) && TimeRule.DECIMAL.matcher(text).matches()) {
+      requireDecimalPoint(text, field, line);
+      if (text.indexOf('+') > 0) {
+        requireEveryDigit(new BigDecimal(text), BigDecimal.valueOf(time), field, line);
+      }
     }
-    OptionalLong spelled = isDigits ? OptionalLong.empty() : IsoTime.parse(text);
-    return spelled.isPresent()
-        ? new Row.SpelledTime(spelled.getAsLong())
-        : Long.valueOf(countedTime(text, field, line));
+    return time;
   }
 
-  private long countedTime(String text, Field field, long line) throws BadInput {
-    if (target == Target.TABLE && text.endsWith("ms")) {
-      return number(text.substring(0, text.length() - "ms".length()), field, line);
+  private long time(String text, Field field, long line) throws BadInput {
+    OptionalLong time;
+    try {
+      time = times.read(text, field.isClock());
+    } catch (TimeRule.Doubtful e) {
+      throw new BadInput(
+              line, "has a number in `%s` that %s".formatted(field.name(), e.getMessage()))
+          .withAdvice(TimeRule.advice("--time-unit"));
     }
-    if (unit == TimeUnit.MILLISECONDS) {
-      long time = number(text, field, line);
-      tableTimes.ifPresent(check -> check.see(time, field, line));
-      return time;
+    if (time.isEmpty()) {
+      TextInput.requireUnicode(text, line);
+      throw wrongKind(describe(text, field), field, line);
     }
-    BigDecimal count = decimal(text, field, line);
-    BigDecimal millis = count.multiply(BigDecimal.valueOf(unit.toNanos(1), 6));
-    requireEveryDigit(count, millis, field, line);
-    TimeUnitCheck.requireNoOtherUnit(count.longValue(), unit, field, line);
-    return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
+    return time.getAsLong();
   }
 
   private static BigInteger whole(String text, Field field, long line) throws BadInput {
-    BigDecimal number = decimal(text, field, line);
-    if (number.stripTrailingZeros().scale() > 0) {
-      String found =
-          field.type() == Field.Type.TIME
-              ? "a fraction, as seconds or a spreadsheet's date would have,"
-              : "a fraction";
-      throw wrongKind(found, field, line);
-    }
-    return number.toBigInteger();
-  }
-
-  private static BigDecimal decimal(String text, Field field, long line) throws BadInput {
-    if (!DECIMAL.matcher(text).matches()) {
+    if (!TimeRule.DECIMAL.matcher(text).matches()) {
       throw new NumberFormatException();
     }
     requireDecimalPoint(text, field, line);
     var number = new BigDecimal(text);
     requireEveryDigit(number, number, field, line);
-    return number;
+    if (number.stripTrailingZeros().scale() > 0) {
+      throw wrongKind("a fraction", field, line);
+    }
+    return number.toBigInteger();
   }
 
   private static void requireEveryDigit(
@@ -250,14 +254,13 @@ record ValueParser(
   }
 
   static boolean mayBeTime(String text) {
-    return DECIMAL.matcher(text).matches() || IsoTime.parse(text).isPresent();
+    return TimeRule.DECIMAL.matcher(text).matches() || WrittenDates.parse(text).isPresent();
   }
 
   private static boolean isRespelled(String cell) {
     return !isDigits(cell)
         && !Character.isLetter(cell.charAt(0))
-        && RESPELLED_DIGITS.matcher(cell).matches()
-        && !IP_ADDRESS.matcher(cell).matches();
+        && RESPELLED_DIGITS.matcher(cell).matches();
   }
 
   private static boolean isDigits(String text) {

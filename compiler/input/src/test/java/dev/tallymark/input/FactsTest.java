@@ -13,7 +13,6 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +21,7 @@ class FactsTest {
   static final List<Field> SCAN =
       List.of(
           new Field("depot", Field.Type.SYMBOL, false),
-          new Field("at", Field.Type.TIME, false),
+          new Field("at", Field.Type.TIME, false, true),
           new Field("who", Field.Type.SYMBOL, true),
           new Field("kg", Field.Type.FLOAT, true));
   private static final String FACT = "{\"depot\":\"d0\",\"at\":1000,\"who\":\"Kim Ö\"}";
@@ -66,9 +65,9 @@ class FactsTest {
   @ParameterizedTest
   @ValueSource(strings = {"20270112", "20260104093000", "46399", "46023.39583"})
   void aDateIsNoCountOfASmallUnit(String date) {
-    for (TimeUnit unit : List.of(TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS)) {
+    for (TimeRule unit : List.of(TimeRule.MICROSECONDS, TimeRule.NANOSECONDS)) {
       assertThatThrownBy(() -> read(("depot,at\nd0," + date).getBytes(UTF_8), unit))
-          .hasMessageContainingAll("line 2", "date");
+          .hasMessageContainingAll("line 2", "outside the years 2000 to 2099");
     }
   }
 
@@ -113,20 +112,9 @@ class FactsTest {
         "9.40011E+21",
         "9,40011E+21",
         "9.40011e+21",
-        "9.40011E21",
         "1E+15",
         "9.4E+9",
-        "9.400.110.001",
-        "9\u00A0400\u00A0110",
-        "9\u202F400\u202F110,00",
-        "9 400 110 002",
-        "9'400'110",
-        "940,011,003",
-        "9,40,01,10,001",
-        "9400115.0",
         "=\"NG-0094\"",
-        "940011000017.0",
-        "940,011,000,017",
         "=\"00940011\"",
         "'00940011"
       })
@@ -147,6 +135,14 @@ class FactsTest {
         "192.168.100.200",
         "612 345 678",
         "8471.00",
+        "610910.00",
+        "01.002.003",
+        "120.300.450",
+        "1.2E3",
+        "044 668 180 000",
+        "'123",
+        "#RUSH!",
+        "#WHERE?",
         "#1042",
         "#NG7",
         "#",
@@ -174,7 +170,7 @@ class FactsTest {
     refuses("depot,at\nsecret\u00A0,1", 2, "no-break space");
     refuses("depot,at\nd0,", 2, "empty");
     refuses("depot,at\nd0,2027-01-04 09:30:00", 2, "no zone");
-    refuses("depot,at\nd0,01/02/2027", 2, "not valid ISO 8601");
+    refuses("depot,at\nd0,01/02/2027", 2, "does not begin with its year");
     refuses("depot,at\nd0,46030.5", 2, "spreadsheet");
     refuses("depot,at\nd0,1.79638E+12", 2, "rounded");
     refuses("depot,at\nd0,1.000", 2, "thousands");
@@ -201,20 +197,20 @@ class FactsTest {
   @Test
   void anotherEncodingIsRefusedAtItsLine() {
     String text = "depot,at\nd0,1\nKöln,2\n";
-    assertThatThrownBy(() -> read(text.getBytes(ISO_8859_1), TimeUnit.MILLISECONDS))
+    assertThatThrownBy(() -> read(text.getBytes(ISO_8859_1), TimeRule.MILLISECONDS))
         .hasMessageStartingWith("line 3 is not valid UTF-8");
-    assertThatThrownBy(() -> read(text.getBytes(UTF_16), TimeUnit.MILLISECONDS))
+    assertThatThrownBy(() -> read(text.getBytes(UTF_16), TimeRule.MILLISECONDS))
         .hasMessageStartingWith("line 1 is not valid UTF-8");
   }
 
   @Test
   void aDateInAnotherUnitThanTheGivenOneIsRefused() throws IOException {
     byte[] mixed = "depot,at\nd0,1740819600\nd0,1740819600000".getBytes(UTF_8);
-    assertThatThrownBy(() -> read(mixed, TimeUnit.SECONDS))
-        .hasMessageContainingAll("line 3", "like milliseconds, and not like seconds");
-    assertThatThrownBy(() -> read(mixed, TimeUnit.MICROSECONDS))
-        .hasMessageContainingAll("line 2", "like seconds, and not like microseconds");
-    assertThat(read("depot,at\nd0,1740819600000000000".getBytes(UTF_8), TimeUnit.NANOSECONDS))
+    assertThatThrownBy(() -> read(mixed, TimeRule.SECONDS))
+        .hasMessageContainingAll("line 3", "as seconds, and looks like milliseconds");
+    assertThatThrownBy(() -> read(mixed, TimeRule.MICROSECONDS))
+        .hasMessageContainingAll("line 2", "as microseconds, and looks like seconds");
+    assertThat(read("depot,at\nd0,1740819600000000000".getBytes(UTF_8), TimeRule.NANOSECONDS))
         .containsExactly("{\"depot\":\"d0\",\"at\":1740819600000}");
   }
 
@@ -229,11 +225,34 @@ class FactsTest {
   }
 
   @Test
+  void aDoubleIsExactAsJavaWritesItButNotAsASpreadsheetDoes() throws IOException {
+    String fact = "{\"depot\":\"d0\",\"at\":1799055010000}";
+    for (String form : List.of("{\"depot\":\"d0\",\"at\":%s}", "depot,at\nd0,%s")) {
+      byte[] millis = form.formatted(1799055010000d).getBytes(UTF_8);
+      assertThat(read(millis, TimeRule.UNKNOWN)).containsExactly(fact);
+      byte[] seconds = form.formatted(1799055010d).getBytes(UTF_8);
+      assertThat(read(seconds, TimeRule.SECONDS)).containsExactly(fact);
+    }
+    assertThat(read("{\"depot\":\"d0\",\"at\":1.79905501e+12}")).containsExactly(fact);
+    refuses("{\"depot\":\"d0\",\"at\":\"1.79906E+12\"}", 1, "rounded");
+  }
+
+  @Test
+  void aWholeNumberInJsonMayBeADoubleThatLostNoDigit() throws IOException {
+    var fields = new Fields(List.of(new Field("n", Field.Type.NUMBER, false)));
+    assertThat(JsonRecord.read("{\"n\":1.5E11}".getBytes(UTF_8), fields, TimeRule.UNKNOWN).value(0))
+        .isEqualTo(150_000_000_000L);
+    assertThatThrownBy(
+            () -> JsonRecord.read("{\"n\":1.5E17}".getBytes(UTF_8), fields, TimeRule.UNKNOWN))
+        .hasMessageContaining("rounded");
+  }
+
+  @Test
   void aUnitAppliesToNumbersAlone() throws IOException {
-    byte[] text = "depot,at\nd0,1500.25\nd0,1970-01-01T00:00:01Z".getBytes(UTF_8);
-    assertThat(read(text, TimeUnit.SECONDS))
-        .containsExactly("{\"depot\":\"d0\",\"at\":1500250}", "{\"depot\":\"d0\",\"at\":1000}");
-    assertThat(read(text, TimeUnit.MICROSECONDS).getFirst()).endsWith(":1}");
+    byte[] text = "depot,at\nd0,1799055000.25\nd0,1970-01-01T00:00:01Z".getBytes(UTF_8);
+    assertThat(read(text, TimeRule.SECONDS))
+        .containsExactly(
+            "{\"depot\":\"d0\",\"at\":1799055000250}", "{\"depot\":\"d0\",\"at\":1000}");
   }
 
   @ParameterizedTest
@@ -248,7 +267,7 @@ class FactsTest {
         };
     var pipe = new SequenceInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)), silence);
     assertThat(
-            RowReader.ofFacts(pipe, new Fields(SCAN), Optional.empty(), TimeUnit.MILLISECONDS)
+            RowReader.ofFacts(pipe, new Fields(SCAN), Optional.empty(), TimeRule.MILLISECONDS)
                 .next())
         .isNotNull();
   }
@@ -259,13 +278,13 @@ class FactsTest {
     for (String prefix : List.of("", "\0\0\0\0\7", "\uFEFF")) {
       assertThat(
               fields.json(
-                  JsonRecord.read((prefix + FACT).getBytes(UTF_8), fields, TimeUnit.MILLISECONDS)))
+                  JsonRecord.read((prefix + FACT).getBytes(UTF_8), fields, TimeRule.MILLISECONDS)))
           .isEqualTo(FACT);
     }
     assertThatThrownBy(() -> JsonRecord.text(new byte[] {0, 0, 0, 0, -56, 4, 'd', '0'}))
         .hasMessageContaining("schema registry");
     assertThatThrownBy(
-            () -> JsonRecord.read((FACT + FACT).getBytes(UTF_8), fields, TimeUnit.MILLISECONDS))
+            () -> JsonRecord.read((FACT + FACT).getBytes(UTF_8), fields, TimeRule.MILLISECONDS))
         .hasMessageContaining("not one JSON object");
   }
 
@@ -278,10 +297,10 @@ class FactsTest {
   }
 
   private static List<String> read(String text) throws IOException {
-    return read(text.getBytes(UTF_8), TimeUnit.MILLISECONDS);
+    return read(text.getBytes(UTF_8), TimeRule.MILLISECONDS);
   }
 
-  private static List<String> read(byte[] bytes, TimeUnit unit) throws IOException {
+  private static List<String> read(byte[] bytes, TimeRule unit) throws IOException {
     var fields = new Fields(SCAN, List.of("remark"), () -> SCAN);
     var rows = RowReader.ofFacts(new ByteArrayInputStream(bytes), fields, Optional.empty(), unit);
     var facts = new ArrayList<String>();

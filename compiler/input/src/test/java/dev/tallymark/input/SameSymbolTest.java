@@ -9,7 +9,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,7 +36,7 @@ class SameSymbolTest {
   void aBarcodeIsOneSymbolInCsvJsonAndABrokersRecord(String barcode) throws IOException {
     String escaped = barcode.chars().mapToObj("\\u%04x"::formatted).collect(joining());
     String json = "{\"parcel\": \"" + escaped + "\", \"at\": 1}";
-    assertThat(JsonRecord.read(json.getBytes(UTF_8), fields, TimeUnit.MILLISECONDS).value(0))
+    assertThat(JsonRecord.read(json.getBytes(UTF_8), fields, TimeRule.MILLISECONDS).value(0))
         .isEqualTo(barcode);
     for (String file :
         List.of(
@@ -46,7 +45,7 @@ class SameSymbolTest {
             "at\tparcel\r\n1\t" + barcode + "\r\n",
             "parcel;at\n\"" + barcode + "\";1\n")) {
       var bytes = new ByteArrayInputStream(file.getBytes(UTF_8));
-      Row row = RowReader.ofFacts(bytes, fields, Optional.empty(), TimeUnit.MILLISECONDS).next();
+      Row row = RowReader.ofFacts(bytes, fields, Optional.empty(), TimeRule.MILLISECONDS).next();
       assertThat(requireNonNull(row).value(0)).isEqualTo(barcode);
     }
   }

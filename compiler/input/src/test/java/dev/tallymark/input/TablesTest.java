@@ -8,7 +8,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,8 +148,7 @@ class TablesTest {
         RowReader.ofTable(
             new ByteArrayInputStream(text.getBytes(UTF_8)),
             List.of(columns),
-            hint,
-            Optional.of(new TableTimeCheck()));
+            new TableReading(hint, TimeRule.UNKNOWN, false));
     var read = new ArrayList<String>();
     for (Row row = rows.next(); row != null; row = rows.next()) {
       read.add(IntStream.range(0, columns.length).mapToObj(row::value).toList().toString());

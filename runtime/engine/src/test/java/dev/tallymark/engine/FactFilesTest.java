@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.engine.files.TableFiles;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
@@ -12,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +63,7 @@ class FactFilesTest {
         file, "At, S, F, U\r1970-01-02, \" \"\"a\", 0.1, 18446744073709551615\r,,,\r");
 
     List<byte[]> rows =
-        TableFiles.read(file, schema.statics().getFirst(), schema, Optional.empty());
+        TableFiles.read(file, schema.statics().getFirst(), schema, TimeRule.MILLISECONDS);
     Files.write(file, TableFiles.asFoundingCopy(rows, schema.statics().getFirst(), schema));
 
     assertThat(FactFiles.foundingStatics(directory, schema).values().iterator().next())

@@ -53,14 +53,35 @@ public final class DepotClient {
     record Rejected(String why) implements Fate {}
   }
 
+  private static final String IN_MILLISECONDS = "time_unit=ms";
+
   private final Nodes nodes;
+  private final boolean inMilliseconds;
 
   public DepotClient(List<URI> members, String token, Patience patience) {
     this(members, token, patience, Trust.SYSTEM);
   }
 
   public DepotClient(List<URI> members, String token, Patience patience, Trust trust) {
-    nodes = new Nodes(members, token, patience, trust);
+    this(new Nodes(members, token, patience, trust), false);
+  }
+
+  private DepotClient(Nodes nodes, boolean inMilliseconds) {
+    this.nodes = nodes;
+    this.inMilliseconds = inMilliseconds;
+  }
+
+  /**
+   * The same client, but it vouches that its times are milliseconds. On a wall clock a depot
+   * otherwise refuses those outside the years 2000 to 2099.
+   */
+  public DepotClient inMilliseconds() {
+    return new DepotClient(nodes, true);
+  }
+
+  /** The path, with the unit in its query if that is known. */
+  private String withUnit(String path) {
+    return inMilliseconds ? path + (path.contains("?") ? "&" : "?") + IN_MILLISECONDS : path;
   }
 
   /**
@@ -117,7 +138,7 @@ public final class DepotClient {
 
   /** For facts that come from a log with offsets. */
   public SourceClient source() {
-    return new SourceClient(nodes);
+    return new SourceClient(nodes, this::withUnit);
   }
 
   /** The schema as each node has it, after one try at each. One that does not reply is left out. */
@@ -135,8 +156,8 @@ public final class DepotClient {
     return schemas;
   }
 
-  private static String factsPath(String stream, Late policy) {
-    return "/v1/facts/" + stream + "?" + policy.asQuery();
+  private String factsPath(String stream, Late policy) {
+    return withUnit("/v1/facts/" + stream + "?" + policy.asQuery());
   }
 
   // One late fact gets its whole batch refused, so the others go again without it.
@@ -174,7 +195,7 @@ public final class DepotClient {
     if (streams.length > 0) {
       Stream.of(streams).forEach(body.putArray("streams")::add);
     }
-    nodes.call("POST", "/v1/close", body.toString());
+    nodes.call("POST", withUnit("/v1/close"), body.toString());
   }
 
   /** Hands over the depot's facts of one stream. If it throws, some may have been left out. */

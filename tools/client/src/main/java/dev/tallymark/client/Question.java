@@ -103,10 +103,12 @@ public record Question(
   }
 
   /** If a node is lost, it asks another about the same times, and passes on only what is new. */
-  void run(Nodes nodes, Listener listener) throws IOException, InterruptedException {
+  void run(Nodes nodes, String unit, Listener listener) throws IOException, InterruptedException {
     var reading = new Reading(this, listener);
     for (int tries = 1; ; tries++) {
-      Lines lines = nodes.insist(node -> reading.question.open(nodes, node));
+      // Once it has started, its times are those that a node gave.
+      String known = reading.started ? "ms" : unit;
+      Lines lines = nodes.insist(node -> reading.question.open(nodes, node, known));
       try (lines) {
         reading.readToTheEnd(lines);
         return;
@@ -120,11 +122,11 @@ public record Question(
     }
   }
 
-  private Lines open(Nodes nodes, URI node) throws IOException, InterruptedException {
+  private Lines open(Nodes nodes, URI node, String unit) throws IOException, InterruptedException {
     var path = new StringBuilder("/v1/ask?progress=true");
-    start.ifPresent(time -> path.append("&start=").append(time));
-    since.ifPresent(time -> path.append("&since=").append(time));
-    through.ifPresent(time -> path.append("&through=").append(time));
+    start.ifPresent(time -> path.append("&start=").append(time).append(unit));
+    since.ifPresent(time -> path.append("&since=").append(time).append(unit));
+    through.ifPresent(time -> path.append("&through=").append(time).append(unit));
     schemaOf.ifPresent(name -> path.append("&schema_of=").append(URLEncoder.encode(name, UTF_8)));
     about.ifPresent(name -> path.append("&about=").append(URLEncoder.encode(name, UTF_8)));
     return nodes.post(node, path.toString(), source);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,8 +55,10 @@ public final class SourceClient {
   private static final int MAX_TRIES = 20;
 
   private final Nodes nodes;
+  private final UnaryOperator<String> withUnit;
 
-  SourceClient(Nodes nodes) {
+  SourceClient(Nodes nodes, UnaryOperator<String> withUnit) {
+    this.withUnit = withUnit;
     this.nodes = nodes;
   }
 
@@ -169,7 +172,8 @@ public final class SourceClient {
             .set("before", json(before))
             .set("reached", json(reached));
     try {
-      JsonNode reply = nodes.postWhole(path, step + "\n" + String.join("\n", facts));
+      JsonNode reply =
+          nodes.postWhole(withUnit.apply(path), step + "\n" + String.join("\n", facts));
       return new Outcome.Stored(
           reply.path("late").valueStream().map(JsonNode::intValue).toList(),
           reply.path("too_late").valueStream().map(JsonNode::intValue).toList());
@@ -195,7 +199,10 @@ public final class SourceClient {
     ObjectNode body = object().put("through", time).set("after", json(after));
     streams.forEach(body.putArray("streams")::add);
     claims.forEach(body.putArray("claims")::add);
-    return nodes.call("POST", "/v1/close", body.toString()).path("through").asLong(time);
+    return nodes
+        .call("POST", withUnit.apply("/v1/close"), body.toString())
+        .path("through")
+        .asLong(time);
   }
 
   private static ObjectNode json(Map<String, Offset> offsets) {

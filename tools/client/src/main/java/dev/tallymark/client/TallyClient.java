@@ -23,12 +23,29 @@ public final class TallyClient {
 
   private final Nodes nodes;
 
+  /** What follows the number of a time. */
+  private final String unit;
+
   public TallyClient(List<URI> tallies, String token, Patience patience) {
     this(tallies, token, patience, Trust.SYSTEM);
   }
 
   public TallyClient(List<URI> tallies, String token, Patience patience, Trust trust) {
-    nodes = new Nodes(tallies, token, patience, trust);
+    this(new Nodes(tallies, token, patience, trust), "");
+  }
+
+  private TallyClient(Nodes nodes, String unit) {
+    this.nodes = nodes;
+    this.unit = unit;
+  }
+
+  /**
+   * The same client, but it vouches that each {@code start}, {@code since}, {@code through} and
+   * {@code from} is in milliseconds. On a wall clock the fleet otherwise refuses those outside the
+   * years 2000 to 2099.
+   */
+  public TallyClient inMilliseconds() {
+    return new TallyClient(nodes, "ms");
   }
 
   /**
@@ -43,13 +60,13 @@ public final class TallyClient {
   /** Starts a program for the answers that become final after a time. They rest on all facts. */
   public JsonNode addStartingAt(String program, String source, long start)
       throws IOException, InterruptedException {
-    return nodes.call("PUT", path(program) + "?start=" + start, source);
+    return nodes.call("PUT", path(program) + "?start=" + start + unit, source);
   }
 
   /** Starts a program that sees no fact before a time, which may change what its answers say. */
   public JsonNode addSince(String program, String source, long since)
       throws IOException, InterruptedException {
-    return nodes.call("PUT", path(program) + "?since=" + since, source);
+    return nodes.call("PUT", path(program) + "?since=" + since + unit, source);
   }
 
   /**
@@ -244,7 +261,7 @@ public final class TallyClient {
    */
   public void ask(Question question, Question.Listener listener)
       throws IOException, InterruptedException {
-    question.run(nodes, listener);
+    question.run(nodes, unit, listener);
   }
 
   /**
@@ -341,8 +358,8 @@ public final class TallyClient {
     return nodes.call("GET", path, "").required(field).valueStream();
   }
 
-  private static String query(String prefix, OptionalLong time) {
-    return time.isPresent() ? prefix + time.getAsLong() : "";
+  private String query(String prefix, OptionalLong time) {
+    return time.isPresent() ? prefix + time.getAsLong() + unit : "";
   }
 
   private static String path(String program) {

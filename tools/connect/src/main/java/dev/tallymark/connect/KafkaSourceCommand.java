@@ -2,7 +2,7 @@ package dev.tallymark.connect;
 
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Refused;
-import dev.tallymark.input.TimeUnitCheck;
+import dev.tallymark.input.TimeRule;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,9 +108,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
   @Option(
       names = "--time-unit",
       paramLabel = "UNIT",
+      defaultValue = TimeRule.DEFAULT_OF_OPTION,
       description =
-          "Of the facts' times that are written as numbers: s, ms, us or ns. Default: ms, and numbers that look like another unit are refused.")
-  private Optional<String> timeUnit = Optional.empty();
+          "Of the numbers that are times in the facts: s, ms, us or ns. Only ms allows years outside 2000 to 2099. Default: $TALLYMARK_TIME_UNIT, or else unknown, which takes milliseconds of those years.")
+  private String timeUnit = "";
 
   @Option(
       names = "--group",
@@ -125,11 +125,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Optional<TimeUnit> unit = timeUnit.map(TimeUnitCheck.UNITS_BY_NAME::get);
-    if (timeUnit.isPresent() && unit.isEmpty()) {
-      throw new Stop("--time-unit is s, ms, us or ns.");
-    }
-    DepotClient client = fleet.depot(depot);
+    TimeRule times =
+        TimeRule.named(timeUnit)
+            .orElseThrow(() -> new Stop("--time-unit is " + TimeRule.NAMES + "."));
+    DepotClient client = fleet.depot(depot).inMilliseconds();
     List<String> named =
         Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
     JsonNode schema = DepotRetries.get(client::schema);
@@ -156,7 +155,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     var readers = new LinkedHashMap<String, RecordReader>();
     streams.forEach(
         (topic, stream) ->
-            readers.put(topic, new RecordReader(client, schema, stream, ignored, unit)));
+            readers.put(topic, new RecordReader(client, schema, stream, ignored, times)));
     var delivery =
         new Delivery(
             client.source(),

@@ -6,18 +6,15 @@ import dev.tallymark.client.DepotClient;
 import dev.tallymark.input.BadInput;
 import dev.tallymark.input.Field;
 import dev.tallymark.input.Fields;
-import dev.tallymark.input.IsoTime;
 import dev.tallymark.input.JsonRecord;
-import dev.tallymark.input.RecordTimeCheck;
 import dev.tallymark.input.Row;
+import dev.tallymark.input.TimeRule;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import tools.jackson.databind.JsonNode;
@@ -54,8 +51,7 @@ final class RecordReader {
   private final Fields fields;
   private final int owner;
   private final int clock;
-  private final Optional<TimeUnit> unit;
-  private final RecordTimeCheck times;
+  private final TimeRule times;
 
   // These two are of the batch that is being read.
   private boolean askedForColumns;
@@ -64,15 +60,9 @@ final class RecordReader {
   private long latestMark = Long.MIN_VALUE;
   private String markLimit = "";
 
-  /** With no {@code unit}, numbers are milliseconds, unless they look like something else. */
   RecordReader(
-      DepotClient depot,
-      JsonNode schema,
-      String stream,
-      List<String> ignored,
-      Optional<TimeUnit> unit) {
-    this.unit = unit;
-    times = new RecordTimeCheck(followsTimeOfDay(schema), schema.path("greatest_close").asLong(0));
+      DepotClient depot, JsonNode schema, String stream, List<String> ignored, TimeRule times) {
+    this.times = times;
     this.depot = depot;
     this.stream = stream;
     depotName = schema.path("depot").asString();
@@ -102,11 +92,10 @@ final class RecordReader {
 
   private Content fact(byte[] value) throws IOException {
     try {
-      Row row = JsonRecord.read(value, fields, unit.orElse(TimeUnit.MILLISECONDS));
+      Row row = JsonRecord.read(value, fields, times);
       if (row.value(owner) instanceof String name && !name.equals(depotName)) {
         return new Bad("It is another depot's fact, and this is " + depotName + ".");
       }
-      times.require(row, fields, clock, unit);
       if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
         return new Bad("Its clock is more than 2^53 ms from 1970.");
       }
@@ -122,15 +111,17 @@ final class RecordReader {
 
   private Content mark(Header header) throws InterruptedException {
     String text = header.value() == null ? "" : new String(header.value(), UTF_8);
-    OptionalLong time = time(text);
+    OptionalLong time;
+    try {
+      // A mark is in milliseconds, whatever the facts' unit.
+      time = (times == TimeRule.MILLISECONDS ? times : TimeRule.UNKNOWN).read(text, true);
+    } catch (TimeRule.Doubtful e) {
+      return new Bad(
+          "The mark is a number that %s. Write it as in 2027-01-04T09:30:00Z, or put `ms` after it if it is right."
+              .formatted(e.getMessage()));
+    }
     if (time.isEmpty()) {
       return new Bad("A mark's header is a time, in decimal milliseconds or ISO 8601.");
-    }
-    boolean isSure =
-        unit.equals(Optional.of(TimeUnit.MILLISECONDS)) || IsoTime.parse(text).isPresent();
-    if (!isSure && !times.passes(time.getAsLong())) {
-      return new Bad(
-          "The mark looks like a date in another unit than milliseconds. Write it as in 2027-01-04T09:30:00Z, or give --time-unit ms if it is right.");
     }
     if (time.getAsLong() > latestMark && !askedForTime) {
       askedForTime = true;
@@ -144,20 +135,11 @@ final class RecordReader {
     if (time.getAsLong() > latestMark) {
       return new Bad("The mark is over " + markLimit + " ahead of the depot's time.");
     }
-    times.noteClose(time.getAsLong());
     return new Mark(time.getAsLong());
   }
 
   private static boolean followsTimeOfDay(JsonNode schema) {
     return schema.path("fleet_clock").asString("").equals("wall");
-  }
-
-  private static OptionalLong time(String text) {
-    try {
-      return OptionalLong.of(Long.parseLong(text));
-    } catch (NumberFormatException _) {
-      return IsoTime.parse(text);
-    }
   }
 
   /** A column that was added before the batch was polled is in the reply. */

@@ -8,6 +8,7 @@ import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Patience;
 import dev.tallymark.connect.FakeNodes.Reply;
 import dev.tallymark.connect.FakeNodes.Request;
+import dev.tallymark.input.TimeRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +144,8 @@ class DeliveryTest {
             depot.source(), progress, _ -> progress.heldByDepot(), DepotClient.Late.DROP, outlet)
         .deliver(
             "s",
-            new RecordReader(depot, depot.schema(), "s", ignored, Optional.empty()).read(batch));
+            new RecordReader(depot, depot.schema(), "s", ignored, TimeRule.MILLISECONDS)
+                .read(batch));
   }
 
   private Reply reply(Request request) {

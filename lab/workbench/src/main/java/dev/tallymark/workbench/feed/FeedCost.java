@@ -11,6 +11,7 @@ import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -132,7 +133,11 @@ public final class FeedCost {
     Path statics = Files.createDirectories(directory.resolve("static"));
     TrafficFiles.writeStatics(statics, new Traffic(PROFILE).geography());
     var genesis =
-        new Genesis(schema, Inputs.statics(schema, statics), OptionalLong.empty(), founded);
+        new Genesis(
+            schema,
+            Inputs.statics(schema, statics, TimeRule.UNKNOWN),
+            OptionalLong.empty(),
+            founded);
     var fleet =
         new Fleet(
             workload.programs().size(),

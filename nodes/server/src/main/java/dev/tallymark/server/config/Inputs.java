@@ -2,7 +2,7 @@ package dev.tallymark.server.config;
 
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.files.TableFiles;
-import dev.tallymark.input.TableTimeCheck;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The operator's schema and static data. */
 public final class Inputs {
@@ -85,12 +84,10 @@ public final class Inputs {
   }
 
   /** A relation with no file is empty. */
-  public static Map<String, List<byte[]>> statics(Schema schema, Path directory)
+  public static Map<String, List<byte[]>> statics(Schema schema, Path directory, TimeRule times)
       throws IOException {
     try {
-      return schema.statics().isEmpty()
-          ? Map.of()
-          : TableFiles.readAll(directory, schema, () -> Optional.of(new TableTimeCheck()));
+      return schema.statics().isEmpty() ? Map.of() : TableFiles.readAll(directory, schema, times);
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

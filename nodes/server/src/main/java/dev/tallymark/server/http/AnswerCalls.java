@@ -1,15 +1,12 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.input.TimeUnitCheck;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
-import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.Answers;
@@ -80,20 +77,7 @@ final class AnswerCalls {
     if (!AnswerFilter.isAskedFor(session.exchange())) {
       return AnswerFilter.ALL;
     }
-    var filter = AnswerFilter.of(session.exchange(), session.ask(it -> it.role().outputs(program)));
-    Optional<Problem> problem = filter.problemInRealTime();
-    if (problem.isPresent() && session.ask(machines -> runsInRealTime(machines, program))) {
-      throw problem.get();
-    }
-    return filter;
-  }
-
-  private boolean runsInRealTime(Machines<Tally> machines, Deployment program) {
-    Tally.Subscription probe = machines.role().subscribe(program, Optional.empty(), () -> {});
-    long progress = probe.progressAtEnd().orElse(program.since());
-    probe.cancel();
-    return ClosingClock.allowanceOf(machines.catalog().current(), genesis).isPresent()
-        || !(TimeUnitCheck.isSmall(progress) || progress == Time.FOR_EVER);
+    return AnswerFilter.of(session.exchange(), session.ask(it -> it.role().outputs(program)));
   }
 
   void waiting(Exchange exchange) {

@@ -1,7 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.engine.Values;
-import dev.tallymark.input.TimeUnitCheck;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
@@ -24,17 +24,11 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
   private static final int MAX_CONDITIONS = 32;
   private static final Pattern CONDITION = Pattern.compile("(?s)([^=!<>]+)(<=|>=|!=|=|<|>)(.*)");
 
-  private static final Pattern MILLIS = Pattern.compile("(-?\\d{1,20})(?:ms)?");
-
   /** The rest of an operator such as == or a space after it, or the quotes around a string. */
   private static final Pattern NOT_ONLY_A_VALUE = Pattern.compile("(?s)[=<> ].*|[\"'“‘].*[\"'”’]");
 
-  /**
-   * One column compared with a constant.
-   *
-   * @param looksLike what a time that was written as a bare number may be, if not milliseconds
-   */
-  record Condition(int column, String operator, Term constant, Optional<String> looksLike) {
+  /** One column compared with a constant. */
+  record Condition(int column, String operator, Term constant) {
     boolean holds(List<Object> row) {
       Object value = row.get(column);
       int order = compare(value);
@@ -93,20 +87,8 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
             ? outputs.getFirst()
             : RowValues.output(outputs, name.orElse(""));
     return new AnswerFilter(
-        Optional.of(relation.name()), where.stream().map(it -> condition(relation, it)).toList());
-  }
-
-  /** Why it is refused in a fleet whose clock does not stand in 1970. */
-  Optional<Problem> problemInRealTime() {
-    return conditions.stream()
-        .flatMap(condition -> condition.looksLike.stream())
-        .findFirst()
-        .map(
-            other ->
-                new Problem(
-                    400,
-                    "`where` has a time that looks like %s, and not like milliseconds. Write it as in 2027-01-04T09:30:00Z, or put `ms` after it if it is right."
-                        .formatted(other)));
+        Optional.of(relation.name()),
+        where.stream().map(it -> condition(relation, it, exchange.timeRule())).toList());
   }
 
   /** Lets the subscription use its index, if the first column must equal some value. */
@@ -129,7 +111,7 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
     return conditions.stream().allMatch(condition -> condition.holds(row));
   }
 
-  static Condition condition(Relation relation, String text) {
+  static Condition condition(Relation relation, String text, TimeRule times) {
     Matcher parts = CONDITION.matcher(text);
     if (!parts.matches()) {
       throw new Problem(
@@ -145,24 +127,17 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
           400,
           "`where` takes one of = != < <= > >=, and then the value with no quotes or space, as in `depot=d007`. To find a value that has them, or begins with one of those signs, give it once after >= and once after <=.");
     }
-    String value = parts.group(3);
-    Matcher millis = MILLIS.matcher(value);
-    boolean isMillis = column.type() == Type.TIME && millis.matches();
-    Term constant =
-        RowValues.parse(column, json(column.type(), isMillis ? millis.group(1) : value));
-    return new Condition(
-        position,
-        parts.group(2),
-        constant,
-        isMillis && !value.endsWith("ms")
-            ? TimeUnitCheck.likelyMeaningOf(Long.parseLong(value))
-            : Optional.empty());
+    Term constant = RowValues.parse(column, json(column.type(), parts.group(3)), times);
+    return new Condition(position, parts.group(2), constant);
   }
 
-  /** In a query, the plus sign of an offset or an exponent has often been read as a space. */
+  /** In a query, the plus sign of an exponent has often been read as a space. */
   private static JsonNode json(Type type, String text) {
     if (type == Type.SYMBOL) {
       return Json.tree(text);
+    }
+    if (type == Type.TIME) {
+      return Json.tree(Times.withPlusSign(text));
     }
     if (text.matches("-?\\d{1,20}")) {
       return Json.tree(new BigInteger(text));

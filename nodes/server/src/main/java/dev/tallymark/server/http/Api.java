@@ -13,6 +13,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.SiteTrouble;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -66,6 +67,7 @@ public final class Api {
       boolean listedAsManual) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, access);
+    routes.readTimesBy(new UsualTimeRule(genesis, supervisor::catalog, Optional.of(depot)));
     var site = new SiteGuard(depot, supervisor);
     routes.add(
         "GET",
@@ -125,6 +127,7 @@ public final class Api {
     var gate = new Gate(supervisor, access);
 
     Bodies bodies = bodies();
+    routes.readTimesBy(new UsualTimeRule(genesis, supervisor::catalog, Optional.empty()));
     routes.serveResourcesOf(() -> supervisor.catalog().fleet().orElse(genesis.fleet()));
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);

@@ -106,19 +106,8 @@ final class AskCall {
   }
 
   private static OptionalLong through(Exchange exchange) {
-    return exchange
-        .query("through")
-        .map(
-            text -> {
-              OptionalLong time = Times.ofQuery(text);
-              if (time.isEmpty()
-                  || !(Times.isClock(time.getAsLong()) || time.getAsLong() == Time.FOR_EVER)) {
-                throw new Problem(
-                    400, "`through` must be %s, within 2^53 ms of 1970.".formatted(Times.FORMS));
-              }
-              return time;
-            })
-        .orElse(OptionalLong.empty());
+    OptionalLong time = Times.parameter(exchange, "through");
+    return time.orElse(0) == Time.FOR_EVER ? time : StartJson.time(exchange, "through");
   }
 
   /** Once the status has been sent, the last line says what went wrong, in place of "done". */

@@ -43,7 +43,7 @@ final class CountCalls {
   private void count(Exchange exchange, int stream) {
     exchange.reads().requireRelation(exchange.path("stream"));
     long through =
-        Times.ofQuery(exchange.query("through").orElse(""))
+        Times.parameter(exchange, "through")
             .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));
     Optional<Recount> from = exchange.query("from").map(CountCalls::decode);
     String caller = exchange.bearer().name();

@@ -109,7 +109,7 @@ final class DepotCalls {
           "`late` can only be `keep` or `refuse`. Without it, late facts are kept if the schema declares the stream `late`.");
     }
     Relation relation = schema.streams().get(stream);
-    var facts = new FactLines(relation, schema.layout(relation), depot);
+    var facts = new FactLines(relation, schema.layout(relation), depot, exchange.timeRule());
     switch (exchange.query("confirm").orElse("true")) {
       case "true" -> {}
       case "false" -> facts.askForNoColumns();
@@ -353,7 +353,7 @@ final class DepotCalls {
           "A close has `through` and perhaps `streams`, `ahead`, `after` and `claims`, and nothing else.");
     }
     long through =
-        Times.of(body.path("through"))
+        Times.of(body.path("through"), "through", exchange.timeRule())
             .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));
     if (through < -Times.MAX_CLOCK) {
       throw new Problem(400, "`through` is more than 2^53 ms before 1970.");

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Modules;
@@ -52,11 +53,15 @@ final class DraftCalls {
   }
 
   void trial(Exchange exchange) {
+    TimeRule times = exchange.timeRule();
     bodies.whole(
         exchange,
         MAX_TRIAL_BYTES,
         bytes ->
-            run(exchange, trials, (drafts, poll) -> drafts.trial(Bodies.parseObject(bytes), poll)));
+            run(
+                exchange,
+                trials,
+                (drafts, poll) -> drafts.trial(Bodies.parseObject(bytes), times, poll)));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
@@ -84,14 +85,14 @@ final class Drafts {
     return json;
   }
 
-  String trial(JsonNode request, Runnable poll) {
+  String trial(JsonNode request, TimeRule times, Runnable poll) {
     if (!request.path("source").isString() || !MEMBERS.containsAll(request.propertyNames())) {
       throw new Problem(
           400, "A trial takes `source`, and may have `facts`, `since` and `through`.");
     }
-    long since = time(request, "since", Time.NEVER);
-    long through = time(request, "through", Time.FOR_EVER);
-    List<Trial.Fact> facts = facts(request.path("facts"));
+    long since = time(request, "since", Time.NEVER, times);
+    long through = time(request, "through", Time.FOR_EVER, times);
+    List<Trial.Fact> facts = facts(request.path("facts"), times);
     Source source = linker.apply(new Source("draft.dl", request.get("source").stringValue()));
     Plan plan = plan(source, since, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
@@ -134,9 +135,9 @@ final class Drafts {
                     .with("diagnostics", CompilingExaminer.json(result.diagnostics())));
   }
 
-  private static long time(JsonNode request, String member, long usual) {
+  private static long time(JsonNode request, String member, long usual, TimeRule times) {
     OptionalLong time =
-        request.has(member) ? Times.of(request.get(member)) : OptionalLong.of(usual);
+        request.has(member) ? Times.of(request.get(member), member, times) : OptionalLong.of(usual);
     if (time.isEmpty() || (time.getAsLong() != usual && !Times.isClock(time.getAsLong()))) {
       throw new Problem(
           400, "`" + member + "` must be " + Times.FORMS + ", within 2^53 ms of 1970.");
@@ -144,7 +145,7 @@ final class Drafts {
     return time.getAsLong();
   }
 
-  private List<Trial.Fact> facts(JsonNode byStream) {
+  private List<Trial.Fact> facts(JsonNode byStream, TimeRule times) {
     if (!byStream.isMissingNode() && !byStream.isObject()) {
       throw new Problem(400, "`facts` is an object, with a list of facts for each stream.");
     }
@@ -158,7 +159,8 @@ final class Drafts {
             "Each member of `facts` is a stream's name with a list of facts. GET /v1/schema names them.");
       }
       for (int line = 0; line < entry.getValue().size(); line++) {
-        byte[] values = parse(schema.streams().get(number), entry.getValue().get(line), line);
+        byte[] values =
+            parse(schema.streams().get(number), entry.getValue().get(line), line, times);
         bytes += values.length;
         if (bytes > MAX_FACTS_BYTES) {
           throw new Problem(
@@ -173,11 +175,11 @@ final class Drafts {
   }
 
   /** As its own depot would. */
-  private byte[] parse(Relation stream, JsonNode fact, int line) {
+  private byte[] parse(Relation stream, JsonNode fact, int line, TimeRule times) {
     JsonNode owner = fact.path(stream.columns().get(stream.indexOf(Column.Role.OWNER)).name());
     try {
       return new FactParser(
-              stream, schema.layout(stream), owner.isString() ? owner.stringValue() : "")
+              stream, schema.layout(stream), owner.isString() ? owner.stringValue() : "", times)
           .parse(CharBuffer.wrap(fact.toString().toCharArray()), line);
     } catch (Problem problem) {
       throw new Problem(400, "In `" + stream.name() + "`: " + problem.getMessage())

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
@@ -40,6 +41,7 @@ public final class Exchange {
   private final RoutingContext context;
   private final Loop loop;
   private final ReplyMemory replyMemory;
+  private final Supplier<TimeRule> usualTimeRule;
   private final List<Runnable> cleanups = new ArrayList<>();
   private boolean awaitsContinue;
   private boolean finished;
@@ -55,7 +57,12 @@ public final class Exchange {
   private Future<?> lastPiece = Future.succeededFuture();
   private @Nullable Thread writer;
 
-  Exchange(RoutingContext context, Loop loop, ReplyMemory replyMemory) {
+  Exchange(
+      RoutingContext context,
+      Loop loop,
+      ReplyMemory replyMemory,
+      Supplier<TimeRule> usualTimeRule) {
+    this.usualTimeRule = usualTimeRule;
     this.replyMemory = replyMemory;
     this.context = context;
     this.loop = loop;
@@ -182,6 +189,17 @@ public final class Exchange {
       throw new Problem(400, "Give `" + name + "` only once.");
     }
     return values.stream().findFirst();
+  }
+
+  /** How the numbers that are times are read, in the query and in the body. */
+  TimeRule timeRule() {
+    return query(Times.UNIT)
+        .map(
+            unit ->
+                TimeRule.named(unit)
+                    .orElseThrow(
+                        () -> new Problem(400, "`" + Times.UNIT + "` is " + TimeRule.NAMES + ".")))
+        .orElseGet(usualTimeRule);
   }
 
   /** For a parameter that may be given several times. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -43,6 +44,7 @@ final class FactLines {
   private Relation stream;
   private ColumnLayout layout;
   private final String depot;
+  private final TimeRule times;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private FactBatch.Builder rows = new FactBatch.Builder();
   private final IntArrayList lines = new IntArrayList();
@@ -63,13 +65,14 @@ final class FactLines {
    */
   private @Nullable BodyPieces unparsed;
 
-  /** For a stream with no defaults. */
+  /** For a stream with no defaults, under a manual clock. */
   FactLines(Relation stream, String depot) {
-    this(stream, Schema.EMPTY.layout(stream), depot);
+    this(stream, Schema.EMPTY.layout(stream), depot, TimeRule.MILLISECONDS);
   }
 
-  FactLines(Relation stream, ColumnLayout layout, String depot) {
-    plain = new PlainFactParser(stream, layout, depot);
+  FactLines(Relation stream, ColumnLayout layout, String depot, TimeRule times) {
+    this.times = times;
+    plain = new PlainFactParser(stream, layout, depot, times);
     this.layout = layout;
     this.stream = stream;
     this.depot = depot;
@@ -127,7 +130,7 @@ final class FactLines {
     List<byte[]> rest = requireNonNull(unparsed).take();
     stream = grown;
     layout = grownLayout;
-    plain = new PlainFactParser(stream, layout, depot);
+    plain = new PlainFactParser(stream, layout, depot, times);
     parser = null;
     unparsed = null;
     return rest;
@@ -193,7 +196,7 @@ final class FactLines {
 
   private FactParser parser() {
     if (parser == null) {
-      parser = new FactParser(stream, layout, depot);
+      parser = new FactParser(stream, layout, depot, times);
     }
     return parser;
   }

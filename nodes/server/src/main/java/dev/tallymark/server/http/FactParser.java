@@ -3,7 +3,7 @@ package dev.tallymark.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Values;
-import dev.tallymark.input.IsoTime;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -41,6 +41,7 @@ final class FactParser {
   private final Relation stream;
   private final ColumnLayout layout;
   private final String depot;
+  private final TimeRule times;
   private final List<Column> columns;
   private final Map<String, Integer> positions = new HashMap<>();
   private final boolean[] seen;
@@ -49,12 +50,13 @@ final class FactParser {
   private final Out row = new Out();
   private int lineWithUnknownColumn = -1;
 
-  /** For a stream with no defaults. */
+  /** For a stream with no defaults, under a manual clock. */
   FactParser(Relation stream, String depot) {
-    this(stream, Schema.EMPTY.layout(stream), depot);
+    this(stream, Schema.EMPTY.layout(stream), depot, TimeRule.MILLISECONDS);
   }
 
-  FactParser(Relation stream, ColumnLayout layout, String depot) {
+  FactParser(Relation stream, ColumnLayout layout, String depot, TimeRule times) {
+    this.times = times;
     this.layout = layout;
     this.stream = stream;
     this.depot = depot;
@@ -134,7 +136,10 @@ final class FactParser {
       symbols[position] = json.getString();
       return;
     }
-    OptionalLong number = number(json, token, column.type());
+    OptionalLong number =
+        column.type() == Type.TIME
+            ? time(json, token, column, line)
+            : number(json, token, column.type());
     if (number.isEmpty()) {
       throw illTyped(column, line);
     }
@@ -144,10 +149,21 @@ final class FactParser {
     numbers[position] = number.getAsLong();
   }
 
-  private static OptionalLong number(JsonParser json, JsonToken token, Type type) {
-    if (type == Type.TIME && token == JsonToken.VALUE_STRING) {
-      return IsoTime.parse(json.getString());
+  private OptionalLong time(JsonParser json, JsonToken token, Column column, int line) {
+    if (token != JsonToken.VALUE_STRING && !token.isNumeric()) {
+      return OptionalLong.empty();
     }
+    try {
+      return times.read(json.getString(), column.role() == Column.Role.CLOCK);
+    } catch (TimeRule.Doubtful e) {
+      throw malformed(
+          line,
+          "has a number in `%s` that %s. %s"
+              .formatted(column.name(), e.getMessage(), Times.ADVICE));
+    }
+  }
+
+  private static OptionalLong number(JsonParser json, JsonToken token, Type type) {
     if (type == Type.FLOAT && token.isNumeric() && Double.isFinite(json.getDoubleValue())) {
       return OptionalLong.of(Values.bits(json.getDoubleValue()));
     }

@@ -124,7 +124,7 @@ record MembershipCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bod
         MAX_BYTES,
         body -> {
           long before =
-              Times.of(body.path("issued_before")).stream()
+              Times.of(body.path("issued_before"), "issued_before", exchange.timeRule()).stream()
                   .filter(time -> time <= System.currentTimeMillis() + MAX_SKEW_MILLIS)
                   .findFirst()
                   .orElseThrow(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -32,6 +33,7 @@ final class PlainFactParser {
   private final int ownerColumn;
   private final int clockColumn;
   private final byte[] depot;
+  private final TimeRule times;
 
   // The layout of the last line: the text before each value, and the column of that value.
   private final byte[][] separators;
@@ -52,7 +54,8 @@ final class PlainFactParser {
   private int symbolBytes;
   private byte[] row = {};
 
-  PlainFactParser(Relation stream, ColumnLayout layout, String depot) {
+  PlainFactParser(Relation stream, ColumnLayout layout, String depot, TimeRule times) {
+    this.times = times;
     this.depot = depot.getBytes(UTF_8);
     columns = stream.columns().size();
     names = new byte[columns][];
@@ -166,6 +169,9 @@ final class PlainFactParser {
     if (type != Type.SYMBOL) {
       int end =
           type == Type.NUMBER || type == Type.TIME ? integer(column, line, from, to) : NOT_PLAIN;
+      if (type == Type.TIME && !times.keeps(values[column], column == clockColumn)) {
+        return NOT_PLAIN;
+      }
       return column != clockColumn || Times.isClock(values[column]) ? end : NOT_PLAIN;
     }
     int end = string(line, from, to);

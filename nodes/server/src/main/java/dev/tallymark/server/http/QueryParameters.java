@@ -28,7 +28,7 @@ final class QueryParameters {
                   "readers"),
           "POST /v1/programs/:name/versions/:number/restore",
               List.of("start", "force", "local_work", "handover"),
-          "PUT /v1/statics/:name", List.of("from", "header", "handover"),
+          "PUT /v1/statics/:name", List.of("from", "header", "facts_file", "handover"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 
   /** Only a name is repeated in the reply, since anything else may be a fact's value. */
@@ -46,7 +46,7 @@ final class QueryParameters {
         .map(
             parameter -> {
               String name = parameter.split("=", 2)[0];
-              if (knownTo(exchange).contains(name)) {
+              if (name.equals(Times.UNIT) || knownTo(exchange).contains(name)) {
                 return parameter;
               }
               return parameter.contains("=") && NAME.matcher(name).matches()
@@ -68,7 +68,7 @@ final class QueryParameters {
     }
     List<String> known = knownTo(exchange);
     for (String name : exchange.queryNames()) {
-      if (known.stream().noneMatch(name::equalsIgnoreCase)) {
+      if (!name.equalsIgnoreCase(Times.UNIT) && known.stream().noneMatch(name::equalsIgnoreCase)) {
         throw new Problem(
             400,
             "This call does not know %s, so nothing was done. It takes %s."

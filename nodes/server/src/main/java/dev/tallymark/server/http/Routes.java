@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.server.Halt;
@@ -35,6 +36,7 @@ public final class Routes {
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
 
   private Optional<Supplier<Fleet>> catalog = Optional.empty();
+  private Supplier<TimeRule> usualTimeRule = () -> TimeRule.UNKNOWN;
   private @Nullable HttpServer server;
 
   public Routes(Loop loop) {
@@ -49,6 +51,11 @@ public final class Routes {
   /** Makes each call on one of the {@link ResourceRoutes} a {@link ConditionalCall}. */
   void serveResourcesOf(Supplier<Fleet> fleet) {
     catalog = Optional.of(fleet);
+  }
+
+  /** For the calls that name no unit. */
+  void readTimesBy(Supplier<TimeRule> rule) {
+    usualTimeRule = rule;
   }
 
   Traffic traffic() {
@@ -69,6 +76,7 @@ public final class Routes {
             .setMaxChunkSize(MAX_LINE_BYTES)
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_LINE_BYTES)
+            .setUseSemicolonAsQueryParamDelimiter(false)
             .setTcpNoDelay(true)
             .setTcpKeepAlive(true);
     tls.ifPresent(own -> own.secure(options));
@@ -95,7 +103,7 @@ public final class Routes {
   }
 
   private void dispatch(RoutingContext context, SortedMap<String, Consumer<Exchange>> methods) {
-    var exchange = new Exchange(context, loop, replyMemory);
+    var exchange = new Exchange(context, loop, replyMemory, usualTimeRule);
     Consumer<Exchange> handler = methods.get(context.request().method().name());
     if (handler == null) {
       String allowed = String.join(", ", methods.keySet());

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
@@ -38,13 +39,13 @@ final class RowValues {
     return names.indexOf(name);
   }
 
-  static Term parse(Column column, JsonNode json) {
+  static Term parse(Column column, JsonNode json, TimeRule times) {
     Optional<Term> value =
         column.type() == Type.SYMBOL
             ? json.stringValueOpt()
                 .filter(StandardCharsets.UTF_8.newEncoder()::canEncode)
                 .map(Term.Symbol::new)
-            : number(column.type(), json).stream()
+            : number(column, json, times).stream()
                 .<Term>mapToObj(bits -> new Term.Numeric(bits, column.type()))
                 .findFirst();
     return value.orElseThrow(
@@ -70,7 +71,11 @@ final class RowValues {
     };
   }
 
-  private static OptionalLong number(Type type, JsonNode json) {
+  private static OptionalLong number(Column column, JsonNode json, TimeRule times) {
+    Type type = column.type();
+    if (type == Type.TIME) {
+      return Times.of(json, column.name(), times);
+    }
     if (type == Type.FLOAT) {
       // JSON has no infinities, so an answer spells them.
       boolean infinite = List.of("Infinity", "-Infinity").contains(json.asString(""));
@@ -85,6 +90,6 @@ final class RowValues {
           ? OptionalLong.of(json.bigIntegerValue().longValue())
           : OptionalLong.empty();
     }
-    return type == Type.TIME || !json.isString() ? Times.of(json) : OptionalLong.empty();
+    return json.isIntegralNumber() ? json.longValueOpt() : OptionalLong.empty();
   }
 }

@@ -53,12 +53,8 @@ final class StartJson {
   }
 
   static OptionalLong time(Exchange exchange, String name) {
-    Optional<String> text = exchange.query(name);
-    if (text.isEmpty()) {
-      return OptionalLong.empty();
-    }
-    OptionalLong time = Times.ofQuery(text.get());
-    if (time.isEmpty() || !Times.isClock(time.getAsLong())) {
+    OptionalLong time = Times.parameter(exchange, name);
+    if (time.isPresent() && !Times.isClock(time.getAsLong())) {
       throw new Problem(
           400, "`%s` must be %s, within 2^53 ms of 1970.".formatted(name, Times.FORMS));
     }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.input.HeaderHint;
-import dev.tallymark.input.TableTimeCheck;
+import dev.tallymark.input.TableReading;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
@@ -66,7 +66,12 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     Exchange exchange = session.exchange();
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-    StaticTable.Rows rows = rows(text, named(exchange), headerHint(exchange), new TableTimeCheck());
+    var reading =
+        new TableReading(
+            headerHint(exchange),
+            exchange.timeRule(),
+            VersionCalls.flag(exchange, "facts_file", false));
+    StaticTable.Rows rows = rows(text, named(exchange), reading);
     LongConsumer put = now -> put(session, fleet, rows, from, wallClock, now);
     if (wallClock && from.isEmpty()) {
       PresentTime.await(session, "from", put);
@@ -136,15 +141,14 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                     404, "The schema has no such static relation. GET /v1/schema lists them."));
   }
 
-  private StaticTable.Rows rows(
-      byte[] text, Relation relation, HeaderHint hint, TableTimeCheck times) {
+  private StaticTable.Rows rows(byte[] text, Relation relation, TableReading reading) {
     if (NOTHING.matcher(new String(text, UTF_8)).matches()) {
       throw new Problem(
           400,
           "The file is empty, as after an export that failed. To give the table no rows, send its header alone. Nothing was changed.");
     }
     try {
-      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES, hint, times)
+      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES, reading)
           .map(tuples -> StaticTable.Rows.of(relation.name(), tuples))
           .orElseThrow(
               () ->

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -62,7 +63,11 @@ final class TokenCalls {
           Groups groups =
               body.hasNonNull("groups") ? GroupsJson.of(body.get("groups")) : Groups.NONE;
           var bearer =
-              new Bearer(name(body), grant(body), expiry(body.path("expires"), now), groups);
+              new Bearer(
+                  name(body),
+                  grant(body),
+                  expiry(body.path("expires"), now, exchange.timeRule()),
+                  groups);
           if (bearer.name().equals(Bearer.ADMIN) && !bearer.isAdmin()) {
             throw new Problem(400, "The name `admin` is for an admin's token. Choose another.");
           }
@@ -161,11 +166,11 @@ final class TokenCalls {
     };
   }
 
-  private static long expiry(JsonNode given, long now) {
+  private static long expiry(JsonNode given, long now, TimeRule times) {
     if (given.isMissingNode() || given.isNull()) {
       return given.isNull() ? Time.FOR_EVER : now + USUAL_LIFE_MILLIS;
     }
-    return Times.of(given).stream()
+    return Times.of(given, "expires", times).stream()
         .filter(time -> time > now && Times.isClock(time))
         .findFirst()
         .orElseThrow(

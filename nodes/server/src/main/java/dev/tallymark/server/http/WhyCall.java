@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -55,10 +56,11 @@ final class WhyCall {
 
   private void start(Session<Tally> session, Deployment program, JsonNode body) {
     Exchange exchange = session.exchange();
+    TimeRule times = exchange.timeRule();
     threads.start(
         session,
         steps -> {
-          ObjectNode reply = explain(exchange, steps, program, body);
+          ObjectNode reply = explain(exchange, steps, program, body, times);
           exchange.later(
               () -> {
                 exchange.requireAccess();
@@ -78,7 +80,11 @@ final class WhyCall {
   }
 
   private static ObjectNode explain(
-      Exchange exchange, QuestionThreads.Steps steps, Deployment program, JsonNode body) {
+      Exchange exchange,
+      QuestionThreads.Steps steps,
+      Deployment program,
+      JsonNode body,
+      TimeRule times) {
     var why = new Why(steps, program);
     Relation output = RowValues.output(why.outputs(), body.required("relation").stringValue());
     var row = new TreeMap<Integer, Term>();
@@ -86,7 +92,7 @@ final class WhyCall {
         .forEachEntry(
             (name, value) -> {
               int column = RowValues.column(output, name);
-              row.put(column, RowValues.parse(output.columns().get(column), value));
+              row.put(column, RowValues.parse(output.columns().get(column), value, times));
             });
     SortedMap<String, Integer> guesses = why.guesses();
     if (!guesses.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
@@ -39,7 +40,7 @@ class AnswerFilterTest {
         "= Bern"
       })
   void anotherLanguagesOperatorOrQuotesAreNoPartOfASymbol(String rest) {
-    assertThatThrownBy(() -> AnswerFilter.condition(ROUTES, "route" + rest))
+    assertThatThrownBy(() -> AnswerFilter.condition(ROUTES, "route" + rest, TimeRule.UNKNOWN))
         .isInstanceOf(Problem.class)
         .hasMessageContaining("no quotes");
   }
@@ -47,14 +48,23 @@ class AnswerFilterTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "Bad Ems", "'s-Hertogenbosch", "a=b", "QQ==", "A->B", "12\""})
   void aSymbolMayHaveSuchSignsElsewhere(String route) {
-    assertThat(AnswerFilter.condition(ROUTES, "route=" + route).holds(List.of(route))).isTrue();
+    assertThat(
+            AnswerFilter.condition(ROUTES, "route=" + route, TimeRule.UNKNOWN)
+                .holds(List.of(route)))
+        .isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"=Bern", "\"Bern\"", " Bern", "<none>"})
   void twoBoundsFindAnySymbol(String route) {
-    assertThat(AnswerFilter.condition(ROUTES, "route>=" + route).holds(List.of(route))).isTrue();
-    assertThat(AnswerFilter.condition(ROUTES, "route<=" + route).holds(List.of(route))).isTrue();
+    assertThat(
+            AnswerFilter.condition(ROUTES, "route>=" + route, TimeRule.UNKNOWN)
+                .holds(List.of(route)))
+        .isTrue();
+    assertThat(
+            AnswerFilter.condition(ROUTES, "route<=" + route, TimeRule.UNKNOWN)
+                .holds(List.of(route)))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -62,7 +72,8 @@ class AnswerFilterTest {
   void anExponentMayHaveAPlusSign(String written) {
     List<Object> row = List.of(Double.doubleToLongBits(2.3e18));
 
-    assertThat(AnswerFilter.condition(WEIGHTS, "grams=" + written).holds(row)).isTrue();
+    assertThat(AnswerFilter.condition(WEIGHTS, "grams=" + written, TimeRule.UNKNOWN).holds(row))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -70,7 +81,9 @@ class AnswerFilterTest {
   void notANumberIsOnlyUnequalToANumber(String operator) {
     List<Object> row = List.of(Double.doubleToLongBits(Double.NaN));
 
-    assertThat(AnswerFilter.condition(WEIGHTS, "grams" + operator + "100").holds(row))
+    assertThat(
+            AnswerFilter.condition(WEIGHTS, "grams" + operator + "100", TimeRule.UNKNOWN)
+                .holds(row))
         .isEqualTo(operator.equals("!="));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Fleet;
@@ -138,7 +139,10 @@ class DraftsTest {
     assertThatThrownBy(() -> drafts.analysis(selfJoin(150), abandoned))
         .isInstanceOf(CancellationException.class);
     String endless = ".decl out(x: number) .output out out(x) :- x = range(0, 1000000000), x < 0.";
-    assertThatThrownBy(() -> drafts.trial(Json.object().put("source", endless), abandoned))
+    assertThatThrownBy(
+            () ->
+                drafts.trial(
+                    Json.object().put("source", endless), TimeRule.MILLISECONDS, abandoned))
         .isInstanceOf(CancellationException.class);
   }
 
@@ -157,6 +161,7 @@ class DraftsTest {
   private JsonNode trial(String source, String facts, long through) {
     var request = Json.object().put("source", source).put("through", through);
     return Json.MAPPER.readTree(
-        drafts.trial(request.set("facts", Json.MAPPER.readTree(facts)), () -> {}));
+        drafts.trial(
+            request.set("facts", Json.MAPPER.readTree(facts)), TimeRule.MILLISECONDS, () -> {}));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -22,7 +23,7 @@ class LongDefaultsTest {
             .formatted("x".repeat(60_000));
     Schema schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
     Relation ping = schema.streams().getFirst();
-    var facts = new FactLines(ping, schema.layout(ping), "d000");
+    var facts = new FactLines(ping, schema.layout(ping), "d000", TimeRule.MILLISECONDS);
 
     assertThatThrownBy(() -> facts.accept(line.repeat(1_000).getBytes(UTF_8)))
         .isInstanceOf(Problem.class)

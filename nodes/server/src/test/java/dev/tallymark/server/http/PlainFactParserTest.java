@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import java.nio.CharBuffer;
@@ -27,7 +28,8 @@ class PlainFactParserTest {
   @Test
   void whatItTakesTheFullParserTakesAlike() {
     var random = new Random(1);
-    var plain = new PlainFactParser(STREAM, Schema.EMPTY.layout(STREAM), "d000");
+    var plain =
+        new PlainFactParser(STREAM, Schema.EMPTY.layout(STREAM), "d000", TimeRule.MILLISECONDS);
     var full = new FactParser(STREAM, "d000");
     int taken = 0;
     for (int i = 0; i < 100_000; i++) {

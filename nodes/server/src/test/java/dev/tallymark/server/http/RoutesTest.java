@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -42,6 +43,23 @@ class RoutesTest {
     routes.add("GET", "/rows", exchange -> exchange.reply(200, Json.object()));
     listen();
     assertThat(statusOf("/rows?after=" + "c".repeat(40_000))).isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
+  void aSemicolonIsPartOfItsValue() throws Exception {
+    routes.add(
+        "GET",
+        "/programs/:name/rows",
+        exchange ->
+            exchange.reply(
+                exchange.queries("where").equals(List.of("route=R1;late", "a=;b=;"))
+                        && exchange.queryNames().size() == 1
+                    ? 200
+                    : 409,
+                Json.object()));
+    listen();
+    assertThat(statusOf("/programs/p/rows?where=route=R1;late&where=a=;b=;"))
+        .isEqualTo("HTTP/1.1 200");
   }
 
   /** Replies that wait for the loop are counted by no budget, so they must share the file. */

@@ -6,6 +6,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -81,6 +82,9 @@ class TrialOfLaterTableTest {
   private static String trial(Genesis genesis, String source, long... times) {
     var scans = LongStream.of(times).mapToObj(at -> Map.of("depot", "d000", "at", at)).toList();
     return new Drafts(genesis, Modules.NONE::link)
-        .trial(Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))), () -> {});
+        .trial(
+            Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))),
+            TimeRule.MILLISECONDS,
+            () -> {});
   }
 }

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.FactFiles;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Program;
@@ -31,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -98,7 +98,7 @@ public final class Evaluation {
   }
 
   private Map<String, List<byte[]>> inputs(Path facts) throws IOException {
-    var inputs = new HashMap<>(TableFiles.readAll(facts, plan.schema(), Optional::empty));
+    var inputs = new HashMap<>(TableFiles.readAll(facts, plan.schema(), TimeRule.MILLISECONDS));
     Set<String> used =
         plan.stages().getFirst().tables().stream()
             .map(table -> table.relation().name())

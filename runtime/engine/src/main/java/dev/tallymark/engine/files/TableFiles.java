@@ -7,10 +7,10 @@ import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.Values;
 import dev.tallymark.input.BadInput;
 import dev.tallymark.input.Field;
-import dev.tallymark.input.HeaderHint;
 import dev.tallymark.input.Row;
 import dev.tallymark.input.RowReader;
-import dev.tallymark.input.TableTimeCheck;
+import dev.tallymark.input.TableReading;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -26,57 +26,43 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** Reads the tables of static relations as people save them, into tuples of {@link Values}. */
 public final class TableFiles {
   private TableFiles() {}
 
   /** The tuples of every static relation, from its {@code REL.facts}. A missing file is empty. */
-  public static Map<String, List<byte[]>> readAll(
-      Path directory, Schema schema, Supplier<Optional<TableTimeCheck>> times) throws IOException {
+  public static Map<String, List<byte[]>> readAll(Path directory, Schema schema, TimeRule times)
+      throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new FactFiles.Malformed(directory + ": no such directory");
     }
     var tables = new LinkedHashMap<String, List<byte[]>>();
     for (Relation relation : schema.statics()) {
       tables.put(
-          relation.name(),
-          read(FactFiles.path(directory, relation), relation, schema, times.get()));
+          relation.name(), read(FactFiles.path(directory, relation), relation, schema, times));
     }
     return tables;
   }
 
   /** A missing file is empty. */
-  public static List<byte[]> read(
-      Path file, Relation relation, Schema schema, Optional<TableTimeCheck> times)
+  public static List<byte[]> read(Path file, Relation relation, Schema schema, TimeRule times)
       throws IOException {
     if (!Files.exists(file)) {
       return List.of();
     }
     try (InputStream bytes = Lines.open(file)) {
-      return read(bytes, file, relation, schema, Long.MAX_VALUE, HeaderHint.SOUFFLES_FILE, times)
+      return read(bytes, file, relation, schema, Long.MAX_VALUE, TableReading.ofFactsFile(times))
           .orElseThrow();
     }
   }
 
   /** Empty if the tuples would take over so many bytes, as short lines with long defaults can. */
   public static Optional<List<byte[]>> read(
-      byte[] text,
-      Relation relation,
-      Schema schema,
-      long mostBytes,
-      HeaderHint hint,
-      TableTimeCheck times)
+      byte[] text, Relation relation, Schema schema, long mostBytes, TableReading reading)
       throws IOException {
     return read(
-        new ByteArrayInputStream(text),
-        relation.name(),
-        relation,
-        schema,
-        mostBytes,
-        hint,
-        Optional.of(times));
+        new ByteArrayInputStream(text), relation.name(), relation, schema, mostBytes, reading);
   }
 
   /** The text that {@link FactFiles#foundingStatics} reads as exactly these tuples. */
@@ -106,8 +92,7 @@ public final class TableFiles {
       Relation relation,
       Schema schema,
       long mostBytes,
-      HeaderHint hint,
-      Optional<TableTimeCheck> times)
+      TableReading reading)
       throws IOException {
     ColumnLayout layout = schema.layout(relation);
     List<Field> fields =
@@ -115,7 +100,7 @@ public final class TableFiles {
     var tuples = new ArrayList<byte[]>();
     long bytes = 0;
     try {
-      RowReader rows = RowReader.ofTable(text, fields, hint, times);
+      RowReader rows = RowReader.ofTable(text, fields, reading);
       for (Row row = rows.next(); row != null; row = rows.next()) {
         tuples.add(tuple(row, layout));
         bytes += tuples.getLast().length;

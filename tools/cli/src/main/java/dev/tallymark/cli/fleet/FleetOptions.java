@@ -2,6 +2,7 @@ package dev.tallymark.cli.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.cli.source.TimeUnitOption;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.core.Relation;
@@ -26,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
@@ -122,6 +122,7 @@ final class FleetOptions {
       description = "Mutual TLS between nodes, and HTTPS (default: unless all are on loopback).")
   private @Nullable Boolean tls;
 
+  @Mixin private TimeUnitOption timeUnit = new TimeUnitOption();
   @Mixin private QuotaOptions quotas = new QuotaOptions();
   @Mixin private OidcOptions oidc = new OidcOptions();
 
@@ -152,7 +153,7 @@ final class FleetOptions {
           "--static must name a directory, with REL.facts for each static relation.");
     }
     if (statics != null) {
-      Map<String, List<byte[]>> tables = Inputs.statics(checked, statics);
+      Map<String, List<byte[]>> tables = Inputs.statics(checked, statics, timeUnit.rule());
       for (Relation relation : checked.statics()) {
         Path file = FactFiles.path(statics, relation);
         if (!Files.exists(file)) {
@@ -236,7 +237,7 @@ final class FleetOptions {
   }
 
   /** An earlier build kept the file as it was, and not the rows that it read there. */
-  private static boolean isFoundingTable(FleetDir dir, Path given, Relation relation, Schema schema)
+  private boolean isFoundingTable(FleetDir dir, Path given, Relation relation, Schema schema)
       throws IOException {
     Path file = FactFiles.path(given, relation);
     byte[] kept = tableIn(FactFiles.path(dir.statics(), relation));
@@ -245,7 +246,7 @@ final class FleetOptions {
           || Arrays.equals(
               kept,
               TableFiles.asFoundingCopy(
-                  TableFiles.read(file, relation, schema, Optional.empty()), relation, schema));
+                  TableFiles.read(file, relation, schema, timeUnit.rule()), relation, schema));
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

@@ -66,7 +66,7 @@ public final class AskCommand extends RemoteCommand {
         new Question(Whereabouts.read(file), optional(start), optional(since), optional(through));
     var listener = new Printing();
     try {
-      fleet.subscriber().ask(question, listener);
+      asker(fleet).ask(question, listener);
     } catch (Refused e) {
       if (e.status() != 422) {
         throw e;

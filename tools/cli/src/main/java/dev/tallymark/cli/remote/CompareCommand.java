@@ -49,8 +49,7 @@ final class CompareCommand extends RemoteCommand {
     var before = new Collected();
     String running = program.path("source").asString();
     // Under a later schema the same text may count other facts, or be refused.
-    fleet
-        .subscriber()
+    asker(fleet)
         .ask(new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
     if (before.through.isEmpty()) {
       throw new Failure(
@@ -58,7 +57,7 @@ final class CompareCommand extends RemoteCommand {
     }
     var now = new Collected();
 
-    fleet.subscriber().ask(new Question(proposed, after, since, before.through).about(name), now);
+    asker(fleet).ask(new Question(proposed, after, since, before.through).about(name), now);
 
     List<String> removed = before.rows.stream().filter(row -> !now.rows.contains(row)).toList();
     List<String> added = now.rows.stream().filter(row -> !before.rows.contains(row)).toList();

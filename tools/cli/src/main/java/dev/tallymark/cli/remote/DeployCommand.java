@@ -145,10 +145,10 @@ public final class DeployCommand extends RemoteCommand {
       query.add("handover=false");
     }
     if (start != null) {
-      query.add("start=" + start);
+      query.add("start=" + sent(start));
     }
     if (since != null) {
-      query.add("since=" + since);
+      query.add("since=" + sent(since));
     }
     if (priority != null) {
       query.add("priority=" + priority);

@@ -106,7 +106,7 @@ public final class DepotCommand extends Family {
       if (!ahead) {
         return close(this, fleet, chosen, through, streams);
       }
-      String body = closeBody(through, streams).put("ahead", true).toString();
+      String body = closeBody(this, through, streams).put("ahead", true).toString();
       return atEach(
           this,
           sites(fleet, chosen, fleet::asAdminAt),
@@ -208,7 +208,7 @@ public final class DepotCommand extends Family {
   private static Exit close(
       RemoteCommand command, Fleet fleet, List<String> depots, long through, List<String> streams)
       throws IOException, InterruptedException {
-    String body = closeBody(through, streams).toString();
+    String body = closeBody(command, through, streams).toString();
     return atEach(
         command,
         sites(fleet, depots, through == Time.FOR_EVER ? fleet::asAdminAt : fleet::asDepot),
@@ -217,8 +217,8 @@ public final class DepotCommand extends Family {
         closed -> Times.show(closed.get("through").asLong()));
   }
 
-  private static ObjectNode closeBody(long through, List<String> streams) {
-    ObjectNode body = Json.object().put("through", through);
+  private static ObjectNode closeBody(RemoteCommand command, long through, List<String> streams) {
+    ObjectNode body = Json.object().put("through", command.sent(through));
     return streams.isEmpty() ? body : body.set("streams", Json.tree(streams));
   }
 

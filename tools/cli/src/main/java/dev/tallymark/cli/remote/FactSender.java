@@ -18,8 +18,8 @@ final class FactSender {
   /** What a depot is asked to do with rows whose time is closed. */
   enum LatePolicy {
     BY_SCHEMA(""),
-    KEEP("?late=keep"),
-    REFUSE("?late=refuse");
+    KEEP("&late=keep"),
+    REFUSE("&late=refuse");
 
     private final String query;
 
@@ -49,7 +49,7 @@ final class FactSender {
     Calls site = site(depot);
     int total = 0;
     var keys = new IdempotencyKeys();
-    String path = "/v1/facts/" + RemoteCommand.segment(stream) + policy.query;
+    String path = "/v1/facts/" + RemoteCommand.segment(stream) + "?time_unit=ms" + policy.query;
     for (List<FactRow> rows = batch; !rows.isEmpty(); ) {
       try {
         Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList(), keys);

@@ -8,6 +8,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 
 /** The options with which {@code explain} asks a running fleet what a program would cost there. */
@@ -26,9 +27,8 @@ public final class FleetEstimate {
   @Option(
       names = "--start",
       paramLabel = "T",
-      converter = Times.TimeConverter.class,
       description = "The start to estimate for, as for deploy.")
-  private @Nullable Long start;
+  private @Nullable String start;
 
   @ArgGroup(validate = false, heading = "%nFinding the fleet, for --estimate:%n")
   private Whereabouts whereabouts = new Whereabouts();
@@ -40,14 +40,14 @@ public final class FleetEstimate {
   /** The exception's message is for the person who asked. */
   public JsonNode fetch(String source) throws IOException, InterruptedException {
     try {
-      String query = start == null ? "" : "?start=" + start;
+      String query = start == null ? "" : "?start=" + Times.asSent(start);
       return whereabouts
           .find(TIMEOUT, (_, _) -> {})
           .asAnalyst()
           .call("POST", "/v1/drafts/estimate" + query, source);
     } catch (IOException e) {
       throw new IOException(Failure.ofCall(e).getMessage(), e);
-    } catch (Failure failure) {
+    } catch (Failure | TypeConversionException failure) {
       throw new IOException(failure.getMessage(), failure);
     }
   }

@@ -243,7 +243,7 @@ final class HistoryLoad {
               .toString();
       Together.each(
           byDepot.keySet().stream().filter(manual::contains).toList(),
-          depot -> sender.site(depot).call("POST", "/v1/close", close));
+          depot -> sender.site(depot).call("POST", "/v1/close?time_unit=ms", close));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
-import dev.tallymark.input.TimeUnitCheck;
+import dev.tallymark.cli.source.TimeUnitOption;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -78,12 +79,7 @@ public final class IngestCommand extends RemoteCommand {
           "Leaves this column of the files out, even once the stream has it. May be repeated. Any other column that the stream lacks is refused.")
   private List<String> ignored = new ArrayList<>();
 
-  @Option(
-      names = "--time-unit",
-      paramLabel = "UNIT",
-      description =
-          "Of times that are written as numbers: s, ms, us or ns. Default: ms, and numbers that look like another unit are refused.")
-  private @Nullable String timeUnit;
+  @Mixin private TimeUnitOption timeUnit = new TimeUnitOption();
 
   @ArgGroup(exclusive = false, heading = "%nLoading history:%n")
   private HistoryLoad.@Nullable Options history;
@@ -218,13 +214,10 @@ public final class IngestCommand extends RemoteCommand {
     if (delimiter != null && !delimiter.matches("tab|[^\"\\r\\n]")) {
       throw Failure.usage("A delimiter is one character other than a quote, or tab.");
     }
-    if (timeUnit != null && !TimeUnitCheck.UNITS_BY_NAME.containsKey(timeUnit)) {
-      throw Failure.usage("--time-unit is s, ms, us or ns.");
-    }
     return new StreamFiles.Options(
         Optional.ofNullable(delimiter).map(one -> one.equals("tab") ? '\t' : one.charAt(0)),
         ignored,
-        Optional.ofNullable(timeUnit).map(TimeUnitCheck.UNITS_BY_NAME::get));
+        timeUnit.rule());
   }
 
   /** Reads the files through once, so that nothing is stored if any line of them is bad. */

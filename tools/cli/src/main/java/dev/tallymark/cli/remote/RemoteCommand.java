@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Caveats;
 import dev.tallymark.client.Refused;
+import dev.tallymark.client.TallyClient;
+import dev.tallymark.input.TimeRule;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.ArgGroup;
@@ -76,6 +79,41 @@ abstract class RemoteCommand implements Callable<Integer> {
       nextComplaint = System.nanoTime() + COMPLAINT_NANOS;
       note("Trying again: " + node + ": " + Failure.why(e));
     }
+  }
+
+  /**
+   * Whether a time was typed as a number that only a manual clock takes. Such a time is sent bare,
+   * for the fleet to judge. All others are settled, whatever their year.
+   */
+  boolean hasDoubtfulTime() {
+    return spec.args().stream()
+        .filter(
+            arg -> Arrays.stream(arg.converters()).anyMatch(Times.TimeConverter.class::isInstance))
+        .flatMap(arg -> arg.stringValues().stream())
+        .anyMatch(Times::isDoubtful);
+  }
+
+  /** One of the command's times, as a call takes it. */
+  String sent(long time) {
+    return time + (hasDoubtfulTime() || TimeRule.UNKNOWN.keeps(time, false) ? "" : "ms");
+  }
+
+  /** For a command whose times the fleet does not judge. */
+  void refuseDoubtfulTimeOnAWallClock(Calls tally) throws IOException, InterruptedException {
+    if (hasDoubtfulTime()
+        && tally
+            .getIfServed("/v1/schema")
+            .filter(it -> it.path("clock").asString("").equals("wall"))
+            .isPresent()) {
+      throw new Failure(
+          Exit.NO,
+          "A time is a number that lies outside the years 2000 to 2099 as milliseconds. Write it as in 2027-01-04T09:30:00Z, or put `ms` after it if it is right.");
+    }
+  }
+
+  /** For the command's times. */
+  TallyClient asker(Fleet fleet) {
+    return hasDoubtfulTime() ? fleet.subscriber() : fleet.subscriber().inMilliseconds();
   }
 
   PrintWriter out() {

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.cli.source.TimeUnitOption;
 import dev.tallymark.input.BadInput;
 import dev.tallymark.input.TextInput;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -52,17 +54,23 @@ public final class StaticCommand extends RemoteCommand {
           "Take the table although some readers may lose rows that are open. The reply names them.")
   private boolean noHandover;
 
+  @Mixin private TimeUnitOption timeUnit = new TimeUnitOption();
+
   private String query(String file) {
-    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    var query = new StringJoiner("&", "?", "").add("time_unit=" + timeUnit.rule().unit());
+    boolean isFactsFile = file.endsWith(".facts") || file.endsWith(".facts.gz");
+    if (isFactsFile) {
+      query.add("facts_file=true");
+    }
     if (noHandover) {
       query.add("handover=false");
     }
     if (from != null) {
-      query.add("from=" + from);
+      query.add("from=" + from + "ms");
     }
     if (noHeader) {
       query.add("header=absent");
-    } else if (!file.endsWith(".facts") && !file.endsWith(".facts.gz")) {
+    } else if (!isFactsFile) {
       query.add("header=unknown");
     }
     return query.toString();
@@ -93,6 +101,8 @@ public final class StaticCommand extends RemoteCommand {
       }
       return show(reply, () -> table.print(out()));
     }
+    // The call's unit is the table's, so the fleet cannot judge --from.
+    refuseDoubtfulTimeOnAWallClock(fleet.asAdmin());
     JsonNode reply = fleet.asAdmin().call("PUT", path + query(file), textOf(file));
     reply.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(

@@ -8,7 +8,7 @@ import dev.tallymark.input.Fields;
 import dev.tallymark.input.Row;
 import dev.tallymark.input.RowReader;
 import dev.tallymark.input.TextInput;
-import dev.tallymark.input.TimeUnitCheck;
+import dev.tallymark.input.TimeRule;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the files of one stream for {@code ingest}, and refuses what a depot would refuse. */
@@ -27,10 +26,8 @@ final class StreamFiles {
    * How files are read.
    *
    * @param ignored each is a column's name, or a stream's and a column's with a point between
-   * @param timeUnit if empty, it is milliseconds, and what looks like another unit is refused
    */
-  record Options(
-      Optional<Character> delimiter, List<String> ignored, Optional<TimeUnit> timeUnit) {}
+  record Options(Optional<Character> delimiter, List<String> ignored, TimeRule times) {}
 
   @FunctionalInterface
   interface Sink {
@@ -43,7 +40,6 @@ final class StreamFiles {
   private final int owner;
   private final int clock;
   private final long latestClock;
-  private final TimeUnitCheck units;
 
   /**
    * {@code columns} are as {@code GET /v1/schema} lists them. Rows may name only {@code depots}.
@@ -54,7 +50,6 @@ final class StreamFiles {
       Fields.Newest newest,
       Options options,
       Set<String> depots,
-      boolean realTime,
       long latestClock) {
     this.latestClock = latestClock;
     this.options = options;
@@ -75,7 +70,6 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
-    units = TimeUnitCheck.ofStream(realTime, options.timeUnit);
   }
 
   /** Unlike a pipe. */
@@ -83,24 +77,14 @@ final class StreamFiles {
     return !file.equals("-") && Files.isRegularFile(Path.of(file));
   }
 
-  /**
-   * Gives each row to the sink, or throws a {@link Failure}. A file's unit of time is judged at its
-   * end. A pipe may have no end, so each of its rows is judged with those before it.
-   */
+  /** Gives each row to the sink, or throws a {@link Failure}. */
   void read(String file, Sink sink) throws InterruptedException {
-    boolean isPipe = !canBeReadTwice(file);
-    TimeUnit unit = options.timeUnit.orElse(TimeUnit.MILLISECONDS);
     try (InputStream bytes = file.equals("-") ? System.in : TextInput.open(Path.of(file))) {
-      RowReader rows = RowReader.ofFacts(bytes, fields, options.delimiter, unit);
+      RowReader rows = RowReader.ofFacts(bytes, fields, options.delimiter, options.times);
       for (Row row = rows.next(); row != null; row = rows.next()) {
         check(row);
-        if (isPipe) {
-          units.require();
-        }
         sink.take(row);
       }
-      units.require();
-      units.forgetDoubts();
     } catch (BadInput e) {
       throw new Failure(Exit.NO, e.describe(nameOf(file)) + ".");
     } catch (IOException e) {
@@ -124,13 +108,10 @@ final class StreamFiles {
     if (!depots.contains(depotOf(row))) {
       throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
     }
-    units.see(row, fields, clock);
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
-      units.require(); // nanoseconds are the likely cause
       throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");
     }
     if (clockOf(row) > latestClock) {
-      units.require();
       throw new BadInput(row.line(), "has its clock over a day ahead of the depots' time");
     }
   }

@@ -73,7 +73,7 @@ final class Streams {
   }
 
   StreamFiles reader(String stream, StreamFiles.Options options) {
-    return reader(stream, options, isOnWallClock(), Long.MAX_VALUE);
+    return reader(stream, options, Long.MAX_VALUE);
   }
 
   /** By stream. A depot would refuse a row that is far ahead only after all others were closed. */
@@ -84,22 +84,20 @@ final class Streams {
             ? fleet.atAnyDepot().get("/v1/clock").required("now").longValue()
                 + MOST_AHEAD.toMillis()
             : Long.MAX_VALUE;
-    return stream -> reader(stream, options, true, latest);
+    return stream -> reader(stream, options, latest);
   }
 
   private boolean isOnWallClock() {
     return firstReply.path("fleet_clock").asString("").equals("wall");
   }
 
-  private StreamFiles reader(
-      String stream, StreamFiles.Options options, boolean realTime, long latestClock) {
+  private StreamFiles reader(String stream, StreamFiles.Options options, long latestClock) {
     return new StreamFiles(
         stream,
         requireNonNull(known().get(stream)),
         () -> newestColumns(stream),
         options,
         depots(),
-        realTime,
         latestClock);
   }
 

@@ -63,6 +63,7 @@ public final class TailCommand extends RemoteCommand {
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     Calls tally = fleet.asAnalyst();
+    refuseDoubtfulTimeOnAWallClock(tally);
     // A description needs a quorum, and answers do not. A page of them names the outputs too.
     Optional<JsonNode> described = tally.getIfServed(program(name));
     JsonNode program =

@@ -1,7 +1,6 @@
 package dev.tallymark.cli.remote;
 
-import dev.tallymark.engine.files.Notation;
-import dev.tallymark.language.core.Type;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.seal.Time;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,7 +42,7 @@ public final class Times {
             text.equals("now") ? OptionalLong.of(0) : span(text.replaceFirst("^now-", ""));
         time = ago.isEmpty() ? ago : OptionalLong.of(System.currentTimeMillis() - ago.getAsLong());
       } else {
-        time = SPAN.matcher(text).matches() ? span(text) : Notation.parse(text, Type.TIME);
+        time = SPAN.matcher(text).matches() ? span(text) : written(text);
       }
       return time.orElseThrow(
           () ->
@@ -51,6 +50,29 @@ public final class Times {
                   "'"
                       + text
                       + "' is not a time such as 2027-01-04T09:30:00Z, now, now-2h, 25h or 90000000"));
+    }
+  }
+
+  /** Whether a wall clock would refuse this, as a number with no unit. */
+  static boolean isDoubtful(String typed) {
+    try {
+      var _ = TimeRule.UNKNOWN.read(typed, false);
+      return false;
+    } catch (TimeRule.Doubtful _) {
+      return true;
+    }
+  }
+
+  /** As a call takes it. Only a doubtful number stays bare, for the fleet to judge. */
+  static String asSent(String typed) {
+    return new TimeConverter().convert(typed) + (isDoubtful(typed) ? "" : "ms");
+  }
+
+  private static OptionalLong written(String text) {
+    try {
+      return TimeRule.MILLISECONDS.read(text, false);
+    } catch (TimeRule.Doubtful _) {
+      return OptionalLong.empty();
     }
   }
 

@@ -174,7 +174,7 @@ public final class VerifyCommand extends RemoteCommand {
   }
 
   private static JsonNode count(Calls depot, Mark mark) throws IOException, InterruptedException {
-    String path = "/v1/counts/" + segment(mark.stream()) + "?through=" + mark.through();
+    String path = "/v1/counts/" + segment(mark.stream()) + "?through=" + mark.through() + "ms";
     for (int begun = 1; ; begun++) {
       JsonNode count = depot.get(path);
       try {

@@ -66,7 +66,7 @@ final class VersionCommands {
       String path = program(name) + "/versions/" + version + "/restore";
       JsonNode reply =
           ProgramsCommand.asOwnerOf(name, fleet)
-              .call("POST", start == null ? path : path + "?start=" + start, "");
+              .call("POST", start == null ? path : path + "?start=" + sent(start), "");
       return show(reply, () -> say(DeployCommand.replaced(reply)));
     }
   }

@@ -64,7 +64,7 @@ public final class WhyCommand extends RemoteCommand {
             parts[0],
             switch (type) {
               case "symbol" -> parts[1];
-              case "time" -> new Times.TimeConverter().convert(parts[1]);
+              case "time" -> Times.asSent(parts[1]);
               case "float" -> new BigDecimal(parts[1]);
               default -> new BigInteger(parts[1]);
             });

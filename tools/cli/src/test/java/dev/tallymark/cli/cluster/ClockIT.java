@@ -63,10 +63,10 @@ class ClockIT {
       Shell.eventually(
           "a close by the clock",
           () ->
-              admin.get("/v1/counts/scan?through=1000").json().path("closed").asLong(0)
+              admin.get("/v1/counts/scan?through=1000ms").json().path("closed").asLong(0)
                   > restarted);
       assertThat(depot.get("/v1/schema").json().get("close_allowance_ms").asLong()).isEqualTo(2000);
-      depot.insist("POST", "/v1/facts/scan", scan("P2", "d000", 2000)).is(409);
+      depot.insist("POST", "/v1/facts/scan?time_unit=ms", scan("P2", "d000", 2000)).is(409);
     }
   }
 }

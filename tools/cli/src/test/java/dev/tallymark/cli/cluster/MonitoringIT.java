@@ -65,11 +65,14 @@ class MonitoringIT {
   void theMetricsCountFactsAndNameTheDepotThatIsBehind() throws Exception {
     Node depot = cluster.node("d001-b");
     depot
-        .insist("POST", "/v1/facts/scan", scan("P1", "d001", 1_000) + scan("P2", "d001", 2_000))
+        .insist(
+            "POST",
+            "/v1/facts/scan?time_unit=ms",
+            scan("P1", "d001", 1_000) + scan("P2", "d001", 2_000))
         .is(200);
-    depot.insist("POST", "/v1/close", "{\"through\": 5000}").is(200);
-    depot.call("POST", "/v1/facts/scan", scan("P3", "d001", 3_000)).is(409);
-    depot.call("POST", "/v1/facts/scan?late=keep", scan("P3", "d001", 3_000)).is(200);
+    depot.insist("POST", "/v1/close?time_unit=ms", "{\"through\": 5000}").is(200);
+    depot.call("POST", "/v1/facts/scan?time_unit=ms", scan("P3", "d001", 3_000)).is(409);
+    depot.call("POST", "/v1/facts/scan?late=keep&time_unit=ms", scan("P3", "d001", 3_000)).is(200);
 
     assertThat(scrape("d001-b"))
         .containsEntry("tallymark_serving", "1")

@@ -3,7 +3,6 @@ package dev.tallymark.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -12,7 +11,8 @@ class WhereTimesIT {
   private static final String ROWS = "/v1/programs/p/rows?where=at%3C=";
 
   @Test
-  void secondsAreRefusedOnceTheClockHasLeft1970(@TempDir Path temp) throws Exception {
+  void underAManualClockANumberIsMillisecondsWhereverThatStands(@TempDir Path temp)
+      throws Exception {
     try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
       Node tally = cluster.node("t0").as(cluster.adminToken());
       tally.insist("PUT", "/v1/programs/p", ".decl o(at: time) .output o o(t) :- scan{at: t}.");
@@ -26,9 +26,8 @@ class WhereTimesIT {
           "the progress",
           () -> tally.insist("GET", ROWS + 0, "").json().path("through").asLong(0) > SECONDS);
 
-      for (String time : List.of("" + SECONDS, SECONDS + "000000", "20260104", "260104", "2026")) {
-        assertThat(tally.insist("GET", ROWS + time, "").is(400).text()).contains("looks like");
-      }
+      assertThat(count(tally, "" + SECONDS)).isOne();
+      assertThat(count(tally, "20260104")).isZero();
       assertThat(count(tally, SECONDS + "ms")).isOne();
       assertThat(count(tally, "1814400000")).as("21 days").isOne();
       assertThat(count(tally, SECONDS + "000")).isEqualTo(2);

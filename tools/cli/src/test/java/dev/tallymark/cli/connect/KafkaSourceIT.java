@@ -88,7 +88,10 @@ class KafkaSourceIT {
   void noRecordIsSkippedWithoutAWord() throws Exception {
     site.topic("mixed", 1);
     site.topic("rejects", 1);
-    site.cluster.node("d001-a").insist("POST", "/v1/close", "{\"through\": 100}").is(200);
+    site.cluster
+        .node("d001-a")
+        .insist("POST", "/v1/close?time_unit=ms", "{\"through\": 100}")
+        .is(200);
     for (String value :
         List.of(
             scan("good", "d001", 200),

@@ -38,7 +38,7 @@ class KafkaTimesIT {
       site.producer.send(Site.mark("units", 0, time)).get();
     }
     site.producer.send(Site.mark("units", 0, Long.MAX_VALUE)).get();
-    read("d000", "units", 9, " --rejects rejects");
+    read("d000", "units", 9, " --rejects rejects --time-unit unknown");
     assertThat(site.parcels("d000", "scan")).containsExactly("at " + SECONDS * 1_000);
     assertThat(site.broker.read("rejects")).hasSize(7);
   }
@@ -52,7 +52,6 @@ class KafkaTimesIT {
         .contains("\"at\":" + SECONDS * 1_000);
   }
 
-  /** Its days 11 to 29 are dates of our time in seconds. */
   @Test
   void aClockThatBeganIn1970GoesOnAcrossARestart() throws Exception {
     site.topic("small", 1);
@@ -60,7 +59,7 @@ class KafkaTimesIT {
       long time = step * 8 * DAY + 1;
       site.producer.send(Site.record("small", 0, scan("P" + step, "d002", time))).get();
       site.producer.send(Site.mark("small", 0, time)).get();
-      try (Connector source = site.start(line("d002", "small"))) {
+      try (Connector source = site.start(line("d002", "small") + " --time-unit ms")) {
         Site.eventually(source, "the close", () -> site.closed("d002") == time);
       }
     }

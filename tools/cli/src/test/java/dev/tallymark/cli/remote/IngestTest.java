@@ -31,6 +31,7 @@ class IngestTest {
       {'depot': 'd0', %s 'streams': [{'name': 'scan', 'columns': [%s
         {'name': 'depot', 'type': 'symbol', 'role': 'owner'}, {'name': 'at', 'type': 'time', 'role': 'clock'}]}]}
       """;
+  private static final String NO_UNIT = "--time-unit=unknown";
   private static final String WEIGHT = "{'name': 'weight', 'type': 'number', 'default': 0},";
 
   @TempDir private Path temp = Path.of("");
@@ -226,7 +227,7 @@ class IngestTest {
       var calls = new CopyOnWriteArrayList<String>();
       loadHistory(
           request -> {
-            if (request.target().equals("/v1/facts/scan")) {
+            if (request.target().equals("/v1/facts/scan?time_unit=ms")) {
               calls.add("facts");
               return toFacts;
             }
@@ -244,108 +245,68 @@ class IngestTest {
   void secondsThatWereRoundedAreRefused() throws Exception {
     assertThat(ingest(this::depot, "scan", clocks("1.79906e+09"), "--time-unit", "s").exits(1))
         .contains("every digit");
-    ingest(this::depot, "scan", clocks("1.799055001e+09 1e3"), "--time-unit", "s").exits(0);
+    ingest(this::depot, "scan", clocks("1.799055001e+09 1.79905501E9"), "--time-unit", "s")
+        .exits(0);
     assertThat(stored).hasSize(2);
   }
 
   @Test
   void secondsAreNotTakenForMilliseconds() throws Exception {
-    long seconds = System.currentTimeMillis() / 1000 - 30 * 86_400;
-    Path file = write("archive/scan/a.csv", "depot,at\nd0," + seconds);
-    assertThat(loadHistory(this::depot).exits(1)).contains("a.csv:2:", "--time-unit s");
-    assertThat(ingest(this::depot, "scan", file).exits(1)).contains("looks like seconds");
+    Path file = write("archive/scan/a.csv", "depot,at\nd0,1799055000");
+    assertThat(ingest(this::depot, "--history", temp.resolve("archive"), NO_UNIT).exits(1))
+        .contains("a.csv:2:", "--time-unit");
+    assertThat(ingest(this::depot, "scan", file, NO_UNIT).exits(1)).contains("looks like seconds");
     assertThat(stored).isEmpty();
     ingest(this::depot, "scan", file, "--time-unit", "s").exits(0);
-    assertThat(stored).singleElement().asString().endsWith(seconds + "000}");
+    assertThat(stored).singleElement().asString().endsWith(":1799055000000}");
 
     stored.clear();
-    FakeNodes.Script closedIn1970 =
-        request ->
-            request.target().equals("/v1/schema")
-                ? Reply.ok(SCHEMA.formatted("'greatest_close': 5000,", ""))
-                : depot(request);
-    assertThat(ingest(closedIn1970, "scan", file).exits(1)).contains("looks like seconds");
-    assertThat(stored).isEmpty();
-    ingest(closedIn1970, "scan", file, "--time-unit", "ms").exits(0);
-    assertThat(stored).singleElement().asString().endsWith(seconds + "}");
+    ingest(this::depot, "scan", file, "--time-unit", "ms").exits(0);
+    assertThat(stored).singleElement().asString().endsWith(":1799055000}");
   }
 
   @Test
-  void aDateIsNotTakenForSeconds() throws Exception {
-    for (String date : new String[] {"20270112", "20260104093000", "46399", "46023.39583"}) {
-      Path file = write("a.csv", "depot,at\nd0,1799055000\nd0," + date);
-      assertThat(ingest(this::depot, "scan", file, "--time-unit", "s").exits(1))
-          .contains("a.csv:3:", "date", "not like seconds");
+  void aDateWithoutItsHyphensIsNoCountOfAnyUnit() throws Exception {
+    String dates =
+        "20270112 20260104093000 260104093000 46399 46023.39583 20829 260104 04012026 31122026 12312026 311226 010126 2026 202601";
+    for (String date : dates.split(" ", -1)) {
+      for (String unit : List.of(NO_UNIT, "--time-unit=s")) {
+        assertThat(ingest(this::depot, "scan", clocks("2027-01-04 " + date), unit).exits(1))
+            .contains("a.csv:3:", "outside the years 2000 to 2099");
+      }
     }
     assertThat(stored).isEmpty();
   }
 
   @Test
-  void aManualClockInSecondsMayPassThroughSuchNumbers() throws Exception {
-    Path file = write("a.csv", "depot,at\nd0,10\nd0,30000\nd0,46399\n");
-    ingest(this::depot, "scan", file, "--time-unit", "s").exits(0);
-    assertThat(stored).hasSize(3);
-  }
-
-  @Test
-  void noStrayClockVouchesForSecondsInRealTime() throws Exception {
-    Path file = write("archive/scan/a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n");
-    FakeNodes.Script wall =
-        request ->
-            request.target().equals("/v1/schema")
-                ? Reply.ok(SCHEMA.formatted("'fleet_clock': 'wall',", ""))
-                : depot(request);
-    assertThat(ingest(wall, "scan", file).exits(1)).contains("looks like seconds");
-    assertThat(loadHistory(this::depot).exits(1)).contains("looks like seconds");
-    assertThat(stored).isEmpty();
-  }
-
-  @Test
-  void norUnderAManualClock() throws Exception {
-    ingest(this::depot, "scan", write("a.csv", "depot,at\nd0,1799055000\nd0,4294967295\n"));
-    assertThat(stored).as("rows in seconds").isEmpty();
-  }
-
-  @Test
-  void norDoSecondsOfOtherYearsVouch() throws Exception {
+  void noOtherRowVouchesForANumber() throws Exception {
     for (String times :
         List.of(
+            "1799055000 4294967295",
             "900000001 1799055000",
             "0 1799055000 4102444800",
             "5 1799055000 9999999999",
             "315532800 800000001 1799055000",
+            "0 700000001 1799055000",
             "20270104 99991231",
             "46391 2958465")) {
-      assertThat(ingest(this::depot, "scan", clocks(times)).exits(1)).contains("looks like");
+      assertThat(ingest(this::depot, "scan", clocks(times), NO_UNIT).exits(1))
+          .contains("a.csv:2:", "outside the years");
     }
     assertThat(stored).isEmpty();
   }
 
   @Test
-  void aShortDateOrAYearIsNoCount() throws Exception {
-    for (String date :
-        "260104 04012026 31122026 12312026 311226 010126 2026 202601".split(" ", -1)) {
-      assertThat(ingest(this::depot, "scan", clocks(date)).exits(1)).contains("a.csv:2:", "date");
-      assertThat(ingest(this::depot, "scan", clocks(date), "--time-unit", "s").exits(1))
-          .contains("a.csv:2:", "date");
-    }
-    assertThat(stored).isEmpty();
-  }
-
-  @Test
-  void aClockFrom1970MayPassThroughThemAll() throws Exception {
-    for (String times :
-        List.of("2000", "2001", "12345", "1 2026 260104 4012026", "0 700000001 1799055000")) {
-      stored.clear();
-      ingest(this::depot, "scan", clocks(times)).exits(0);
-      assertThat(stored).hasSameSizeAs(times.split(" ", -1));
-    }
+  void namedMillisecondsMayLieAnywhere() throws Exception {
+    ingest(this::depot, "scan", clocks("1 2026 260104 1799055000"), "--time-unit=ms").exits(0);
+    ingest(this::depot, "scan", clocks("2ms 20829ms"), NO_UNIT).exits(0);
+    assertThat(stored).hasSize(6);
   }
 
   @Test
   void aTimeThatIsSpelledOutIsNeverDoubted() throws Exception {
     ingest(this::depot, "scan", clocks("1970-01-01T12:00:00Z"), "--time-unit", "s").exits(0);
-    ingest(this::depot, "scan", clocks("1970-01-21T19:44:15Z")).exits(0);
+    ingest(this::depot, "scan", clocks("1970-01-21T19:44:15Z"), NO_UNIT).exits(0);
     assertThat(stored)
         .containsExactly(
             "{\"depot\":\"d0\",\"at\":43200000}", "{\"depot\":\"d0\",\"at\":1799055000}");
@@ -360,7 +321,7 @@ class IngestTest {
     return switch (request.target()) {
       case "/v1/schema" -> Reply.ok(SCHEMA.formatted("", ""));
       case "/v1/schema?confirm=true" -> Reply.ok(SCHEMA.formatted("'confirmed': true,", WEIGHT));
-      case "/v1/facts/scan" -> {
+      case "/v1/facts/scan?time_unit=ms" -> {
         request.body().lines().forEach(stored::add);
         yield Reply.ok("{}");
       }

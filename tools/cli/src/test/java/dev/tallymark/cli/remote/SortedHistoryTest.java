@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.cli.remote.SortedRun.Dated;
 import dev.tallymark.input.Field;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -120,15 +121,15 @@ class SortedHistoryTest {
   private SortedHistory open(String... ignored) {
     var newest = new ArrayList<>(Field.listOf(COLUMNS));
     newest.add(new Field("kg", Field.Type.NUMBER, true));
-    var options = new StreamFiles.Options(Optional.empty(), List.of(ignored), Optional.empty());
+    var options =
+        new StreamFiles.Options(Optional.empty(), List.of(ignored), TimeRule.MILLISECONDS);
     var fleet = Set.of("d0", "d1");
     return new SortedHistory(
         directory,
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
         options,
-        stream ->
-            new StreamFiles(stream, COLUMNS, () -> newest, options, fleet, true, Long.MAX_VALUE),
+        stream -> new StreamFiles(stream, COLUMNS, () -> newest, options, fleet, Long.MAX_VALUE),
         new SortedHistory.Limits(600, 3));
   }
 
