@@ -175,13 +175,16 @@ class CatchUpTest {
   void twoChangesOfASuspendedProgramCatchUpFromWhereItFirstStopped() {
     Deployment program = ann.deploy("p", MISSING.formatted(24));
     fleet.scan("first", "d000", HOUR, "arrive");
- close(30); fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
- awaitSuspension(); fleet.scan("A", "d000", 31 * HOUR, "arrive");
-    close(100);
+    fleet.scan("open", "d000", 10 * HOUR, "arrive");
+    close(30);
+    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+    awaitSuspension();
+    fleet.scan("A", "d000", 31 * HOUR, "arrive");
     assertThat(ann.replace(program, MISSING.formatted(12), 60 * HOUR))
         .isEqualTo(done(60 * HOUR, "p"));
-    fleet.world.run(10_000);
-    assertThat(ann.progressAt("t0", program)).isLessThan(43 * HOUR);
+    awaitSuspension();
+    close(100);
+    assertThat(ann.progressAt("t0", program)).isEqualTo(30 * HOUR);
 
     assertThat(ann.replace(program, MISSING.formatted(11), 80 * HOUR))
         .isEqualTo(done(80 * HOUR, "p"));
@@ -189,7 +192,7 @@ class CatchUpTest {
     fleet.world.run(20_000);
 
     assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("first v1", "A v3");
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("first v1", "open v3", "A v3");
   }
 
   @Test
@@ -199,9 +202,10 @@ class CatchUpTest {
     long catchUp = ann.now("p").earlierRuns().getLast().id();
     ann.replaceWithoutHandover(program, MISSING.formatted(1), OptionalLong.of(70 * HOUR));
     fleet.catalog.apply(new Change.ResumeProgram(catchUp, 0));
- fleet.scans(List.of("open", "found"), "d000", 10 * HOUR, "arrive");
- fleet.scan("found", "d000", 11 * HOUR, "arrive"); close(25);
- awaitSuspension();
+    fleet.scans(List.of("open", "found"), "d000", 10 * HOUR, "arrive");
+    fleet.scan("found", "d000", 11 * HOUR, "arrive");
+    close(25);
+    awaitSuspension();
     fleet.scan("given up", "d000", 65 * HOUR, "arrive");
     fleet.scan("last", "d000", 80 * HOUR, "arrive");
     close(40);
@@ -214,7 +218,9 @@ class CatchUpTest {
     assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
     close(81);
 
-    assertThat(ann.rowsAt("t1", program)).map(row -> row.replaceAll(" v[24]", "")).containsExactlyInAnyOrder("open", "found", "last v5");
+    assertThat(ann.rowsAt("t1", program))
+        .map(row -> row.replaceAll(" v[24]", ""))
+        .containsExactlyInAnyOrder("open", "found", "last v5");
   }
 
   @Test
@@ -236,7 +242,8 @@ class CatchUpTest {
   }
 
   private void awaitSuspension() {
-    fleet.world.runUntil(() -> fleet.tally("t0").node().suspended(ann.now("p")).isPresent(), 60_000);
+    fleet.world.runUntil(
+        () -> fleet.tally("t0").node().suspended(ann.now("p")).isPresent(), 60_000);
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isPresent();
   }
 

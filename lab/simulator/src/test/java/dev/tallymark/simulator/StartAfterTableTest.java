@@ -96,7 +96,10 @@ class StartAfterTableTest {
   @Test
   void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced() {
     Deployment program = startAfterAShorterTable();
-    fleet.scan("decided late", "d000", 8 * HOUR + HOUR / 2, "arrive"); close(23); assertThat( ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 23 * HOUR))
+    fleet.scan("decided late", "d000", 8 * HOUR + HOUR / 2, "arrive");
+    close(23);
+    assertThat(
+            ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 23 * HOUR))
         .isEqualTo(done(23 * HOUR, "p"));
     close(100);
 

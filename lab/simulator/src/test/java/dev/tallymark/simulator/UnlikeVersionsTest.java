@@ -73,17 +73,18 @@ class UnlikeVersionsTest {
       for (Deployment run : ann.now(program.name()).versionRuns()) {
         Optional<CompiledProgram> later =
             CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR));
-        assertThat(later).isPresent();
+        assertThat(later.isPresent()).isEqualTo(run.canBePlannedAgain());
         fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1, later));
       }
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
+    scanAndClose(100, 100);
 
     List<Derivations> alone =
         IntStream.range(0, BODIES.size())
             .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
-            .map(oracle -> oracle.derivations(facts, 61 * HOUR))
+            .map(oracle -> oracle.derivations(facts, 100 * HOUR))
             .toList();
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();

@@ -9,7 +9,6 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,7 +59,7 @@ final class ProgramRestarts {
   /** For a program whose plan this node cannot run, and that cannot just start again. */
   void replan(Deployment program) {
     if (!program.canBePlannedAgain()) {
-      beginNewVersion(program);
+      mend(program);
       return;
     }
     attempt(
@@ -85,7 +84,7 @@ final class ProgramRestarts {
    */
   void resume(Deployment program) {
     if (!program.canBePlannedAgain()) {
-      beginNewVersion(program);
+      mend(program);
       return;
     }
     Restart restart =
@@ -110,21 +109,14 @@ final class ProgramRestarts {
         () -> {});
   }
 
-  private void beginNewVersion(Deployment run) {
+  private void mend(Deployment run) {
     attempt(
         run,
         (_, done) -> {
           if (catalog.current().programs().get(run.name()) instanceof Deployment whole
               && !QuestionName.isQuestion(whole.name())
               && whole.runs().anyMatch(one -> one.id() == run.id())) {
-            replacements.restart(
-                catalog,
-                whole,
-                outcome ->
-                    done.accept(
-                        outcome instanceof ReplaceOutcome.CannotStart
-                            ? Catalog.Outcome.REFUSED
-                            : Catalog.Outcome.UNKNOWN));
+            replacements.mend(whole, run, done);
           } else {
             done.accept(Catalog.Outcome.ALREADY_SO);
           }

@@ -290,6 +290,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               .put("author", version.author())
               .put("made_at", version.madeAt() == 0 ? null : (Long) version.madeAt())
               .put("from", StartJson.orNull(version.from()))
+              .put("stopped_at", StartJson.orNull(version.stoppedAt()))
               .put("through", until == Time.FOR_EVER ? null : StartJson.orNull(until))
               .put("running", running.contains(version.number()))
               .setAll(ModuleCalls.sourceAndImports(version.source()))

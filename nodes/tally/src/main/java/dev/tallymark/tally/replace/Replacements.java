@@ -265,6 +265,41 @@ public final class Replacements {
         .start();
   }
 
+  /**
+   * Plans one such run again if it is a catch-up, and otherwise restarts its program. Calls back
+   * once.
+   */
+  public void mend(Deployment program, Deployment run, Consumer<Catalog.Outcome> done) {
+    Runnable restart =
+        () ->
+            restart(
+                catalog,
+                program,
+                outcome ->
+                    done.accept(
+                        outcome instanceof ReplaceOutcome.CannotStart
+                            ? Catalog.Outcome.REFUSED
+                            : Catalog.Outcome.UNKNOWN));
+    if (!run.isCatchUp()) {
+      restart.run();
+      return;
+    }
+    Fleet fleet = catalog.current();
+    RunPlanner.inBackground(
+        context.workers(),
+        context.genesis(),
+        planner -> planner.planCatchUpAgain(program, run, fleet),
+        draft ->
+            catalog.propose(
+                new Change.ScheduleRuns(
+                    Optional.empty(),
+                    Optional.empty(),
+                    List.of(new Change.Schedule(program.id(), draft)),
+                    List.of()),
+                done),
+        _ -> restart.run());
+  }
+
   /** Calls back once, with the retention that a change would need now, unless that is all facts. */
   public void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
     Revisions revisions = catalog.current().revisions();

@@ -237,6 +237,29 @@ final class RunPlanner {
         });
   }
 
+  /** Gives the program another run in place of a catch-up whose plan or facts are lost. */
+  Verdict planCatchUpAgain(Deployment program, Deployment lost, Fleet fleet) {
+    var timeline = new Timeline(program.fullHistory(fleet.revisions()));
+    NewRuns fresh = newRuns(program, fleet, new VersionAnalyses(genesis, fleet.revisions()));
+    ProgramVersion version = timeline.inForceAfter(lost.tenure().from());
+    try {
+      return asBefore(program, () -> fresh.catchUp(timeline, version))
+          .map(
+              again ->
+                  program.versionRuns().stream()
+                      .map(run -> run.id() == lost.id() ? again : run.forDepots())
+                      .toList())
+          .<Verdict>map(
+              runs ->
+                  new Draft(
+                      Deployment.of(runs, program.history(), fleet.revisions().tables().size()),
+                      List.of()))
+          .orElse(new Failure("the versions before it are forgotten"));
+    } catch (NewRuns.Refused refused) {
+      return new Failure(String.valueOf(refused.getMessage()));
+    }
+  }
+
   /** Whether the version would give the answers that the other does. */
   boolean isSame(ProgramVersion next, ProgramVersion old, Fleet fleet) {
     return next.localWork() == old.localWork()

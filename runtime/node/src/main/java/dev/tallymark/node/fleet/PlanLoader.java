@@ -61,6 +61,9 @@ final class PlanLoader {
 
   private Planned plannedAgain(Optional<Plan> untrusted) {
     OptionalInt shardStages = untrusted.stream().mapToInt(old -> old.stages().size() - 1).findAny();
+    if (!program.canBePlannedAgain()) {
+      return unusable(Planned.Unusable.OTHER_VERSION, Optional.empty(), shardStages);
+    }
     // One that never had a plan starts again from its beginning, so it may have any stamps.
     Result<CompiledProgram> again =
         program.options().plan().isEmpty()
