@@ -145,7 +145,7 @@ FORGERIES = {
         ("complete", lambda r: r["programs"][REPLACED].update(rules=r["programs"][REPLACED]["rules"][:1])),
         ("right", lambda r: r.update(tables={})),
         ("divided", lambda r: [v.update(divided_at={REPLACED: v["from"] + 1}) for v in r["programs"][REPLACED]["versions"] if v["divided_at"]]),
-        ("divided", lambda r: [v.update(divided_at={REPLACED: v["divided_at"][REPLACED] - 6 * HOUR}) for v in r["programs"][REPLACED]["versions"] if v["divided_at"]]),
+        ("version", lambda r: next(e[2] for e in events(r, REPLACED) if e[0] == "answer" and "catch_up" not in e[2]).update(catch_up=True)),
     ],
     "questions": [
         ("ask-done", lambda r: whole_question(r)["lines"].pop(0)),

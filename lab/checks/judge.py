@@ -171,7 +171,7 @@ class Judge:
         entry = self.r["programs"][name]
         if "rules" in entry:
             if name not in self.models:
-                self.models[name] = timeline.spliced(self, entry["rules"], self.r["tables"], entry.get("versions", ()))
+                self.models[name] = timeline.spliced(self, entry["rules"], self.r["tables"], entry.get("versions", ()), entry.get("start"))
             return self.models[name][0]
         first_tick = entry["since"]
         if first_tick is None:  # Ticks from before `start` may have answers too.

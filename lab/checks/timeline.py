@@ -1,8 +1,15 @@
 """Judges versions, questions and explanations. A timeline is a list of (T, value): the value is in force after T."""
-from collections import defaultdict
-from itertools import pairwise
+import re
+from collections import defaultdict, namedtuple
 
 from model import FOREVER, HOUR, RELATION, Model, source, statics
+from succession import Succession, Version
+
+Way = namedtuple("Way", "stamp clocks last needs")
+
+# The columns of each report's key. `daily` shows its group only as text.
+KEYS = {"worst_depot": (0,), "totals": (0,), "sessions": (0, 2),
+        **dict.fromkeys(("late_per_route", "volume", "following", "ranked", "daily", "crowded", "routed", "piled", "unseen"), (0, 1))}
 
 
 def reads_a_table(program):
@@ -23,21 +30,6 @@ def final_at(way):
     return max([last] + [need[1] for need in needs])
 
 
-def has_a_fact_in(clocks, low, high):
-    if isinstance(clocks, range):
-        return max(low + 1, clocks[0]) <= min(high, clocks[-1])
-    return any(low < clock <= high for clock in clocks)
-
-
-def clock_for_a_table(program, time, hour):
-    """Where a table divides a program's facts. The fleet does not show that for a question, nor for a table that owes nothing after a start."""
-    shape, *parameters = program.split(".")
-    hours = int(parameters[0]) if parameters else 24
-    if period := {"late_per_route": hours * hour // 24, "no_deliveries": hours * hour // 24, "cut_off": hours * hour, "routed": hours * hour}.get(shape):
-        return time - (time + 1) % period
-    return time - hours * hour if shape == "lost" else time
-
-
 def periods(judge, rules, tables):
     """(time, program, derivations) for each change of the rules, or of a table that they read."""
     r, changes = judge.r, {start for start, _ in rules}
@@ -51,44 +43,53 @@ def periods(judge, rules, tables):
         yield start, program, judge.models[key]
 
 
-def spliced(judge, rules, tables, listed=()):
-    """Each version gives the derivations that have a positive fact in its stretch, and were not final when it began.
+def version(start, stopped_at, program, derivations):
+    """No text here states its longest wait, so that is taken to be twice the longest that was seen."""
+    rows, shape = defaultdict(list), program.split(".")[0]
+    for row, last, needs, clocks in derivations:
+        rows[row].append(Way(final_at((last, needs)), clocks, last, needs))
+    wait = 2 * max((way.stamp - min(way.clocks) for ways in rows.values() for way in ways), default=0)
+    shows_a_time = re.search(rf"\.decl {RELATION.get(shape, shape)}\([^)]*: time", source(program, HOUR)) and shape != "daily"
+    key = (lambda row: tuple(row[column] for column in KEYS[shape])) if shape in KEYS else None
+    return Version(start, stopped_at, True, program, dict(rows), wait, bool(shows_a_time), key, shape != "daily")
 
-    The result has those by row, the (time, row) of each answer that must come, and for each row the times at which its versions began.
+
+def spliced(judge, rules, tables, listed=(), start=None):
+    """The ways by which some version may give each row, the (time, row) of each answer that must come, and for each row its givers.
+
+    A giver is the time at which a version began, and whether the row is marked `catch_up`.
     """
-    shown = {version["from"]: clock for version in listed for clock in version["divided_at"].values()}
-    chain, clocks = list(periods(judge, rules, tables)), [-FOREVER]
-    for (_, _, old), (start, program, new) in pairwise(chain):
-        clock = shown.get(start, max(clocks[-1], clock_for_a_table(program, start, judge.r["hour"])) if reads_a_table(program) else start)
-        refuting = [row for row, *way, facts in old + new if final_at(way) <= start and has_a_fact_in(facts, clock, start)]
-        judge.hold("divided", clocks[-1] <= clock <= start and not refuting, f"{program} from {start} is divided at {clock}, after {clocks[-1]}: {refuting[:1]}")
-        clocks.append(clock)
+    stops = {one["from"]: one.get("stopped_at") for one in listed}
+    chain = Succession([version(time, stops.get(time) or time, *rest) for time, *rest in periods(judge, rules, tables)], -FOREVER if start is None else start)
     ways, givers = defaultdict(list), defaultdict(set)
-    for (start, _, derivations), (low, high) in zip(chain, pairwise(clocks + [FOREVER])):
-        for row, last, needs, facts in derivations:
-            if has_a_fact_in(facts, low, high) and final_at((last, needs)) > start:
-                ways[row].append((last, needs))
-                givers[row].add(start)
-    return dict(ways), {(final_at(way), row) for row, found in ways.items() for way in found}, givers
+    for place, one in enumerate(chain.versions):
+        for row in one.rows:
+            for is_marked, found in ((False, chain.in_force(place, row)), (True, chain.catching_up(place, row))):
+                for way in found:
+                    ways[row].append((max(way.last, one.after + 1) if is_marked else way.last, way.needs))
+                    givers[row].add((one.after, is_marked))
+    return dict(ways), chain.owed, givers
 
 
 def versions(judge):
-    """Each answer bears the number of a version that has one of its facts."""
+    """Each answer bears the number of a version that may give it, and is marked just if it catches up."""
     for s in judge.r["subscriptions"]:
         entry = judge.r["programs"][s["name"]]
         if not entry.get("versions"):
             continue
         begins = {v["version"]: -FOREVER if v["from"] is None else v["from"] for v in entry["versions"] if v["through"] is None or v["through"] != v["from"]}
         model, givers = judge.model(s["name"]), judge.models[s["name"]][2]
+        first = in_force([(time, time) for time, _ in sorted(set().union(*givers.values()))], (entry.get("start") or -FOREVER) + 1, -FOREVER)
+        judge.hold("divided", all(set(v["divided_at"].values()) <= {v["from"]} for v in entry["versions"]), f"{s['name']} has {entry['versions']}")
         for kind, _, data in s["events"]:
             if kind == "answer" and (row := tuple(data["row"].values())) in model:
-                judge.hold("version", begins.get(data.get("version")) in givers[row],
-                           lambda: f"{s['name']}: {row} is of the versions from {givers[row]}, and has version {data.get('version')} of {begins}")
+                judge.hold("version", (max(first, begins.get(data.get("version"), FOREVER)), data.get("catch_up", False)) in givers[row],
+                           lambda: f"{s['name']}: {row} is of the versions {givers[row]}, and has version {data.get('version')} of {begins}: {data}")
 
 
 def questions(judge):
     for q in judge.r["questions"]:
-        model, owed, _ = spliced(judge, [(-FOREVER, q["program"])], q["tables"])
+        model, owed, _ = spliced(judge, [(-FOREVER, q["program"])], q["tables"], start=q["start"])
         where = f"asking {q['program']} from {q['start']} through {q['through']} at {q['node']}"
         answers = [line for line in q["lines"] if "row" in line]
         rows, shape = [tuple(line["row"].values()) for line in answers], q["program"].split(".")[0]

@@ -117,6 +117,7 @@ def splits(t):
     s.why("gone", {"parcel": "B", "region": "north"}, "refuted")
 
     # A row that both versions derive comes once, and a replacement that is set for later survives an earlier table.
+    # These rows show no time, so after the edit all of them catch up.
     s.expect(200, "PUT", "/v1/programs/zoned?replace=true&start=5000", ZONED.replace('""', '"J"'))
     s.expect(200, "PUT", "/v1/statics/region?from=2000", "d000\tnorth\nd001\twest\n", admin=True)
     for parcel, at, depot in (("A", 3000, "d000"), ("H", 3000, "d001"), ("J", 6000, "d001"), ("K", 6000, "d001"), ("A", 6000, "d000")):
@@ -125,7 +126,7 @@ def splits(t):
     for follower in s.followers["zoned"]:
         until(lambda: follower.progress >= 9000, 10)
         got = sorted(tuple(data["row"].values()) for kind, _, data in follower.events if kind == "answer")
-        t.probe("api", got == sorted([row[:2] for row in zoned] + [("B", "east"), ("H", "west"), ("K", "west")]), f"zoned has {got}")
+        t.probe("api", got == sorted([row[:2] for row in zoned] + [("B", "east"), *((p, "west") for p in "BCDEFGHK")]), f"zoned has {got}")
         t.probe("api", sum(kind == "open" for kind, _, _ in follower.events) == 1,
                 f"a subscriber did not stay connected: {[(kind, round(when)) for kind, when, _ in follower.events]}")
     for depot in t.named:

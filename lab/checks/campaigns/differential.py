@@ -557,7 +557,8 @@ class Run:
                     s.count[act] += 1
             else:
                 if act == "replace":
-                    r = s.admin("PUT", f"/v1/programs/{p.name}?replace=true", p.source + f"// {next(s.numbers)}\n", 3)
+                    # An edit of comments would make no version.
+                    r = s.admin("PUT", f"/v1/programs/{p.name}?replace=true", p.source.replace(" :- ", f" :- {next(s.numbers)} >= 0, "), 3)
                 else:
                     r = s.admin("PUT", f"/v1/programs/{p.name}/priority", dict(priority=s.rng.choice(["normal", "critical", "background"])), 3)
                 s.count[f"{act} {r.status}"] += 1

@@ -147,6 +147,7 @@ class Fleet:
         while True:
             r = s.ask(nodes[i % len(nodes)], *a, **k)
             i += 1
+            r.tries = i
             if r.status not in (0, 429, 503) or time.time() > end:
                 return r
             time.sleep(0.3)

@@ -133,6 +133,8 @@ def append():
         wrong |= {i for i in listed if keep and kept[s].get(facts[i], NEVER) > closed[s + "_late"]}
         if forgotten[s] > closed[s] or wrong:
             fail(f"a wrong expiry of {s} through {forgotten[s]}, closed through {closed[s]}: lines {sorted(wrong)} of {reply}")
+        if reply.tries > 1:
+            note_unanswered_try(s, [x for x in facts if x not in held[s] and x[1] > forgotten[s]], keep)
         return
     late = [i for i, x in enumerate(facts) if x[1] <= closed[s] and x not in held[s]]
     if (reply.status, reply.json.get("late", [])) != (409 if late and not keep else 200, late):
@@ -143,6 +145,16 @@ def append():
         held[s].update(x for x in facts if x[1] > closed[s])
         for i in late:
             kept[s].setdefault(facts[i], max(closed[s], closed[s + "_late"]) + 1)
+
+
+def note_unanswered_try(s, facts, keep):
+    """It was made before those lines expired, so it may have been stored. Then all of it was, which the next audit holds it to."""
+    late = [x for x in facts if x[1] <= closed[s]]
+    stored = {canon(s, x) for name in (s, s + "_late") for x in audit(f, "d000", 60, name) or ()}
+    if (keep or not late) and any(x in stored and x not in kept[s] for x in facts):
+        held[s].update(x for x in facts if x[1] > closed[s])
+        for x in late:
+            kept[s].setdefault(x, max(closed[s], closed[s + "_late"]) + 1)
 
 
 def close_some():

@@ -1,6 +1,5 @@
 """Holds a history against the promises, by their ids in PROMISES.md. It reads only the record."""
 import bisect
-import itertools
 import operator
 from collections import Counter, defaultdict
 from math import inf
@@ -47,7 +46,7 @@ class Judge:
             check()
         for program in self.history.programs.values():
             if program.timeline:
-                self.divisions(program)
+                self.stops(program)
                 self.answers(program)
                 self.subscribers(program)
                 self.suspensions(program)
@@ -136,7 +135,7 @@ class Judge:
             for event in connection["events"]:
                 if event["kind"] == "answer":
                     key = (program.row(event["row"]), event.get("version"), need_of(event["seal"]), event["seal"].get("id"),
-                           event["final"], event["seal"].get("since", 0), bool(event["seal"].get("written_off")))
+                           event["final"], event.get("catch_up"), event["seal"].get("since", 0), bool(event["seal"].get("written_off")))
                     if key not in first or event["t"] < first[key]["t"]:
                         first[key] = {**event, "node": connection["node"]}
         for (row, number, *_), answer in first.items():
@@ -144,28 +143,25 @@ class Judge:
 
     def answer(self, program, answer, where):
         self.expect(not answer["seal"].get("written_off"), "A6", "an answer left out a site that nobody wrote off", *where)
-        if found := self.derivations(program, program.row(answer["row"]), answer.get("version"), answer["t"], where):
+        if found := self.derivations(program, program.row(answer["row"]), answer.get("version"), answer["t"], where, answer.get("catch_up", False)):
             self.label(answer, found, program.since, where)
 
-    def derivations(self, program, row, number, moment, where):
+    def derivations(self, program, row, number, moment, where, catch_up=None):
         """Those by which this version may give the row. If there is none, it says what is wrong."""
         timeline, version = program.timeline, program.versions.get(number)
         if not self.expect(version, "A7 V1", "an answer bears a version that is not listed", *where):
             return []
         found = timeline.derivations(row, version.after, version.through)
+        if found:
+            marked = timeline.derivations(row, version.after, version.through, catch_up)
+            self.expect(marked, "V1", "an answer is marked `catch_up` and was not final at the change, or the reverse", *where)
+            found = marked or found
         if not found and self.history.has_older_build:
             found = timeline.before_start(row)
         if timeline.start > -inf and not self.expect(found or timeline.derivations(row) or not timeline.before_start(row), "A13",
                                                      "a program gave a row that was final before its start", *where, "start", timeline.start):
             return []
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
-        successor = next((other for other in program.versions.values() if version.through == other.after < other.through), None)
-        goes_on = all(piece.given_up == inf for piece in timeline.pieces if piece.through == version.through)
-        if successor and goes_on and own and all(way.stamp is not model.STATIC and way.stamp > version.through and not way.needs for way in own):
-            # Both stream the row alone, and the next one only from facts before its time. So the old one goes on for it.
-            ways = self.history.evaluate(successor.shape, successor.k, successor.tables, program.since).get(row, [])
-            if any(way.stamp is not model.STATIC and way.stamp <= version.through for way in ways):
-                return own
         where += (f"which held for ({version.after}, {version.through}]; stamps:", [derivation.stamp for derivation in own])
         mislabeled = not found and not own and timeline.derivations(row)
         self.expect(not mislabeled, "A7 V1", "a true answer bears the wrong version", *where)
@@ -180,7 +176,7 @@ class Judge:
             self.expect(not static, "B2 V2 V5", "an answer from static relations alone comes from a version that never held", *where)
             self.expect(not overtaken, "B2 V1 V2", "a change was accepted at a time that a delivered answer had passed", *where)
             self.expect(not late or overtaken, "B2 V1", "a version gave an answer beyond the end that it had been given", *where)
-            self.expect(not own or static or late, "B2 V1 V5" + " A13" * (version.after <= timeline.start), "a version gave an answer from facts that are not in its stretch", *where)
+            self.expect(not own or static or late, "B2 V1 V5" + " A13" * (version.after <= timeline.start), "a version gave a past row that nobody was waiting on, or a second total", *where)
         return found
 
     def closes_in(self, needs):
@@ -254,7 +250,8 @@ class Judge:
             if version:
                 begins = max(version.after, program.timeline.start)
                 ways = program.timeline.derivations(row) or self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())
-                if expired < min((time_or(found.stamp, begins + 1) for found in ways), default=inf) <= progress:
+                stamps = [time_or(found.stamp, begins + 1) for found in ways]
+                if expired < min(stamps, default=inf) and max(min(stamps, default=inf), begins + 1) <= progress:
                     gone.append((row, "version", delivered[row]["version"], self.at(delivered[row])))
         self.expect(not gone, "B3 B4 A5", "an answer that was delivered is not at a node in the end" + self.aftermath(program), *where, len(gone), gone[:3])
 
@@ -296,8 +293,8 @@ class Judge:
         return have, furthest, expired
 
     def has_one_derivation(self, program, row, progress):
-        found = program.timeline.derivations(row)
-        return len(found) == 1 and found[0].stamp is not model.STATIC and found[0].stamp <= progress
+        found = program.timeline.derivations(row, catch_up=False)
+        return len(found) == len(program.timeline.derivations(row)) == 1 and found[0].stamp is not model.STATIC and found[0].stamp <= progress
 
     def is_calm(self, moment):
         before = [entry for entry in self.of["episode"] + self.of["healed"] if entry["t"] <= moment]
@@ -399,7 +396,6 @@ class Judge:
                 by_start = [other for other in listed if other["cause"] == "replaced" and time_or(other["from"], -inf) <= start]
                 in_force += [other for other in by_start if other["version"] < version["version"] and begins <= time_or(other["from"], -inf)]
                 in_force = [max(in_force, key=lambda other: other["version"])]
-                in_force += [other for other in by_start if other["version"] > version["version"] and other["made_at"] == version["made_at"]]
                 self.expect(begins in times and any(version["source"] == other["source"] for other in in_force), "V5", "a version for a new table has other rules, or no table begins then", *told)
             elif number:
                 self.expect(any(self.may_have_acted(call) and call["start"] in (None, begins) and call.get("source", source) == version["source"] for _, call in changes),
@@ -409,22 +405,19 @@ class Judge:
                 self.expect(any((version["source"], version["from"]) == (call.get("source", source), call["reply"]["start"]) for version in listed), "P1 P2 V4",
                             "a node's list of versions lacks a confirmed change", *where, kind, self.at(call), call["reply"]["start"])
 
-    def divisions(self, program):
-        """What each version owes is worked out from the clocks in the list, so they must be the right ones."""
-        timeline = program.timeline
-        for old, new in itertools.pairwise(timeline.pieces):
-            where = (program.name, old, new)
-            if new.low == -inf:
-                self.expect(new.after in program.gave_up_at or self.history.has_older_build, "V1 V5", "a change gave open candidates up, and nobody had asked for that", *where)
-            elif self.expect(old.low <= new.low <= new.after, "V1 V5", "a change is divided below the previous clock, or after its own time", *where):
-                refuting = timeline.refuting(old, new)
-                if self.expect(not refuting, "V1 V5", "a derivation with a fact after the dividing clock was final by the change", *where, refuting[:1]):
-                    earliest = timeline.earliest_clock(old, new)
-                    self.expect(new.low == earliest, "V1 V5", "a change is not divided at the earliest clock that is valid", *where, earliest)
+    def stops(self, program):
+        """What each version owes is worked out from the times in the list, so they must be the right ones."""
+        was_suspended = any(call["program"] == program.name for call in self.of["suspend"]) or any(
+            event["kind"] == "suspended" for connection in self.connections[program.name] for event in connection["events"])
+        for listed in program.listed[1:] if not self.history.has_older_build else ():
+            where, begins = (program.name, listed["version"], listed["from"]), time_or(listed["from"], -inf)
+            self.expect(set(listed["divided_at"].values()) <= {listed["from"]}, "V1 V5", "`divided_at` is not the time of the change", *where, listed["divided_at"])
+            stop = time_or(listed.get("stopped_at"), begins)
+            self.expect(stop == begins or (stop < begins and was_suspended), "V1 V5", "a version that was not suspended stopped before the change", *where, stop)
         for call in self.of["replace"]:
             if call["program"] == program.name and call["status"] == 200:
-                shown = [listed["divided_at"] for listed in program.listed if time_or(listed["from"], -inf) <= time_or(call["reply"]["start"], -inf)]
-                self.expect(call["reply"]["divided_at"] in shown, "V1 V4", "a replacement's reply has a clock that is not listed", self.at(call), program.name)
+                self.expect(set(call["reply"]["divided_at"].values()) <= {call["reply"]["start"]}, "V1 V4",
+                            "`divided_at` is not the time of the change", self.at(call), program.name)
 
     def lists_of_tables(self):
         for relation, tables in self.history.tables.items():
@@ -531,10 +524,10 @@ class Judge:
                 continue
             start, through, since = time_or(question["start"], -inf), time_or(question["through"], -inf), question["since"] or 0
             where = (self.at(ask), "ask", ask["shape"], ask["k"], ask["query"], f"({start}, {through}] at", ask["node"])
-            timelines = [Timeline(self.history, [Change(-inf, ask["shape"], ask["k"], None)], start, since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
+            timelines = [Timeline(self.history, [Change(-inf, -inf, True, ask["shape"], ask["k"], 0)], start, since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
             answers = {tuple(line["row"][column] for column in model.column_names(ask["shape"])): line for line in ask["lines"] if "row" in line}
             for row, answer in answers.items():
-                found = [timeline.final_by(row, through) or self.history.has_older_build and timeline.before_start(row) for timeline in timelines]
+                found = [timeline.final_by(row, through, answer.get("catch_up", False)) or self.history.has_older_build and timeline.before_start(row) for timeline in timelines]
                 if not self.expect(any(found) or not timelines[0].before_start(row), "A13 Q1", "a question got a row that was final before its start", *where, row):
                     continue
                 if self.expect(any(found), "B2 Q1", "a question got a false answer, or one beyond its time", *where, row):

@@ -1,4 +1,5 @@
 """Judges the writers and readers of `late_facts.py`."""
+import re
 from collections import defaultdict
 from math import inf
 
@@ -71,7 +72,7 @@ class LateFactJudge(Judge):
             return [(lateness, -inf, inf) for lateness in of_source.values()]
         starts = [time_or(version["from"], -inf) for version in listings[0][1:]]
         wait = max(WAIT_MS, WINDOW_MS) + max(of_source.values())
-        latenesses = [of_source[version["source"].split("//")[0]] for version in listings[0]]
+        latenesses = [of_source[re.sub(r"\d+ >= 0, ", "", version["source"])] for version in listings[0]]
         return [(lateness, start - wait, end) for lateness, start, end in zip(latenesses, [-inf, *starts], [*starts, inf])]
 
     def program(self, deploy, reads):

@@ -86,7 +86,9 @@ class ReplyJudge(Judge):
                 shown, witnesses = {(fact["parcel"], fact["depot"], fact["at"]) for fact in reply["facts"]}, self.witnesses(parcel, at)
                 deciding = {"refuted": {fact[:3] for fact, _ in witnesses}, "no candidate": set()}.get(reply["verdict"], {(parcel, depot, at)})
                 where = (self.at(call), call["node"], call["scan"][:5], reply["verdict"], sorted(shown), reply["awaits"], reply.get("unreachable"))
-                may_show_none = reply["verdict"] == "no candidate" or reply.get("unreachable") or self.history.setting["retain"]
+                # A node that fails meanwhile leaves the tree `incomplete`. In a calm fleet nothing excuses that.
+                was_cut_short = reply.get("incomplete") and not (self.is_calm(call["sent"]) and self.is_calm(call["t"]))
+                may_show_none = reply["verdict"] == "no candidate" or reply.get("unreachable") or self.history.setting["retain"] or was_cut_short
                 self.expect(shown <= deciding and (shown or may_show_none), "Q3", "why does not show the deciding facts", *where)
                 if reply["verdict"] == "waiting":
                     known = [fact for fact, acknowledged in witnesses if acknowledged < call["sent"] and fact.depot not in reply.get("unreachable", ())]

@@ -47,13 +47,13 @@ class LateFacts:
             self.readers.append(self.run.spawn(self.read, name))
 
     def meddle(self):
-        """Programs begin in the middle of history, are replaced by the same rules or with another lateness, and change lanes."""
+        """Programs begin in the middle of history, are replaced by rules that mean the same or with another lateness, and change lanes."""
         run, rng = self.run, self.run.random("late programs")
         while not run.winding_down.wait(rng.uniform(1, 3)):
             act, name = rng.choice(("start", "since", "replace", "lateness", "priority")), rng.choice(sorted(self.sources))
             node, path = rng.choice(self.fleet.tallies), f"/v1/programs/{name}"
             if act == "replace":
-                run.call("late change", node, "PUT", path + "?replace=true", f"{self.sources[name]}// {next(self.serials)}\n", name=name)
+                run.call("late change", node, "PUT", path + "?replace=true", self.sources[name].replace(":- ", f":- {next(self.serials)} >= 0, "), name=name)
             elif act == "lateness":
                 lateness = rng.choice((0, 500, 4000))
                 run.call("lateness changed", node, "PUT", path + "?replace=true", source_of(name.split("_")[1], lateness), name=name, lateness=lateness)

@@ -41,8 +41,8 @@ class Starts(RosterFaults):
             until(lambda: clients.put_question(run, self.rng.choice(self.fleet.tallies), SHAPE, self.rng.choice(SHAPE.choices), {"start": start, "through": first + 14000}, 10), 30, 1)
 
     def replaced_at_its_start(self):
-        """The replacement takes nothing over, and must still hand its own rows to the next table."""
-        run, text = self.run, model.source(SHAPE.name, "out", next(self.run.staff.serials))
+        """The replacement takes nothing over, and the next table must still catch up on its rows."""
+        run, text = self.run, model.edit(SHAPE.name, "out", next(self.run.staff.serials))
         with self.scanners_waiting() as first:
             start = first + 2000
             name = f"replaced{start}"

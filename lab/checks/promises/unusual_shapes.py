@@ -2,7 +2,7 @@
 import bisect
 from collections import defaultdict
 
-from model import ALL, BUCKETS, STATIC, STATUSES, WINDOWS, Derivation, a_window_before, any_within, bucket, shape, times_by, whole_buckets
+from model import ALL, BUCKETS, STATIC, STATUSES, WINDOWS, Derivation, any_within, bucket, first_two, one_window, shape, times_by, two_windows
 
 ALERT = "parcel: symbol, depot: symbol, at: time"
 
@@ -13,7 +13,7 @@ def unusual(*arguments, **options):
 
 @unusual(ALERT, 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, route: r, status: "$K"}, tariff(r, c), '
                 "!{ scan{parcel: p, at: u}, t < u, u <= t + 8 * c }.", ("arrive", "out"), ("tariff",),
-         decided=lambda time, k, tables: time - 8 * min(cents for _, cents in tables["tariff"]))
+         longest_wait=lambda k, tables: 8 * max(cents for _, cents in tables["tariff"]))
 def wait_from_a_table(given, k):
     """A new table can shorten the wait (W3)."""
     tariff, times = given.grouped("tariff", 0, 1), times_by(given.scan, lambda s: s.parcel)
@@ -23,7 +23,7 @@ def wait_from_a_table(given, k):
                 yield Derivation((s.parcel, s.depot, s.at), through, (("scan", through, ALL),), [s.at])
 
 
-@unusual(ALERT, 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, status: "out"}, scan{parcel: p, at: u}, t < u, u <= t + $K.', WINDOWS)
+@unusual(ALERT, 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, status: "out"}, scan{parcel: p, at: u}, t < u, u <= t + $K.', WINDOWS, longest_wait=one_window)
 def followed(given, k):
     """It never waits, and yet a row can follow from a fact after a replacement (W3)."""
     times = times_by(given.scan, lambda s: s.parcel)
@@ -34,7 +34,7 @@ def followed(given, k):
 
 
 @unusual(ALERT, 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, status: "out"}, '
-                '!{ region(e, "west"), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.', WINDOWS, ("region",), 1)
+                '!{ region(e, "west"), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.', WINDOWS, ("region",), 1, longest_wait=one_window)
 def not_seen_in_the_west(given, k):
     """Some tables have no depot there, so that the need names none (W4)."""
     west, times = frozenset(given.grouped("region", 1, 0)["west"]), times_by(given.scan, lambda s: (s.parcel, s.depot))
@@ -46,7 +46,7 @@ def not_seen_in_the_west(given, k):
 @unusual(ALERT, '.decl slot, duty(depot: symbol, turn: time)\nslot("d000", 1). slot("d001", 2). slot("d002", 3).\n'
                 "duty(d, n) :- slot(d, n), !{ duty(_, m), n - 1 <= m, m < n }.\n.decl on(depot: symbol)\non(d) :- duty(d, _).\n"
                 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, status: "out"}, '
-                "!{ on(e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.", WINDOWS, look_back=1, decided=a_window_before)
+                "!{ on(e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.", WINDOWS, look_back=1, longest_wait=one_window)
 def not_seen_on_duty(given, k):
     """Constants that recurse through a negation say which depots are awaited (W7)."""
     on_duty, times = frozenset(("d000", "d002")), times_by(given.scan, lambda s: (s.parcel, s.depot))
@@ -57,7 +57,7 @@ def not_seen_on_duty(given, k):
 
 @unusual(ALERT, '.decl hub(depot: symbol, doors: number)\nhub("d000", 12). hub("d002", 40).\n'
                 'out(p, d, t) :- scan{parcel: p, depot: d, at: t, status: "out"}, '
-                "!{ hub(e, _), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.", WINDOWS, look_back=1, decided=a_window_before)
+                "!{ hub(e, _), scan{parcel: p, depot: e, at: u}, t < u, u <= t + $K }.", WINDOWS, look_back=1, longest_wait=one_window)
 def not_seen_at_a_hub(given, k):
     """The same depots, from a relation with a column that the rule leaves open."""
     return not_seen_on_duty(given, k)
@@ -68,7 +68,7 @@ def not_seen_at_a_hub(given, k):
          'left(p, t, n) :- scan{parcel: p, at: t, route: r, status: "depart"}, n = to_number(substr(r, 1, 1)).\n'
          "quiet(p, t, n) :- left(p, t, n), !{ scan{parcel: p, at: u, status: \"arrive\"}, t < u, u <= t + $K },\n"
          '  !{ scan{parcel: p, at: u, status: "out"}, t < u, u <= max(t + $K, t + 2 * $K / n) }.\n'
-         "out(p, t, n) :- left(p, t, n), !quiet(p, t, n).", BUCKETS, decided=a_window_before)
+         "out(p, t, n) :- left(p, t, n), !quiet(p, t, n).", BUCKETS, longest_wait=two_windows)
 def wait_with_no_value(given, k):
     """For R0 the second window has no end, which must not hide the wait of the first."""
     times = times_by(given.scan, lambda s: (s.parcel, s.status))
@@ -80,7 +80,7 @@ def wait_with_no_value(given, k):
 
 
 @unusual("parcel: symbol", 'out(p) :- scan{parcel: p, status: "$K"}.\n'
-                           "out(p) :- dispatch{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 3s }.", STATUSES)
+                           "out(p) :- dispatch{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 3s }.", STATUSES, longest_wait=lambda k, tables: 3000)
 def two_rules(given, k):
     """A row can stream by one rule and wait by the other, on either side of a start (W1)."""
     times = times_by(given.scan, lambda s: s.parcel)
@@ -109,7 +109,7 @@ def next_scan(given, k):
 @unusual("depot: symbol, window: time, parcels: number",
          ".decl on(parcel: symbol, depot: symbol, window: time)\n"
          "on(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = hop(t, $Kms, 1s).\n"
-         "out(d, w, n) :- on(_, d, w), n = count : { on(_, d, w) }.", BUCKETS, decided=lambda time, k, tables: whole_buckets(time, 1000, tables))
+         "out(d, w, n) :- on(_, d, w), n = count : { on(_, d, w) }.", BUCKETS, longest_wait=one_window, key=first_two)
 def sliding_count(given, k):
     scans = defaultdict(set)
     for s in given.scan:

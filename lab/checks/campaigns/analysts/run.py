@@ -195,13 +195,12 @@ class Run:
                 self.admin("DELETE", path)
             elif act in ("replace", "priority"):
                 if act == "replace":
-                    reply = self.admin("PUT", path + "?replace=true", f"{program.text}// {self.hour}\n", 3)
-                    # A join with no bound in time is cut at the change, and the reply warns of it.
-                    program.may_lack |= reply.status in (0, 503) or bool(reply.json.get("warnings"))
+                    # An edit of comments would make no version.
+                    reply = self.admin("PUT", path + "?replace=true", program.text.replace(" :- ", f" :- {self.hour} >= 0, "), 3)
                 else:
                     reply = self.admin("PUT", path + "/priority", dict(priority=self.random.choice(LANES[-3:])), 3)
                 self.count[f"{act} {reply.status}"] += 1
-                program.history.append(f"hour {self.hour}: {act} {reply.status} {reply.json.get('divided_at', '')}")
+                program.history.append(f"hour {self.hour}: {act} {reply.status}")
 
     def operators(self) -> None:
         """A disk is lost only while every node is whole."""

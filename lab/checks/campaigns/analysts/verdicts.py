@@ -30,7 +30,6 @@ class Program:
     sought: tuple[str, int, str] | None = None  # the only output, column and value that a question asks for
     ended: bool = False
     deployed: "Program | None" = None  # one with the same rules and start as this question
-    may_lack: bool = False
     history: list[str] = field(default_factory=list)
     records: dict[str, Record] = field(default_factory=dict)
 
@@ -47,7 +46,7 @@ def faults_of(program: Program, final: Callable, count: Counter) -> Iterator[tup
         rows = {through: {row for row in found if row[0] == output and row[1 + column] == value} for through, found in rows.items()}
     owed = {mark: rows[mark - program.lateness] - rows[program.start] for mark in [*MARKS, END]}
     for who, record in program.records.items():
-        seen, passed = dict(record.seen), [mark for mark in owed if mark <= record.through and not program.may_lack]
+        seen, passed = dict(record.seen), [mark for mark in owed if mark <= record.through]
         due = owed[max(passed)] if passed else set()
         count["answers"] += len(seen)
         count["owed"] += len(due)

@@ -106,16 +106,16 @@ final class ChangeChecker {
     if (!once.equals(again)) {
       breaches.add(Goal.ORDER_DOES_NOT_SHOW.breach("%s, and then %s", once, again));
     }
-    count(outcome, once);
+    count(chain, outcome, once);
     return breaches;
   }
 
-  private void count(VersionChain.Outcome outcome, Set<Row> rows) {
+  private void count(ChangeChain chain, VersionChain.Outcome outcome, Set<Row> rows) {
     counts.merge("chains", 1, Integer::sum);
     counts.merge("changes", outcome.steps().size() - 1, Integer::sum);
     counts.merge("rows", rows.size(), Integer::sum);
     counts.merge("rows that caught up", outcome.caughtUp(), Integer::sum);
-    counts.merge("refused for expired facts", outcome.refused().size(), Integer::sum);
+    outcome.refused().forEach(_ -> counts.merge("refused: " + chain.name(), 1, Integer::sum));
     for (Step step : outcome.steps()) {
       var beginning = step.beginning();
       counts.merge("suspended", beginning.from() < beginning.orderedAt() ? 1 : 0, Integer::sum);

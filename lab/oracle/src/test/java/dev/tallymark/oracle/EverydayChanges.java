@@ -66,7 +66,7 @@ final class EverydayChanges {
   static ChangeChain whileFactsExpire(long seed) {
     ChangeChain chain = of(seed);
     boolean waitsForDays =
-        chain.steps().getFirst().version().program().matches("(?s).*\\+ (48|72).*");
+        chain.steps().getFirst().version().program().matches("(?s).*[tx] \\+ (48|72).*");
     return chain.keepingFactsFor((waitsForDays ? 200 : 72) + seed % 13);
   }
 

@@ -97,10 +97,10 @@ final class VersionChain {
     if (Changes.sameRules(old.rules(), program) && old.tables().equals(rules.tables())) {
       return;
     }
-    if (chain.retention().isEmpty()) {
+    long firstKept = beginning.from() - chain.retention().orElse(beginning.from());
+    if (firstKept <= 0) {
       versions.add(plan(step, rules, start));
     } else {
-      long firstKept = beginning.from() - chain.retention().getAsLong();
       withinKeptFacts(step, rules, start, firstKept)
           .ifPresentOrElse(versions::add, () -> refused.add(step));
     }
@@ -113,10 +113,10 @@ final class VersionChain {
     RunScope ranged = start.scope().with(ColumnRange.allIn(scoped, this::answers));
     Version version = plan(step, rules, new StartPoint(start.start(), start.since(), ranged));
     long firstFact = firstFactOf(version);
-    var told = new Step(step.version(), step.beginning().keepingFrom(firstKept));
     long keptFrom = firstKept;
     for (int tries = firstFact < LONG_AGO ? 3 : 0; tries > 0 && firstFact < firstKept; tries--) {
       var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(keptFrom));
+      var told = new Step(step.version(), step.beginning().keepingFrom(keptFrom));
       version = plan(told, rules, narrow);
       firstFact = firstFactOf(version);
       keptFrom += firstFact < LONG_AGO ? 0 : firstKept - firstFact;

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Time;
@@ -188,6 +189,10 @@ public final class Simulation {
       await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
     }
+    await(
+        "a question leaves the catalog",
+        0,
+        () -> cluster.newestFleet().programs().keySet().stream().filter(QuestionName::isQuestion));
     await("the runs of earlier versions end", 0, versions::leftOver);
     scanners.values().forEach(Scanner::checkClock);
     await("every depot says how it closes", 0, this::busyScanners);
@@ -717,7 +722,10 @@ public final class Simulation {
     scanners.values().forEach(Scanner::checkNothingMadeUp);
     List<Judge> running = judges.stream().filter(judge -> !judge.isRemoved()).toList();
     Violation.check(
-        running.size() == cluster.newestFleet().programs().size(),
+        running.size()
+            == cluster.newestFleet().programs().keySet().stream()
+                .filter(name -> !QuestionName.isQuestion(name))
+                .count(),
         "the catalog has the programs that were added and not removed");
     running.stream().filter(Judge::mayHaveLostAnswers).forEach(judge -> judge.seals().forget());
     subscribeAtEveryNode();

@@ -79,11 +79,12 @@ class UnlikeVersionsTest {
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
+    scanAndClose(80, 80);
 
     List<Derivations> alone =
         IntStream.range(0, BODIES.size())
             .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
-            .map(oracle -> oracle.derivations(facts, 61 * HOUR))
+            .map(oracle -> oracle.derivations(facts, 80 * HOUR))
             .toList();
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();

@@ -132,6 +132,8 @@ public record Succession(List<Version> versions, String output) {
                 : !Collections.disjoint(way.facts(), other.facts());
     return ways(old, open).stream()
         .filter(way -> way.finalTime().latest() > at)
+        .filter(
+            way -> old == place - 1 || way.facts().stream().allMatch(f -> f.clock() <= until(old)))
         .anyMatch(way -> ways(place, past).stream().anyMatch(other -> areTied.test(way, other)));
   }
 
