@@ -10,6 +10,7 @@ import dev.tallymark.oracle.change.Goal;
 import dev.tallymark.oracle.change.Goal.Breach;
 import dev.tallymark.oracle.change.Succession;
 import dev.tallymark.oracle.change.Version;
+import dev.tallymark.oracle.naive.WaitBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -31,7 +32,6 @@ import java.util.stream.Collectors;
  */
 final class ChangeChecker {
   private static final int SHRUNK_OF_EACH_KIND = Integer.getInteger("tallymark.shrink", 1);
-  private static final long LONG_AGO = -1_000;
 
   private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
   private final Map<String, NavigableSet<Long>> failures = new ConcurrentSkipListMap<>();
@@ -128,7 +128,10 @@ final class ChangeChecker {
     List<Version> alone = List.of(Version.of(step.version(), step.beginning()));
     return step.version().oracle().outputs().stream()
         .map(output -> new Succession(alone, output))
-        .anyMatch(one -> one.rows(0).stream().anyMatch(row -> one.mayReadBefore(0, row, LONG_AGO)));
+        .anyMatch(
+            one ->
+                one.rows(0).stream()
+                    .anyMatch(row -> one.mayReadBefore(0, row, WaitBounds.LONG_AGO)));
   }
 
   private static VersionChain.Outcome run(ChangeChain chain, long seed) {

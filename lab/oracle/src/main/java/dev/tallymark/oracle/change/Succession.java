@@ -118,7 +118,7 @@ public record Succession(List<Version> versions, String output) {
       return false;
     }
     if (isEdit(old, place)
-        && IntStream.of(old, place).allMatch(one -> waitsOf(one).timeColumns().isEmpty())
+        && IntStream.of(old, place).noneMatch(one -> waitsOf(one).mayShowATime(past))
         && times(place, past).anyMatch(time -> time.isSurelyWithin(from(0), Event.FOR_EVER))) {
       return true;
     }

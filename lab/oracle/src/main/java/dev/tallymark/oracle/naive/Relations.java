@@ -52,6 +52,16 @@ final class Relations {
     };
   }
 
+  boolean isRecursive(String relation) {
+    var read = new HashSet<String>();
+    rulesOf(relation).forEach(rule -> read.addAll(rule.reads()));
+    for (int before = -1; before < read.size(); ) {
+      before = read.size();
+      List.copyOf(read).forEach(one -> rulesOf(one).forEach(rule -> read.addAll(rule.reads())));
+    }
+    return read.contains(relation);
+  }
+
   boolean isTime(String relation, int column) {
     return declarations.get(relation) instanceof Statement.Declaration declared
         && declared.columns().get(column).type().text().equals("time");

@@ -30,6 +30,9 @@ public final class WaitBounds {
    */
   private record Ends(long bounded, FinalTime all, LongPredicate readsBefore) {}
 
+  /** Only a window with no beginning, a recursion or a state is taken to read before this. */
+  public static final long LONG_AGO = -(1L << 40);
+
   private final Relations relations;
   private final Solver solver;
   private final Waits waits;
@@ -122,6 +125,19 @@ public final class WaitBounds {
                     .anyMatch(way -> !way.fixedBy(Set.of()).contains(way.head().get(column))));
   }
 
+  /** Whether it has a time column, or a number that is computed, as a day's is. */
+  public boolean mayShowATime(List<Object> row) {
+    var computed = new HashSet<Integer>();
+    for (Way way : ways) {
+      Set<String> names =
+          way.copiesOf(variablesOf(way.body().stream().filter(Subgoal.Match.class::isInstance)));
+      names.addAll(way.fixedBy(Set.of()));
+      computed.addAll(
+          columnsWhere(i -> row.get(i) instanceof Number && !names.contains(way.head().get(i))));
+    }
+    return !computed.isEmpty() || !timeColumns().isEmpty();
+  }
+
   /** The columns that may show an aggregate of facts, or what a min or a max of facts picks. */
   public Set<Integer> totals() {
     var columns = new HashSet<Integer>();
@@ -173,12 +189,13 @@ public final class WaitBounds {
   }
 
   private List<Ends> endsOf(Derivation.Ground fact) {
-    return ends.computeIfAbsent(fact, _ -> findEnds(fact));
+    return ends.computeIfAbsent(
+        fact, _ -> findEnds(ways.stream().flatMap(Way::withEachMember).toList(), fact));
   }
 
-  private List<Ends> findEnds(Derivation.Ground fact) {
+  private List<Ends> findEnds(List<Way> among, Derivation.Ground fact) {
     var found = new ArrayList<Ends>();
-    for (Way way : ways) {
+    for (Way way : among) {
       for (Subgoal subgoal : way.body()) {
         if (subgoal instanceof Subgoal.Match atom && atom.relation().equals(fact.stream())) {
           endsOf(way, atom.arguments(), part(fact.values(), _ -> true), false).forEach(found::add);
@@ -276,6 +293,7 @@ public final class WaitBounds {
               .anyMatch(
                   body -> body.stream().anyMatch(one -> mayReadBefore(one, body, bounds, clock)));
       case Subgoal.Tick _ -> false;
+      case Subgoal.Match atom when clock == LONG_AGO -> relations.isRecursive(atom.relation());
       default -> relations.isTimed(subgoal);
     };
   }

@@ -62,6 +62,19 @@ record Way(List<String> head, List<Subgoal> body) {
     return ways;
   }
 
+  /** Itself, and a copy for each branch of an aggregate, with one member written beside it. */
+  Stream<Way> withEachMember() {
+    var ways = Stream.<Way>builder().add(this);
+    for (Subgoal subgoal : body) {
+      if (subgoal instanceof Subgoal.Fold fold) {
+        List<Subgoal> same = outerOf(fold).stream().map(name -> equal(name, name + "'")).toList();
+        renamed(fold.body(), "'")
+            .forEach(member -> ways.add(new Way(head, concat(body, concat(same, member)))));
+      }
+    }
+    return ways.build();
+  }
+
   /** The variables that a point shares with the rest. */
   Set<String> outerOf(Subgoal.Point point) {
     var outer = new HashSet<>(head);
