@@ -279,7 +279,7 @@ paths:
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
         - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose, and a replacement keeps the place.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: replace, in: query, description: 'Makes it a new version of the program of that name, from `start` on: by default the earliest time that no subscriber has passed.', schema: {type: boolean}}
-        - {name: handover, in: query, description: '`false` gives up the rows that the earlier versions are still waiting on. Only for a replacement.', schema: {type: boolean}}
+        - {name: handover, in: query, description: 'With `false`, nothing catches up on the rows that the earlier versions were waiting on. Only for a replacement.', schema: {type: boolean}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {$ref: '#/components/parameters/IfMatch'}
@@ -579,7 +579,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/TimeUnit'}
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: handover, in: query, description: '`false` accepts that a reader may lose the open rows of which it is unclear what the table does to them. The `warnings` name those readers.', schema: {type: boolean}}
+        - {name: handover, in: query, description: 'With `false`, no reader catches up, and one that lacks the facts to go on is suspended.', schema: {type: boolean}}
         - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: facts_file, in: query, description: 'Whether the body is a `.facts` file, whose times are milliseconds if it has tabs and no header.', schema: {type: boolean}}
         - {name: header, in: query, description: 'For a first line of symbols that does not name the columns: `absent` takes it for a row, and `unknown` refuses it. By default it is a row only with a tab between two values, or in a table of one column.', schema: {type: string, enum: [absent, unknown]}}
@@ -1291,6 +1291,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
+        gave_up_before: {$ref: '#/components/schemas/GaveUpBefore'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         readers: {$ref: '#/components/schemas/Groups'}
@@ -1329,6 +1330,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
+        gave_up_before: {$ref: '#/components/schemas/GaveUpBefore'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         readers: {$ref: '#/components/schemas/Groups'}
@@ -1345,6 +1347,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        retention_for_changes: {type: [integer, 'null'], format: int64, description: 'How many milliseconds of facts an edit or a new table reads, or null for all. Only a deploy or a replacement gives it.'}
         divided_at: {$ref: '#/components/schemas/DividedAt'}
         learns: {type: string, description: 'The most that the rules can learn of blinded values with none disclosed. Empty if that is nothing.'}
         cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
@@ -1367,6 +1370,7 @@ components:
         author: {type: string}
         made_at: {$ref: '#/components/schemas/TimeOrNull'}
         from: {$ref: '#/components/schemas/TimeOrNull'}
+        stopped_at: {$ref: '#/components/schemas/TimeOrNull', description: 'Where the earlier versions stopped: at `from`, or at their progress if they were suspended.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         divided_at: {$ref: '#/components/schemas/DividedAt'}
         running: {type: boolean}
@@ -1391,10 +1395,11 @@ components:
         author: {type: string}
         made_at: {$ref: '#/components/schemas/Time'}
         programs: {type: array, items: {type: string}, description: 'Those that read it. Only PUT gives them.'}
-        warnings: {type: array, items: {type: string}, description: 'Joins of those programs for which the old table uses no later fact. Only PUT gives them.'}
+        warnings: {type: array, items: {type: string}, description: 'Which of those programs are suspended, or may have given up a wait. Only PUT gives them.'}
         divided_at: {type: object, additionalProperties: {$ref: '#/components/schemas/DividedAt'}, description: 'For each of those programs. Only PUT gives it.'}
+    GaveUpBefore: {$ref: '#/components/schemas/Time', description: 'Its last change could not read the facts before this time, and gave up any wait on one.'}
     DividedAt:
-      description: 'For each output, the clock after which the facts belong to the new version. It is empty if the version takes all facts.'
+      description: 'For each output, the time of the change. It is empty if the version gives all answers.'
       type: object
       additionalProperties: {$ref: '#/components/schemas/Time'}
     Need:
@@ -1420,6 +1425,7 @@ components:
         relation: {type: string}
         row: {$ref: '#/components/schemas/Row'}
         version: {type: integer, description: 'Of the program that gave it.'}
+        catch_up: {const: true, description: 'Present if it was final before its version or table began, and the one before could still have been waiting on it.'}
         final: {const: true}
         seal: {$ref: '#/components/schemas/Seal'}
     AnswerPage:
@@ -1692,6 +1698,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
+        gave_up_before: {$ref: '#/components/schemas/GaveUpBefore'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         readers: {$ref: '#/components/schemas/Groups'}
@@ -1874,6 +1881,7 @@ components:
       properties:
         relation: {type: string}
         row: {$ref: '#/components/schemas/Row'}
+        catch_up: {const: true}
         needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
     TrialResult:
       type: object

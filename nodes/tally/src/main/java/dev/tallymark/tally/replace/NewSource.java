@@ -174,7 +174,7 @@ public record NewSource(
         && subject.healthy().size() == program.versionRuns().size()
         && !program.isStranded()
         && Math.max(program.sourceInForceFrom(), program.requestedStart().start()) <= next.from()
-        && planner.isSame(next, program.history().getLast(), fleet);
+        && planner.isSame(next, program, fleet);
   }
 
   private RunPlanner.Draft withNewText(Deployment program, Fleet fleet) {

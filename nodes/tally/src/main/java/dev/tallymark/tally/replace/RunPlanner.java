@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.MinWaits;
@@ -260,10 +261,17 @@ final class RunPlanner {
     }
   }
 
-  /** Whether the version would give the answers that the other does. */
-  boolean isSame(ProgramVersion next, ProgramVersion old, Fleet fleet) {
+  /**
+   * Whether the version would give the answers that the newest does. A stored plan that this build
+   * would not make may have other rules for its time zones, or be slower.
+   */
+  boolean isSame(ProgramVersion next, Deployment program, Fleet fleet) {
+    ProgramVersion old = program.history().getLast();
     return next.localWork() == old.localWork()
-        && new VersionAnalyses(genesis, fleet.revisions()).haveSameRules(next, old);
+        && new VersionAnalyses(genesis, fleet.revisions()).haveSameRules(next, old)
+        && CompiledProgram.compile(program, genesis, program.startPoint())
+            .map(CompiledProgram::plan)
+            .equals(program.options().plan());
   }
 
   /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
