@@ -20,7 +20,7 @@ final class RowParts {
   private final String suffix;
   private final Predicate<List<Literal>> passesAnyway;
   private final Function<Literal, List<List<Literal>>> tests;
-  private final StampTests names;
+  private final ThresholdMembers members;
   private final Set<String> asked = new LinkedHashSet<>();
   private final ArrayDeque<String> pending = new ArrayDeque<>();
 
@@ -37,7 +37,7 @@ final class RowParts {
     this.suffix = suffix;
     this.passesAnyway = passesAnyway;
     this.tests = tests;
-    names = new StampTests(suffix);
+    members = new ThresholdMembers(suffix, version.needs(), new StampTests(suffix));
   }
 
   /** The rules of the relation's part, under its own head. Those that they read are declared. */
@@ -48,6 +48,8 @@ final class RowParts {
       draft.declareLike(read + suffix, read);
       rulesOf(read).forEach(rule -> draft.add(read + suffix, rule));
     }
+    members.relations().forEach(draft::declare);
+    members.rules().forEach(rule -> draft.add(rule.head().relation(), rule));
     return own;
   }
 
@@ -73,9 +75,7 @@ final class RowParts {
         changed.set(i, new Literal.Atom(atom.relation() + suffix, atom.arguments(), atom.span()));
         cases.add(List.copyOf(changed));
       } else if (literal instanceof Literal.Point threshold && version.isThreshold(threshold)) {
-        for (List<Literal> member : cases(threshold.body())) {
-          cases.add(Literals.concat(body, names.apart(member, threshold.outer())));
-        }
+        cases.addAll(members.cases(body, threshold, cases(threshold.body())));
       } else if (!version.needs().timeless(literal)) {
         tests.apply(literal).forEach(test -> cases.add(Literals.concat(body, test)));
       }

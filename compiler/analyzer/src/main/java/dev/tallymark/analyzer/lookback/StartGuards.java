@@ -48,6 +48,7 @@ public final class StartGuards {
   private final ExactStamps stamps;
   private final long start;
   private final StampTests tests = new StampTests("start");
+  private final ThresholdMembers members;
   private final Map<Literal.Point, List<Wait>> waits = new IdentityHashMap<>();
   private final Set<String> withTimelessPart = new HashSet<>();
   private final Set<String> withLaterPart = new LinkedHashSet<>();
@@ -59,6 +60,7 @@ public final class StartGuards {
     program = analysis.program();
     needs = analysis.needs();
     stamps = new ExactStamps(analysis);
+    members = new ThresholdMembers(LATER, needs, tests);
     for (Analysis.Verdict verdict : analysis.points()) {
       if (verdict instanceof Analysis.Waits point) {
         waits.put(point.point(), point.need());
@@ -92,7 +94,9 @@ public final class StartGuards {
         laterCases(rule.body()).forEach(body -> rules.add(part(rule, LATER, body)));
       }
     }
+    rules.addAll(members.rules());
     var relations = new LinkedHashMap<>(program.relations());
+    members.relations().forEach(relation -> relations.put(relation.name(), relation));
     for (Relation relation : program.relations().values()) {
       if (withLaterPart.contains(relation.name())) {
         declare(relations, relation, LATER);
@@ -149,9 +153,11 @@ public final class StartGuards {
           cases.add(List.copyOf(changed));
         }
       } else if (body.get(i) instanceof Literal.Point threshold && !waits.containsKey(threshold)) {
-        laterCases(threshold.body())
-            .forEach(
-                member -> cases.add(Literals.concat(body, tests.apart(member, threshold.outer()))));
+        // A candidate that is later itself needs no later member.
+        List<Literal> earlier =
+            Literals.concat(
+                body, sure.stream().map(times -> StampTests.noLater(times, start)).toList());
+        cases.addAll(members.cases(earlier, threshold, laterCases(threshold.body())));
       }
     }
     return List.copyOf(cases);
