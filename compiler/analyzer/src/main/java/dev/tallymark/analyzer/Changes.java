@@ -219,7 +219,7 @@ public final class Changes {
   }
 
   private static long firstFactAfter(Analysis analysis, StartPoint start, TableReader tables) {
-    RunScope scope = start.scope().with(ColumnRange.allIn(analysis.program(), tables));
+    RunScope scope = start.scope().with(ColumnRange.after(start.start(), analysis, tables));
     return FirstFact.neededFor(analysis, new StartPoint(start.start(), start.since(), scope));
   }
 

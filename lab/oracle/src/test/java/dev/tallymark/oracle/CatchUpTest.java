@@ -2,9 +2,12 @@ package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -128,6 +131,35 @@ class CatchUpTest {
     stop(DUE);
     table("cancelled", row("q"));
     assertThat(catchUp(DUE)).isEmpty();
+  }
+
+  @Test
+  void aTableThatLeavesTheWaitsAloneNeedsNoRun() {
+    stop(DUE + " .late scan 6ms");
+    table("cancelled", row("q"));
+    assertThat(plan(DUE + " .late scan 6ms").orElseThrow()).isEmpty();
+  }
+
+  @Test
+  void aListOfDeadlinesMayKeepRowsWhoseFactsAreGone() {
+    schema = SCHEMA + ".static order(parcel: symbol, from: time, by: time)";
+    table("order", row("old", 5L, 30L), row("met", 60L, 101L), row("open", 70L, 120L));
+    scan("met", 60, "done", 0);
+    scan("old", 6, "done", 0);
+    String rules = NAME + "o(p) :- order(p, t, x), " + UNMET.formatted("x");
+    assertThat(Changes.firstFactOfChange(version(rules), AT, this::read)).isEqualTo(60);
+    Analysis analysis =
+        Analyzer.analyze(ScopedProgram.of(version(rules).rules(), startPoint())).orElseThrow();
+    RunScope scope = startPoint().scope().with(ColumnRange.after(AT, analysis, this::read));
+    Compiler.Compiled run =
+        Compiler.compile(
+                schema(),
+                new Source("program", rules),
+                LAYOUT,
+                new StartPoint(AT, OptionalLong.empty(), scope))
+            .orElseThrow();
+    assertThat(run.lookBack().earliest()).isEqualTo(60);
+    assertThat(texts(play(run.plan(), 60, history))).containsOnly("open");
   }
 
   @Test

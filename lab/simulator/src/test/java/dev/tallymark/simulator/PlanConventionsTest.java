@@ -8,7 +8,6 @@ import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -21,11 +20,9 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -167,12 +164,8 @@ class PlanConventionsTest {
     while (PlanCodec.encode(plan.with(stages)).length <= 2 << 20) {
       stages.addAll(Collections.nCopies(stages.size(), stages.getLast()));
     }
-    
-    var catchUp =
-        new StartPoint(
-            1,
-            OptionalLong.empty(),
-            RunScope.WHOLE.catchingUp(List.of()));
+
+    var catchUp = new StartPoint(1, OptionalLong.empty(), RunScope.WHOLE.catchingUp(List.of()));
 
     assertThat(
             Stream.of(StartPoint.BEGINNING, catchUp)

@@ -1,21 +1,18 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.analyzer.Changes;
-import java.util.Optional;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.analyzer.lookback.VersionRules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -23,9 +20,8 @@ import dev.tallymark.node.fleet.TableProbe;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -214,7 +210,9 @@ class PlansOfChangesTest {
       }
     }
     return Stream.of(
-            refusals(old, between(20, 25)), refusals(next, between(25, until)), refusalsOfCatchUp(old, next))
+            refusals(old, between(20, 25)),
+            refusals(next, between(25, until)),
+            refusalsOfCatchUp(old, next))
         .flatMap(List::stream)
         .toList();
   }
@@ -244,15 +242,15 @@ class PlansOfChangesTest {
 
   private static List<String> refusals(String text, StartPoint startPoint) {
     var source = new Source("p", text);
-    return errors(new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
+    return errors(
+        new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
             .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint)));
- }
+  }
 
- private static List<String> errors(Result<?> planned) {
- return planned.diagnostics()
-            .stream()
-            .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
-            .map(Diagnostic::message)
-            .toList();
+  private static List<String> errors(Result<?> planned) {
+    return planned.diagnostics().stream()
+        .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
+        .map(Diagnostic::message)
+        .toList();
   }
 }

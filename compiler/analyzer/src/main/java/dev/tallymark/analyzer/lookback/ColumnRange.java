@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Literal;
@@ -13,6 +14,8 @@ import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 
 /**
  * The least and the greatest number in a column of one table, which goes by the name that a run has
@@ -41,6 +44,27 @@ public record ColumnRange(String table, int column, long least, long greatest) {
                 });
       }
     }
+    return List.copyOf(found);
+  }
+
+  /**
+   * The same, but true only for the answers after a start. A list of deadlines then counts only
+   * with its open rows, so it may keep those whose facts have long expired.
+   */
+  public static List<ColumnRange> after(long start, Analysis analysis, TableReader tables) {
+    var found = new ArrayList<>(allIn(analysis.program(), tables));
+    Map<String, Map<Integer, LongSummaryStatistics>> open =
+        OpenListings.of(analysis, start, tables);
+    found.replaceAll(
+        whole ->
+            open.getOrDefault(whole.table, Map.of()).get(whole.column)
+                    instanceof LongSummaryStatistics range
+                ? new ColumnRange(
+                    whole.table,
+                    whole.column,
+                    Math.min(range.getMin(), whole.greatest),
+                    whole.greatest)
+                : whole);
     return List.copyOf(found);
   }
 

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +43,8 @@ final class Derivations {
    * One way to derive a row, with the rules of its positive atoms written out, and one member of
    * each threshold.
    *
-   * @param waits it is final at the latest of these. Each is the least of its times.
+   * @param waits it is final at the latest of these, which come subgoal by subgoal. Each is the
+   *     least of its times.
    */
   record Way(List<Term> row, List<Literal> body, List<List<Term>> waits) {}
 
@@ -219,7 +219,7 @@ final class Derivations {
     var written = new Rule(row, unfolded, Span.NOWHERE);
     Rule rule = UnifyEqualVariables.apply(new Clause(written, written, Optional.empty())).rule();
     var body = new ArrayList<Literal>();
-    var waits = new LinkedHashSet<List<Term>>();
+    var waits = new ArrayList<List<Term>>();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Atom atom && atom.relation().equals(WAIT)) {
         waits.add(atom.arguments());

@@ -64,7 +64,11 @@ final class OpenWaits {
     for (Way way : ways) {
       for (Literal literal : way.body()) {
         if (old.streamOf(literal).filter(one -> one.name().equals(stream.name())).isPresent()) {
-          tests.addAll(testsOf(way, ((Literal.Atom) literal).arguments(), _ -> true));
+          // Nobody waits for a fact that has come.
+          var others = new ArrayList<>(way.waits());
+          old.waitsOf(literal).forEach(others::remove);
+          var rest = new Way(way.row(), way.body(), others);
+          tests.addAll(testsOf(rest, ((Literal.Atom) literal).arguments(), _ -> true));
         }
       }
     }
@@ -148,7 +152,7 @@ final class OpenWaits {
     Evaluated found =
         evaluate(
             Literals.concat(matches, named.body(way.body())),
-            way.waits().stream().map(named::terms).toList(),
+            way.waits().stream().distinct().map(named::terms).toList(),
             given,
             old.needs());
     return found.ends.stream().map(ends -> new RowTest(found.conditions, ends).tidied()).toList();

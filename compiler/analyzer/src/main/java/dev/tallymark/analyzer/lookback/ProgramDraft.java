@@ -114,19 +114,27 @@ final class ProgramDraft {
     return ScopedProgram.withUsedRules(
         new Program(base.schema(), all, List.of(), List.copyOf(outputs), base.directives()),
         all,
-        productive().stream().map(rule -> ScopedProgram.renamed(rule, names)).toList());
+        productive(
+                rules,
+                name ->
+                    base.relations().containsKey(name)
+                        || !(relation(name).kind() instanceof Relation.Derived))
+            .stream()
+            .map(rule -> ScopedProgram.renamed(rule, names))
+            .toList());
   }
 
-  private List<Rule> productive() {
-    var filled = new HashSet<>(base.relations().keySet());
-    relations.values().stream()
-        .filter(relation -> !(relation.kind() instanceof Relation.Derived))
-        .forEach(relation -> filled.add(relation.name()));
+  /** Those rules that can derive a row, if only the given relations have rows by other means. */
+  static List<Rule> productive(List<Rule> rules, Predicate<String> isGiven) {
+    var filled = new HashSet<String>();
     Predicate<Rule> mayDerive =
         rule ->
             rule.body().stream()
                 .allMatch(
-                    one -> !(one instanceof Literal.Atom atom) || filled.contains(atom.relation()));
+                    one ->
+                        !(one instanceof Literal.Atom atom)
+                            || isGiven.test(atom.relation())
+                            || filled.contains(atom.relation()));
     for (int known = -1; known < filled.size(); ) {
       known = filled.size();
       rules.stream().filter(mayDerive).forEach(rule -> filled.add(rule.head().relation()));

@@ -50,7 +50,8 @@ public final class TableBounds {
                       .then(rules -> Analyzer.analyze(ScopedProgram.of(rules, start)))
                       .then(
                           rules ->
-                              Result.of(ColumnRange.allIn(rules.program(), tables), List.of())))
+                              Result.of(
+                                  ColumnRange.after(start.start(), rules, tables), List.of())))
           .value()
           .map(ranges -> new StartPoint(start.start(), start.since(), start.scope().with(ranges)))
           .orElse(start);
