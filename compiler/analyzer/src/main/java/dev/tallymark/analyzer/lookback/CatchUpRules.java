@@ -114,8 +114,8 @@ public final class CatchUpRules {
             next.waitsOf(literal).stream()
                 .map(wait -> new RowTest(List.of(), wait).after(time))
                 .toList();
-    return new RowParts(next, "/later for " + output, _ -> time == Time.NEVER, isLater)
-        .of(output, draft);
+    return new RowParts(next, draft, "/later for " + output, _ -> time == Time.NEVER, isLater)
+        .of(output);
   }
 
   private static List<Way> all(Optional<List<Way>> ways) {
@@ -171,13 +171,17 @@ public final class CatchUpRules {
       var rules = new ArrayList<Rule>();
       var onFacts =
           new RowParts(
-              next, "/on facts for " + prefix + output, b -> !next.mayLackFacts(b), _ -> List.of());
-      for (Rule rule : onFacts.of(output, draft)) {
+              next,
+              draft,
+              "/on facts for " + prefix + output,
+              b -> !next.mayLackFacts(b),
+              _ -> List.of());
+      for (Rule rule : onFacts.of(output)) {
         rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
       }
       rules.addAll(
-          new RowParts(next, "/open for " + prefix + output, _ -> false, this::ofFact)
-              .of(output, draft));
+          new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
+              .of(output));
       rules.addAll(factless(rowTests));
       return rules.isEmpty() ? rules : unlessFinished(rules);
     }

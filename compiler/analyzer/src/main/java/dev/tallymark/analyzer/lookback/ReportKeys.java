@@ -142,7 +142,10 @@ public final class ReportKeys {
   private final class Fixed {
     private final Set<Term> terms = new HashSet<>();
 
+    private final List<Literal> body;
+
     Fixed(List<Literal> body, List<Term> given) {
+      this.body = body;
       given.forEach(this::add);
       for (int known = -1; known < terms.size(); ) {
         known = terms.size();
@@ -163,12 +166,15 @@ public final class ReportKeys {
           };
     }
 
-    /** A window's end gives its start, and the number of a day gives the day. */
+    /** A window's end gives its start, and so may its date or its number. */
     private void add(Term term) {
       terms.add(term);
-      if (term instanceof Term.Call(Functor functor, List<Term> parts, _)) {
+      if (term instanceof Term.Call call) {
+        List<Term> parts = call.arguments();
         List<Term> open = parts.stream().filter(part -> !has(part)).toList();
-        if (open.size() == 1 && isOneToOne(functor, parts)) {
+        if (open.size() == 1
+            && (isOneToOne(call.functor(), parts)
+                || new TimeLabels(program, dependencies).namesItsTime(call, body))) {
           add(open.getFirst());
         }
       }

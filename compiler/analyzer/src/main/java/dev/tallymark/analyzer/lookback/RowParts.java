@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -17,11 +16,12 @@ import java.util.function.Predicate;
  */
 final class RowParts {
   private final Derivations version;
+  private final ProgramDraft draft;
   private final String suffix;
   private final Predicate<List<Literal>> passesAnyway;
   private final Function<Literal, List<List<Literal>>> tests;
   private final ThresholdMembers members;
-  private final Set<String> asked = new LinkedHashSet<>();
+
   private final ArrayDeque<String> pending = new ArrayDeque<>();
 
   /**
@@ -30,10 +30,12 @@ final class RowParts {
    */
   RowParts(
       Derivations version,
+      ProgramDraft draft,
       String suffix,
       Predicate<List<Literal>> passesAnyway,
       Function<Literal, List<List<Literal>>> tests) {
     this.version = version;
+    this.draft = draft;
     this.suffix = suffix;
     this.passesAnyway = passesAnyway;
     this.tests = tests;
@@ -41,14 +43,13 @@ final class RowParts {
   }
 
   /** The rules of the relation's part, under its own head. Those that they read are declared. */
-  List<Rule> of(String relation, ProgramDraft draft) {
+  List<Rule> of(String relation) {
     List<Rule> own = rulesOf(relation);
     while (!pending.isEmpty()) {
       String read = pending.remove();
-      draft.declareLike(read + suffix, read);
+
       rulesOf(read).forEach(rule -> draft.add(read + suffix, rule));
     }
-    members.relations().forEach(draft::declare);
     members.rules().forEach(rule -> draft.add(rule.head().relation(), rule));
     return own;
   }
@@ -68,7 +69,8 @@ final class RowParts {
     for (int i = 0; i < body.size(); i++) {
       Literal literal = body.get(i);
       if (literal instanceof Literal.Atom atom && version.isDerived(atom)) {
-        if (asked.add(atom.relation())) {
+        if (!draft.has(atom.relation() + suffix)) {
+          draft.declareLike(atom.relation() + suffix, atom.relation());
           pending.add(atom.relation());
         }
         var changed = new ArrayList<>(body);
@@ -76,6 +78,7 @@ final class RowParts {
         cases.add(List.copyOf(changed));
       } else if (literal instanceof Literal.Point threshold && version.isThreshold(threshold)) {
         cases.addAll(members.cases(body, threshold, cases(threshold.body())));
+        members.relations().forEach(draft::declare);
       } else if (!version.needs().timeless(literal)) {
         tests.apply(literal).forEach(test -> cases.add(Literals.concat(body, test)));
       }

@@ -56,6 +56,22 @@ class ReportKeysTest {
   }
 
   @Test
+  void aDayMayBeShownAsTextIfThatHasTheWholeDate() {
+    String rules = "o(d, format_time(w, \"%s\", \"UTC\"), n) :- daily(d, w, n).";
+    for (String whole : List.of("%F", "%d %b %Y", "%F %H:%M")) {
+      assertThat(keyOf("symbol symbol number", rules.formatted(whole) + DAILY))
+          .contains(List.of(0, 1));
+    }
+    for (String part : List.of("%A", "%d %b", "%Y-%m")) {
+      assertThat(keyOf("symbol symbol number", rules.formatted(part) + DAILY)).isEmpty();
+    }
+    assertThat(keyOf("symbol number number", "o(d, w / 1d, n) :- daily(d, w, n)." + DAILY))
+        .contains(List.of(0, 1));
+    assertThat(keyOf("symbol number number", "o(d, w / 2d, n) :- daily(d, w, n)." + DAILY))
+        .isEmpty();
+  }
+
+  @Test
   void aWinnerIsATotalOfItsGroup() {
     assertThat(
             keyOf(
