@@ -220,10 +220,10 @@ class CatchUpTest {
   }
 
   @Test
-  void aComputedNumberMayBeATime() {
+  void anEditDoesNotCountThePastAgain() {
     pickups(10);
     String rules =
-        ".decl o(p: symbol, day: number) .output o o(p, t / %d) :- scan{parcel: p, at: t}.";
+        ".decl o(p: symbol, n: number) .output o o(p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, u <= t + %d }.";
     stop(rules.formatted(24));
     assertThat(catchUp(rules.formatted(12))).isEmpty();
   }

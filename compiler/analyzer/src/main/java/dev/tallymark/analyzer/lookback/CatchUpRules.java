@@ -157,13 +157,17 @@ public final class CatchUpRules {
       Set<Variable> bounding =
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
       for (int column : key) {
-        boolean isTime = !waits.showsAName(column) || bounding.contains(row.get(column));
+        boolean isTime = row.get(column).type() == Type.TIME || bounding.contains(row.get(column));
         (isTime ? shownTimes : shownNames).add(column);
       }
     }
 
+    /** A total with no key would come a second time, with another value. */
     boolean isEditWithNoTime() {
-      return version.ranToTheChange && version.edited.contains(output) && shownTimes.isEmpty();
+      return version.ranToTheChange
+          && version.edited.contains(output)
+          && shownTimes.isEmpty()
+          && shownNames.stream().noneMatch(waits::showsAnAggregate);
     }
 
     List<Rule> openRows() {

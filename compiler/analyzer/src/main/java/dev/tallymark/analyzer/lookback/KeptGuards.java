@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -9,8 +10,10 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Rewrites a program so that it needs no fact that has expired. It then gives no row that rests on
@@ -19,15 +22,20 @@ import java.util.Optional;
 public final class KeptGuards {
   private static final String KEPT = "/kept";
 
-  /** A window may begin before its fact, and buckets make that distance vary. */
+  /** A window over a derived relation may begin before its fact, by a distance that varies. */
   private static final int TRIES = 4;
 
   private final Derivations version;
+  private final long kept;
+
+  /** No row rests on an earlier fact. */
   private final long first;
+
   private final ProgramDraft draft;
   private final ArrayDeque<String> pending = new ArrayDeque<>();
 
-  private KeptGuards(Analysis analysis, long first) {
+  private KeptGuards(Analysis analysis, long kept, long first) {
+    this.kept = kept;
     this.first = first;
     version = new Derivations(analysis);
     draft = new ProgramDraft(analysis.program());
@@ -42,7 +50,7 @@ public final class KeptGuards {
     long first = kept;
     for (int tries = 0; tries < TRIES; tries++) {
       Optional<Analysis> guarded =
-          Analyzer.analyzeGuarded(new KeptGuards(whole, first).rewritten()).value();
+          Analyzer.analyzeGuarded(new KeptGuards(whole, kept, first).rewritten()).value();
       long needed = guarded.map(one -> FirstFact.neededFor(one, start)).orElse(Time.NEVER);
       if (needed >= kept) {
         return guarded.orElseThrow();
@@ -84,8 +92,26 @@ public final class KeptGuards {
       } else {
         guarded.add(literal);
         version.clockOf(literal).ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, first)));
+        if (literal instanceof Literal.Point point) {
+          guarded.addAll(windowsAreKept(point));
+        }
       }
     }
     return List.copyOf(guarded);
+  }
+
+  /** Only for the facts that the point reads itself. Other windows need a later {@link #first}. */
+  private List<Literal> windowsAreKept(Literal.Point point) {
+    Function<Linear, List<Linear>> above =
+        version.needs().upperBounds(point.body(), new LinkedHashSet<>(point.outer()));
+    return point.body().stream()
+        .flatMap(literal -> version.clockOf(literal).stream())
+        .flatMap(
+            clock ->
+                above.apply(Linear.of(clock).times(-1)).stream()
+                    .filter(bound -> !bound.isConstant())
+                    .limit(1))
+        .map(bound -> ImpliedBounds.atLeast(bound.times(-1).toTerm(), kept))
+        .toList();
   }
 }

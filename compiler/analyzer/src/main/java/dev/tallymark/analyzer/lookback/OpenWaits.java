@@ -11,7 +11,6 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -97,24 +96,16 @@ final class OpenWaits {
     return copied;
   }
 
-  /** Whether the column shows a symbol, or a number that no way computes, such as an order's. */
-  boolean showsAName(int column) {
-    return ways.stream().allMatch(way -> isName(way.row().get(column), way.body()));
-  }
-
-  private static boolean isName(Term value, List<Literal> body) {
-    return value.type() == Type.SYMBOL
-        || (value.type() != Type.TIME
-            && body.stream()
-                .anyMatch(
-                    literal ->
-                        literal instanceof Literal.Atom atom
-                            ? atom.arguments().contains(value)
-                            : literal
-                                    instanceof
-                                    Literal.Comparison(var operator, var left, Term.Numeric _, _)
-                                && operator == Literal.Operator.EQUAL
-                                && left.equals(value)));
+  /** Whether the column shows a count or the like, which more facts could have changed. */
+  boolean showsAnAggregate(int column) {
+    return ways.stream()
+        .anyMatch(
+            way -> {
+              var others = new ArrayList<>(way.body());
+              others.removeIf(one -> one instanceof Literal.Point && !old.needs().timeless(one));
+              return !Variables.bound(others, Set.of())
+                  .containsAll(Variables.of(way.row().get(column)));
+            });
   }
 
   private Stream<RowTest> ofRow(Set<Integer> columns) {

@@ -39,7 +39,8 @@ final class RowParts {
     this.suffix = suffix;
     this.passesAnyway = passesAnyway;
     this.tests = tests;
-    members = new ThresholdMembers(suffix, version.needs(), new StampTests(suffix));
+    members =
+        new ThresholdMembers(suffix, version.program(), version.needs(), new StampTests(suffix));
   }
 
   /** The rules of the relation's part, under its own head. Those that they read are declared. */

@@ -60,7 +60,7 @@ public final class StartGuards {
     program = analysis.program();
     needs = analysis.needs();
     stamps = new ExactStamps(analysis);
-    members = new ThresholdMembers(LATER, needs, tests);
+    members = new ThresholdMembers(LATER, program, needs, tests);
     for (Analysis.Verdict verdict : analysis.points()) {
       if (verdict instanceof Analysis.Waits point) {
         waits.put(point.point(), point.need());

@@ -3,12 +3,15 @@ package dev.tallymark.analyzer.lookback;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -19,14 +22,16 @@ import java.util.Set;
 final class ThresholdMembers {
   private final String suffix;
   private final Needs needs;
+  private final PrivateColumns secrets;
   private final StampTests names;
   private final List<Relation> relations = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
 
-  ThresholdMembers(String suffix, Needs needs, StampTests names) {
+  ThresholdMembers(String suffix, Program program, Needs needs, StampTests names) {
     this.suffix = suffix;
     this.needs = needs;
     this.names = names;
+    secrets = new PrivateColumns(program);
   }
 
   /**
@@ -39,7 +44,11 @@ final class ThresholdMembers {
     asking.removeIf(literal -> literal instanceof Literal.Point && !needs.timeless(literal));
     Set<Variable> bound = Variables.bound(asking, Set.of());
     asking.removeIf(literal -> !bound.containsAll(Variables.of(literal)));
-    if (members.isEmpty() || group.isEmpty() || !bound.containsAll(group)) {
+    // A relation of private values could not be held where the rule is decided.
+    if (members.isEmpty()
+        || group.isEmpty()
+        || !bound.containsAll(group)
+        || !Collections.disjoint(group, secrets.variables(body).keySet())) {
       return members.stream().map(one -> Literals.concat(body, names.apart(one, group))).toList();
     }
     Literal.Atom groups = declare("groups", group);
