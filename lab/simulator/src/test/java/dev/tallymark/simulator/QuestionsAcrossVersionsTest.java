@@ -57,18 +57,18 @@ class QuestionsAcrossVersionsTest {
   }
 
   @Test
-  void aRowThatFellBetweenTwoVersionsIsNotCalledAnAnswer() {
-    QuestionFleet fleet = replaced();
+  void aRowThatCaughtUpIsDerivedByTheNewVersion() {
+    QuestionFleet fleet = replaced(true);
     scan(fleet, 500, "arrive");
     scan(fleet, 1500, "depart");
     fleet.closeAll(9000, "d000", "d001", "d002");
     fleet.world.run(5_000);
 
-    assertThatThrownBy(() -> why(fleet)).hasMessageContaining("not among the answers");
+    assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
+    assertThat(why(fleet).version()).isEqualTo(2);
   }
 
   @Test
-  @KnownBug("the row of both texts")
   void aRowThatEachTextGivesAloneComes() {
     var fleet = new ScriptedFleet(2, 2, 1);
     var ann = new Reviser(fleet, "t0");
@@ -84,7 +84,7 @@ class QuestionsAcrossVersionsTest {
 
   @Test
   void aDerivationBeforeTheReplacementHidesNoLaterOne() {
-    QuestionFleet fleet = replaced();
+    QuestionFleet fleet = replaced(true);
     fleet.catalog.apply(new Change.ResumeProgram(now(fleet).id(), 0, Optional.empty()));
     fleet.world.run(5_000);
     scan(fleet, 500, "arrive");
@@ -93,7 +93,18 @@ class QuestionsAcrossVersionsTest {
     assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
   }
 
-  private static QuestionFleet replaced() {
+  @Test
+  void aRowThatWasGivenUpIsNotCalledAnAnswer() {
+    QuestionFleet fleet = replaced(false);
+    scan(fleet, 500, "arrive");
+    scan(fleet, 1500, "depart");
+    fleet.closeAll(9000, "d000", "d001", "d002");
+    fleet.world.run(5_000);
+
+    assertThatThrownBy(() -> why(fleet)).hasMessageContaining("not among the answers");
+  }
+
+  private static QuestionFleet replaced(boolean handover) {
     var fleet = new QuestionFleet(1, SCHEMA, Map.of(), 1);
     String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
     Deployment first = fleet.deploy("p", seen.formatted("depart"), StartPoint.BEGINNING);
@@ -106,7 +117,8 @@ class QuestionsAcrossVersionsTest {
             LocalWork.AT_DEPOTS,
             OptionalLong.of(1000),
             "ann",
-            0);
+            0,
+            handover);
     fleet.world.run(5_000);
     ReplaceOutcome outcome =
         fleet.await(

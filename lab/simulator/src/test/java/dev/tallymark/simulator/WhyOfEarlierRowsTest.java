@@ -86,8 +86,10 @@ class WhyOfEarlierRowsTest {
     fleet.world.run(5_000);
 
     Deployment program = requireNonNull(fleet.catalog.fleet().programs().get("p"));
-    assertThat(fleet.why(program, "o", Map.of("parcel", "A")).verdict())
+    assertThat(fleet.why(program, "o", Map.of("parcel", "B")).verdict())
         .isEqualTo(Explanation.Verdict.DERIVED);
+    assertThat(fleet.why(program, "o", Map.of("parcel", "A")).verdict())
+        .isEqualTo(Explanation.Verdict.NO_CANDIDATE);
   }
 
   @Test

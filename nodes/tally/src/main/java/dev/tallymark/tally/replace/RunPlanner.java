@@ -167,7 +167,11 @@ final class RunPlanner {
           Timeline planned =
               timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one);
           List<Timeline.Period> owing = owing(planned, start);
-          long inForce = owing.stream().filter(period -> start < period.replacedAt()).count();
+          // Those that run already are not the caller's doing, and must not bar the next table.
+          Set<Integer> haveRuns =
+              running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
+          long inForce =
+              owing.stream().filter(one -> !haveRuns.contains(one.version().number())).count();
           return inForce > MAX_VERSIONS
               ? new Failure(
                   "%d versions of it would run at once, and %d may. Give a later `start`"
@@ -231,6 +235,29 @@ final class RunPlanner {
           }
           return planRuns(newRuns(program, fleet, analyses), timeline, chosen, running, start);
         });
+  }
+
+  /** Gives the program another run in place of a catch-up whose plan or facts are lost. */
+  Verdict planCatchUpAgain(Deployment program, Deployment lost, Fleet fleet) {
+    var timeline = new Timeline(program.fullHistory(fleet.revisions()));
+    NewRuns fresh = newRuns(program, fleet, new VersionAnalyses(genesis, fleet.revisions()));
+    ProgramVersion version = timeline.inForceAfter(lost.tenure().from());
+    try {
+      return asBefore(program, () -> fresh.catchUp(timeline, version))
+          .map(
+              again ->
+                  program.versionRuns().stream()
+                      .map(run -> run.id() == lost.id() ? again : run.forDepots())
+                      .toList())
+          .<Verdict>map(
+              runs ->
+                  new Draft(
+                      Deployment.of(runs, program.history(), fleet.revisions().tables().size()),
+                      List.of()))
+          .orElse(new Failure("the versions before it are forgotten"));
+    } catch (NewRuns.Refused refused) {
+      return new Failure(String.valueOf(refused.getMessage()));
+    }
   }
 
   /** Whether the version would give the answers that the other does. */
@@ -349,7 +376,9 @@ final class RunPlanner {
                 .findFirst()
                 .map(run -> run.forDepots().withTenure(period.tenure()))
                 .orElseGet(() -> fresh.ofVersion(period, from));
-        if (period.hasCatchUpRun() && start <= version.from() && !own.isStranded()) {
+        if (own.isStranded() && version.stoppedAt() == version.from()) {
+          withoutCatchUp.add(version.number());
+        } else if (period.hasCatchUpRun() && start <= version.from()) {
           running.stream()
               .filter(run -> run.isCatchUp() && run.tenure().version() == version.number())
               .findFirst()
