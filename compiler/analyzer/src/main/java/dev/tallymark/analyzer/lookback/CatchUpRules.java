@@ -114,8 +114,8 @@ public final class CatchUpRules {
             next.waitsOf(literal).stream()
                 .map(wait -> new RowTest(List.of(), wait).after(time))
                 .toList();
-    return new RowParts(next, "/later for " + output, _ -> time == Time.NEVER, isLater)
-        .of(output, draft);
+    return new RowParts(next, draft, "/later for " + output, _ -> time == Time.NEVER, isLater)
+        .of(output);
   }
 
   private static List<Way> all(Optional<List<Way>> ways) {
@@ -157,13 +157,17 @@ public final class CatchUpRules {
       Set<Variable> bounding =
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
       for (int column : key) {
-        boolean isTime = !waits.showsAName(column) || bounding.contains(row.get(column));
+        boolean isTime = row.get(column).type() == Type.TIME || bounding.contains(row.get(column));
         (isTime ? shownTimes : shownNames).add(column);
       }
     }
 
+    /** A total with no key would come a second time, with another value. */
     boolean isEditWithNoTime() {
-      return version.ranToTheChange && version.edited.contains(output) && shownTimes.isEmpty();
+      return version.ranToTheChange
+          && version.edited.contains(output)
+          && shownTimes.isEmpty()
+          && shownNames.stream().noneMatch(waits::showsAnAggregate);
     }
 
     List<Rule> openRows() {
@@ -171,13 +175,17 @@ public final class CatchUpRules {
       var rules = new ArrayList<Rule>();
       var onFacts =
           new RowParts(
-              next, "/on facts for " + prefix + output, b -> !next.mayLackFacts(b), _ -> List.of());
-      for (Rule rule : onFacts.of(output, draft)) {
+              next,
+              draft,
+              "/on facts for " + prefix + output,
+              b -> !next.mayLackFacts(b),
+              _ -> List.of());
+      for (Rule rule : onFacts.of(output)) {
         rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
       }
       rules.addAll(
-          new RowParts(next, "/open for " + prefix + output, _ -> false, this::ofFact)
-              .of(output, draft));
+          new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
+              .of(output));
       rules.addAll(factless(rowTests));
       return rules.isEmpty() ? rules : unlessFinished(rules);
     }
