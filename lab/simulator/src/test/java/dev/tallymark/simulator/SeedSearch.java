@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -57,8 +58,10 @@ record SeedSearch(String kind, long first, int count, String promise) {
 
   private Optional<Find> firstOf(Stream<Long> seeds, MutatedSystem system, Executor helpers)
       throws InterruptedException, ExecutionException {
+    // Else helpers would go on through all seeds while an earlier one is slow.
+    var isFound = new AtomicBoolean();
     List<FutureTask<Optional<Find>>> runs =
-        seeds.map(seed -> new FutureTask<>(() -> attempt(system, seed))).toList();
+        seeds.map(seed -> new FutureTask<>(() -> attempt(system, seed, isFound))).toList();
     runs.forEach(helpers::execute);
     try {
       for (FutureTask<Optional<Find>> run : runs) {
@@ -74,12 +77,14 @@ record SeedSearch(String kind, long first, int count, String promise) {
     }
   }
 
-  private Optional<Find> attempt(MutatedSystem system, long seed)
+  private Optional<Find> attempt(MutatedSystem system, long seed, AtomicBoolean isFound)
       throws ReflectiveOperationException {
-    return system
-        .failureOf(seed)
-        .filter(AssertionError.class::isInstance)
-        .map(broken -> new Find(seed, String.valueOf(broken.getMessage())))
-        .filter(find -> find.words.startsWith(promise));
+    if (!isFound.get()
+        && system.failureOf(seed).orElse(null) instanceof AssertionError broken
+        && String.valueOf(broken.getMessage()).startsWith(promise)) {
+      isFound.set(true);
+      return Optional.of(new Find(seed, String.valueOf(broken.getMessage())));
+    }
+    return Optional.empty();
   }
 }
