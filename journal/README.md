@@ -300,6 +300,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
 - [The manual is grouped by reader, and states each thing once](the-manual-is-grouped-by-reader.md)
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
+- [A merge runs the changed mutants and grouped squeezes, and real clocks go first](a-merge-runs-changed-mutants-and-grouped-squeezes.md)
 - [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
 - [Checks that changed with the fixes of formats 9](checks-that-changed-with-formats-9.md)
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)

@@ -1,3 +1,5 @@
+Replaced by [a later schedule](a-merge-runs-changed-mutants-and-grouped-squeezes.md), but for the choice of compilers for mutants and squeezes.
+
 # The mutants run without the optimizing compiler, and no suite waits for another
 
 **Problem.** `bin/test` took 22.5 minutes on 32 quiet cores, and the target is 15. The logs of two runs on a busier machine showed a build of 2 minutes, and then three paths that were all too long:
