@@ -192,7 +192,9 @@ class CatchUpTest {
     fleet.world.run(20_000);
 
     assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t0", program)).map(row -> row.replaceAll(" v[23]", "")).containsExactlyInAnyOrder("first v1", "open", "A");
+    assertThat(ann.rowsAt("t0", program))
+        .map(row -> row.replaceAll(" v[23]", ""))
+        .containsExactlyInAnyOrder("first v1", "open", "A");
   }
 
   @Test

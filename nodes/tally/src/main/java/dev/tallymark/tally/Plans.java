@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.TableBounds;
+import dev.tallymark.tally.replace.Replacements;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +53,8 @@ final class Plans {
   private final BorrowedOutputs borrowed;
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
+  private volatile @Nullable Fleet latest;
+
   // Touched on the compiler's thread only.
   private @Nullable Fleet loaded;
   private final RestartPlans restarts;
@@ -93,7 +96,15 @@ final class Plans {
     }
     return known != null
         ? known
-        : plans.computeIfAbsent(program.id(), _ -> Planned.of(program, genesis));
+        : plans.computeIfAbsent(program.id(), _ -> Planned.of(withItsPlan(program), genesis));
+  }
+
+  /** A salvaged catalog has only the digest of a catch-up, which its own text does not give. */
+  private Deployment withItsPlan(Deployment run) {
+    Fleet fleet = latest;
+    return run.isCatchUp() && run.planBytes() == Long.BYTES && fleet != null
+        ? Replacements.withPlanMadeAgain(run, fleet, genesis)
+        : run;
   }
 
   /** Calls back on the node's thread, in order, but not for a version that is overtaken first. */
@@ -106,11 +117,13 @@ final class Plans {
 
   /** For the version that the node starts with. {@link #follow} does this for all later ones. */
   void replanWhereNeeded(Fleet fleet) {
+    latest = fleet;
     compiler.after(0, () -> compile(fleet, _ -> {}));
   }
 
   /** On the node's thread. Nobody waits for this: whoever needs a plan first compiles it. */
   void hasten(Fleet fleet) {
+    latest = fleet;
     if (fleet.programs().size() - plans.size() < MANY || !helping.compareAndSet(0, HELPERS)) {
       return;
     }

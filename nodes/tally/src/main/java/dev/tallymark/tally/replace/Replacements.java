@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.OldTables;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Site;
@@ -298,6 +299,19 @@ public final class Replacements {
                     List.of()),
                 done),
         _ -> restart.run());
+  }
+
+  /**
+   * The catch-up with the body of its plan, if its program's versions still give that very plan.
+   */
+  public static Deployment withPlanMadeAgain(Deployment run, Fleet fleet, Genesis genesis) {
+    var bodies = new PlanBodies();
+    if (fleet.programs().get(run.name()) instanceof Deployment program
+        && new RunPlanner(genesis).planCatchUpAgain(program, run, fleet)
+            instanceof RunPlanner.Draft(Deployment draft, _)) {
+      bodies.add(draft);
+    }
+    return run.withBodiesFrom(bodies);
   }
 
   /** Calls back once, with the retention that a change would need now, unless that is all facts. */
