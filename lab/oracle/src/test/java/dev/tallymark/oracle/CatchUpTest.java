@@ -100,6 +100,16 @@ class CatchUpTest {
   }
 
   @Test
+  void aRowMayShowItsWindowPlusANumberFromATable() {
+    pickups(72);
+    String rules = ROW + "o(d, w + h) :- %s, w = bucket(t, 24), patience(d, h).".formatted(PICKUP);
+    table("patience", row("d0", 24L));
+    stop(rules);
+    table("patience", row("d0", 48L));
+    assertThat(catchUp(rules)).containsOnly("d0 120");
+  }
+
+  @Test
   void theFactMayLieBeneathOtherRelationsOrInAThreshold() {
     pickups(70, 71, 79, 80);
     String rules =

@@ -2,6 +2,8 @@ package dev.tallymark.oracle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
@@ -106,22 +108,22 @@ final class VersionChain {
     }
   }
 
-  /** A version that would read all facts leaves out the rows of those that are gone. */
+  /**
+   * A version that would read all facts leaves out the rows of those that are gone. So does a
+   * catch-up, which may look further back than its version.
+   */
   private Optional<Version> withinKeptFacts(
       Step step, VersionRules rules, StartPoint start, long firstKept) {
-    Program scoped = ScopedProgram.of(rules.rules(), start);
-    RunScope ranged = start.scope().with(ColumnRange.allIn(scoped, this::answers));
+    Analysis scoped = Analyzer.analyze(ScopedProgram.of(rules.rules(), start)).orElseThrow();
+    RunScope ranged = start.scope().with(ColumnRange.after(start.start(), scoped, this::answers));
     Version version = plan(step, rules, new StartPoint(start.start(), start.since(), ranged));
-    long firstFact = firstFactOf(version);
-    long keptFrom = firstKept;
-    for (int tries = firstFact < LONG_AGO ? 3 : 0; tries > 0 && firstFact < firstKept; tries--) {
-      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(keptFrom));
-      var told = new Step(step.version(), step.beginning().keepingFrom(keptFrom));
-      version = plan(told, rules, narrow);
-      firstFact = firstFactOf(version);
-      keptFrom += firstFact < LONG_AGO ? 0 : firstKept - firstFact;
+    long ownFirst = compile(version, start.start(), Time.FOR_EVER).lookBack().earliest();
+    if (firstFactOf(version) < firstKept && (ownFirst < LONG_AGO || ownFirst >= firstKept)) {
+      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(firstKept));
+      version =
+          plan(new Step(step.version(), step.beginning().keepingFrom(firstKept)), rules, narrow);
     }
-    return firstFact >= firstKept ? Optional.of(version) : Optional.empty();
+    return firstFactOf(version) >= firstKept ? Optional.of(version) : Optional.empty();
   }
 
   /** Only those that the text names, since no other makes a version. */

@@ -7,10 +7,12 @@ import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -154,11 +157,28 @@ final class OpenWaits {
       List<Literal> body, List<List<Term>> waits, Set<Variable> given, Needs needs) {
     List<Literal> timeless = body.stream().filter(needs::timeless).toList();
     Set<Variable> known = Variables.bound(timeless, given);
-    Function<Linear, List<Linear>> above = needs.upperBounds(body, known);
+    Function<Linear, List<Linear>> above =
+        needs.upperBounds(body.stream().map(OpenWaits::withoutWrapping).toList(), known);
     return new Evaluated(
         timeless.stream().filter(one -> known.containsAll(Variables.of(one))).toList(),
         known,
         waits.stream().map(wait -> ceilings(wait, known, above)).toList());
+  }
+
+  /** A row that shows a window plus a table's number shows the window, unless that sum wraps. */
+  private static Literal withoutWrapping(Literal literal) {
+    UnaryOperator<Term> exact =
+        term ->
+            term instanceof Term.Call(Functor functor, List<Term> parts, Type type)
+                    && type == Type.NUMBER
+                    && (functor == Functor.ADD || functor == Functor.SUBTRACT)
+                ? new Term.Call(functor, parts, Type.TIME)
+                : term;
+    return literal instanceof Literal.Comparison(var operator, var left, var right, var span)
+            && operator == Literal.Operator.EQUAL
+            && (left.type() == Type.TIME || right.type() == Type.TIME)
+        ? new Literal.Comparison(operator, exact.apply(left), exact.apply(right), span)
+        : literal;
   }
 
   private static List<Term> ceilings(
