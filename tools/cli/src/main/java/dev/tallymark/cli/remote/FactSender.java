@@ -2,6 +2,7 @@ package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.IdempotencyKeys;
 import dev.tallymark.client.Posted;
 import dev.tallymark.client.Refused;
 import java.io.IOException;
@@ -17,8 +18,8 @@ final class FactSender {
   /** What a depot is asked to do with rows whose time is closed. */
   enum LatePolicy {
     BY_SCHEMA(""),
-    KEEP("?late=keep"),
-    REFUSE("?late=refuse");
+    KEEP("&late=keep"),
+    REFUSE("&late=refuse");
 
     private final String query;
 
@@ -47,10 +48,11 @@ final class FactSender {
     String depot = batch.getFirst().depot();
     Calls site = site(depot);
     int total = 0;
-    String path = "/v1/facts/" + RemoteCommand.segment(stream) + policy.query;
+    var keys = new IdempotencyKeys();
+    String path = "/v1/facts/" + RemoteCommand.segment(stream) + "?time_unit=ms" + policy.query;
     for (List<FactRow> rows = batch; !rows.isEmpty(); ) {
       try {
-        Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList());
+        Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList(), keys);
         int stored = withoutLate(rows.subList(0, posted.lines()), posted.reply(), Late.KEPT).size();
         receipt.stored(depot, stored);
         total += stored;
