@@ -2,9 +2,12 @@ package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -131,6 +134,35 @@ class CatchUpTest {
   }
 
   @Test
+  void aTableThatLeavesTheWaitsAloneNeedsNoRun() {
+    stop(DUE + " .late scan 6ms");
+    table("cancelled", row("q"));
+    assertThat(plan(DUE + " .late scan 6ms").orElseThrow()).isEmpty();
+  }
+
+  @Test
+  void aListOfDeadlinesMayKeepRowsWhoseFactsAreGone() {
+    schema = SCHEMA + ".static order(parcel: symbol, from: time, by: time)";
+    table("order", row("old", 5L, 30L), row("met", 60L, 101L), row("open", 70L, 120L));
+    scan("met", 60, "done", 0);
+    scan("old", 6, "done", 0);
+    String rules = NAME + "o(p) :- order(p, t, x), " + UNMET.formatted("x");
+    assertThat(Changes.firstFactOfChange(version(rules), AT, this::read)).isEqualTo(60);
+    Analysis analysis =
+        Analyzer.analyze(ScopedProgram.of(version(rules).rules(), startPoint())).orElseThrow();
+    RunScope scope = startPoint().scope().with(ColumnRange.after(AT, analysis, this::read));
+    Compiler.Compiled run =
+        Compiler.compile(
+                schema(),
+                new Source("program", rules),
+                LAYOUT,
+                new StartPoint(AT, OptionalLong.empty(), scope))
+            .orElseThrow();
+    assertThat(run.lookBack().earliest()).isEqualTo(60);
+    assertThat(texts(play(run.plan(), 60, history))).containsOnly("open");
+  }
+
+  @Test
   void aFactThatWasOpenForItsLatenessCatchesUp() {
     pickups(70, 71);
     stop(missing("t + 24", 24) + " .late scan 6ms");
@@ -188,10 +220,10 @@ class CatchUpTest {
   }
 
   @Test
-  void aComputedNumberMayBeATime() {
+  void anEditDoesNotCountThePastAgain() {
     pickups(10);
     String rules =
-        ".decl o(p: symbol, day: number) .output o o(p, t / %d) :- scan{parcel: p, at: t}.";
+        ".decl o(p: symbol, n: number) .output o o(p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, u <= t + %d }.";
     stop(rules.formatted(24));
     assertThat(catchUp(rules.formatted(12))).isEmpty();
   }
