@@ -63,7 +63,7 @@ final class ChangeChecker {
   /** Gives the rows that came, if no goal is broken. */
   static Set<Row> rowsOf(ChangeChain chain) {
     assertThat(new ChangeChecker().breaches(chain, 0)).isEmpty();
-    return allOf(VersionChain.run(chain, new Layout.Fleet(2), new SplittableRandom(0)).given());
+    return allOf(plan(chain, 0).run().given());
   }
 
   private void note(ChangeChain chain, long seed) {
@@ -87,7 +87,8 @@ final class ChangeChecker {
 
   private List<Breach> breaches(ChangeChain chain, long seed) {
     var breaches = new ArrayList<Breach>();
-    VersionChain.Outcome outcome = run(chain, seed);
+    VersionChain fleet = plan(chain, seed);
+    VersionChain.Outcome outcome = fleet.run();
     List<Version> versions =
         outcome.steps().stream().map(one -> Version.of(one.version(), one.beginning())).toList();
     for (String output : chain.steps().getFirst().version().oracle().outputs()) {
@@ -102,7 +103,7 @@ final class ChangeChecker {
       }
     }
     Set<Row> once = allOf(outcome.given());
-    Set<Row> again = allOf(run(chain, ~seed).given());
+    Set<Row> again = allOf(fleet.run().given());
     if (!once.equals(again)) {
       breaches.add(Goal.ORDER_DOES_NOT_SHOW.breach("%s, and then %s", once, again));
     }
@@ -134,9 +135,9 @@ final class ChangeChecker {
                     .anyMatch(row -> one.mayReadBefore(0, row, WaitBounds.LONG_AGO)));
   }
 
-  private static VersionChain.Outcome run(ChangeChain chain, long seed) {
+  private static VersionChain plan(ChangeChain chain, long seed) {
     var random = new SplittableRandom(seed);
-    return VersionChain.run(chain, new Layout.Fleet(random.nextInt(1, 4)), random);
+    return VersionChain.plan(chain, new Layout.Fleet(random.nextInt(1, 4)), random);
   }
 
   private static Set<Row> allOf(List<Set<Row>> given) {

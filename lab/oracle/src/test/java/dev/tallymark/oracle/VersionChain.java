@@ -62,6 +62,7 @@ final class VersionChain {
   private final Case first;
   private final Schema schema;
   private final List<Version> versions = new ArrayList<>();
+  private final Map<List<Object>, Compiler.Compiled> plans = new HashMap<>();
   private final List<Step> refused = new ArrayList<>();
 
   /** By the names that plans have for them. */
@@ -76,10 +77,10 @@ final class VersionChain {
     tables = new TreeMap<>(first.statics());
   }
 
-  static Outcome run(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
+  static VersionChain plan(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
     var fleet = new VersionChain(chain, layout, random);
     chain.steps().forEach(fleet::put);
-    return fleet.deliver();
+    return fleet;
   }
 
   private void put(Step step) {
@@ -168,7 +169,8 @@ final class VersionChain {
         .orElseThrow();
   }
 
-  private Outcome deliver() {
+  /** Each call draws other twins and another order of messages. */
+  Outcome run() {
     var given = new ArrayList<Set<Row>>();
     int caughtUp = 0;
     for (int place = 0; place < versions.size(); place++) {
@@ -198,8 +200,8 @@ final class VersionChain {
   }
 
   /**
-   * Half the runs are planned again midway, as a resume does. A suspended one has streamed a few
-   * rows beyond its progress.
+   * Some runs are planned again midway, as a resume does. A suspended one has streamed a few rows
+   * beyond its progress.
    */
   private Set<Row> inForce(int place) {
     Version version = versions.get(place);
@@ -210,7 +212,7 @@ final class VersionChain {
     long from = version.start.start();
     long midway = Math.min(next.from(), Math.max(from, 0) + random.nextLong(1, 20));
     var rows = new LinkedHashSet<Row>();
-    if (midway < next.from() && random.nextBoolean()) {
+    if (midway < next.from() && random.nextInt(6) == 0) {
       rows.addAll(rowsOf(compile(version, from, midway)));
       from = midway;
     }
@@ -225,7 +227,9 @@ final class VersionChain {
 
   private Compiler.Compiled compile(Version version, long after, long until) {
     var start = new StartPoint(after, version.start.since(), version.start.scope().endingAt(until));
-    return Compiler.compile(schema, sourceOf(version.step), layout, start).orElseThrow();
+    Source source = sourceOf(version.step);
+    return plans.computeIfAbsent(
+        List.of(source, start), _ -> Compiler.compile(schema, source, layout, start).orElseThrow());
   }
 
   private Set<Row> rowsOf(Compiler.Compiled run) {

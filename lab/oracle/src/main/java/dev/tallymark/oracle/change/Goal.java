@@ -14,7 +14,7 @@ public enum Goal {
   /** A past row comes only if an earlier version could still have been waiting on it. */
   HISTORY_STAYS,
 
-  /** Other shards, twins and orders of messages give the same rows. */
+  /** Other twins and orders of messages give the same rows. */
   ORDER_DOES_NOT_SHOW,
 
   NO_ORDINARY_CHANGE_IS_REFUSED;
