@@ -1,3 +1,5 @@
+Replaced by [a change stops the old version](a-change-stops-the-old-version.md).
+
 # An old version keeps the waits that the next would pass over
 
 **The problem.** [Versions divide the facts](versions-divide-the-facts-not-the-answers.md). Two kinds of row have no fact to be divided by, and fell between two versions with no fault at all.

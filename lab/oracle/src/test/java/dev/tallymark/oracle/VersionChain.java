@@ -2,6 +2,8 @@ package dev.tallymark.oracle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
@@ -62,6 +64,7 @@ final class VersionChain {
   private final Case first;
   private final Schema schema;
   private final List<Version> versions = new ArrayList<>();
+  private final Map<List<Object>, Compiler.Compiled> plans = new HashMap<>();
   private final List<Step> refused = new ArrayList<>();
 
   /** By the names that plans have for them. */
@@ -76,10 +79,10 @@ final class VersionChain {
     tables = new TreeMap<>(first.statics());
   }
 
-  static Outcome run(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
+  static VersionChain plan(ChangeChain chain, Layout.Fleet layout, SplittableRandom random) {
     var fleet = new VersionChain(chain, layout, random);
     chain.steps().forEach(fleet::put);
-    return fleet.deliver();
+    return fleet;
   }
 
   private void put(Step step) {
@@ -106,22 +109,22 @@ final class VersionChain {
     }
   }
 
-  /** A version that would read all facts leaves out the rows of those that are gone. */
+  /**
+   * A version that would read all facts leaves out the rows of those that are gone. So does a
+   * catch-up, which may look further back than its version.
+   */
   private Optional<Version> withinKeptFacts(
       Step step, VersionRules rules, StartPoint start, long firstKept) {
-    Program scoped = ScopedProgram.of(rules.rules(), start);
-    RunScope ranged = start.scope().with(ColumnRange.allIn(scoped, this::answers));
+    Analysis scoped = Analyzer.analyze(ScopedProgram.of(rules.rules(), start)).orElseThrow();
+    RunScope ranged = start.scope().with(ColumnRange.after(start.start(), scoped, this::answers));
     Version version = plan(step, rules, new StartPoint(start.start(), start.since(), ranged));
-    long firstFact = firstFactOf(version);
-    long keptFrom = firstKept;
-    for (int tries = firstFact < LONG_AGO ? 3 : 0; tries > 0 && firstFact < firstKept; tries--) {
-      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(keptFrom));
-      var told = new Step(step.version(), step.beginning().keepingFrom(keptFrom));
-      version = plan(told, rules, narrow);
-      firstFact = firstFactOf(version);
-      keptFrom += firstFact < LONG_AGO ? 0 : firstKept - firstFact;
+    long ownFirst = compile(version, start.start(), Time.FOR_EVER).lookBack().earliest();
+    if (firstFactOf(version) < firstKept && (ownFirst < LONG_AGO || ownFirst >= firstKept)) {
+      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(firstKept));
+      version =
+          plan(new Step(step.version(), step.beginning().keepingFrom(firstKept)), rules, narrow);
     }
-    return firstFact >= firstKept ? Optional.of(version) : Optional.empty();
+    return firstFactOf(version) >= firstKept ? Optional.of(version) : Optional.empty();
   }
 
   /** Only those that the text names, since no other makes a version. */
@@ -168,7 +171,8 @@ final class VersionChain {
         .orElseThrow();
   }
 
-  private Outcome deliver() {
+  /** Each call draws other twins and another order of messages. */
+  Outcome run() {
     var given = new ArrayList<Set<Row>>();
     int caughtUp = 0;
     for (int place = 0; place < versions.size(); place++) {
@@ -198,8 +202,8 @@ final class VersionChain {
   }
 
   /**
-   * Half the runs are planned again midway, as a resume does. A suspended one has streamed a few
-   * rows beyond its progress.
+   * Some runs are planned again midway, as a resume does. A suspended one has streamed a few rows
+   * beyond its progress.
    */
   private Set<Row> inForce(int place) {
     Version version = versions.get(place);
@@ -210,7 +214,7 @@ final class VersionChain {
     long from = version.start.start();
     long midway = Math.min(next.from(), Math.max(from, 0) + random.nextLong(1, 20));
     var rows = new LinkedHashSet<Row>();
-    if (midway < next.from() && random.nextBoolean()) {
+    if (midway < next.from() && random.nextInt(6) == 0) {
       rows.addAll(rowsOf(compile(version, from, midway)));
       from = midway;
     }
@@ -225,7 +229,9 @@ final class VersionChain {
 
   private Compiler.Compiled compile(Version version, long after, long until) {
     var start = new StartPoint(after, version.start.since(), version.start.scope().endingAt(until));
-    return Compiler.compile(schema, sourceOf(version.step), layout, start).orElseThrow();
+    Source source = sourceOf(version.step);
+    return plans.computeIfAbsent(
+        List.of(source, start), _ -> Compiler.compile(schema, source, layout, start).orElseThrow());
   }
 
   private Set<Row> rowsOf(Compiler.Compiled run) {
