@@ -79,20 +79,12 @@ class UnlikeVersionsTest {
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
-<<<<<<< HEAD
-    scanAndClose(80, 80);
-=======
     scanAndClose(100, 100);
->>>>>>> changes
 
     List<Derivations> alone =
         IntStream.range(0, BODIES.size())
             .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
-<<<<<<< HEAD
-            .map(oracle -> oracle.derivations(facts, 80 * HOUR))
-=======
             .map(oracle -> oracle.derivations(facts, 100 * HOUR))
->>>>>>> changes
             .toList();
     for (int pair = 0; pair < replaced.size(); pair++) {
       int old = pair / BODIES.size();

@@ -46,7 +46,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 boolean stopped =
                     !usage.stops().isEmpty()
                         || ProgramCalls.summary(session, program).has("suspended");
-                if (stopped && mustBeginAgain(program)) {
+                if (stopped && program.hasOverlaps() && !program.isStranded()) {
                   beginAgain(session, program, quotas.orElse(program.quotas()));
                   return;
                 }
@@ -80,12 +80,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         });
   }
 
-  /** A stored plan that shared its facts with other versions cannot go on from a progress. */
-  private static boolean mustBeginAgain(Deployment program) {
-    return program.versionRuns().stream().anyMatch(run -> run.startPoint().scope().isDivided())
-        && !program.isStranded();
-  }
-
+  /** Stored overlaps cannot go on from a progress, so a new version takes their place. */
   private void beginAgain(Session<Tally> session, Deployment program, int multiple) {
     session.<ReplaceOutcome>await(
         (machines, done) ->

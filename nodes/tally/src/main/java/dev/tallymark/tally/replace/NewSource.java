@@ -81,8 +81,7 @@ public record NewSource(
    */
   private static boolean hasNothingToGiveUp(Deployment program) {
     long lastMade = program.history().getLast().madeAt();
-    return (program.earlierRuns().isEmpty()
-            && program.runs().noneMatch(run -> run.startPoint().scope().isDivided()))
+    return (program.earlierRuns().isEmpty() && !program.hasOverlaps())
         || program.history().reversed().stream()
             .filter(version -> version.cause().isReplacement())
             .limit(1)
@@ -173,6 +172,7 @@ public record NewSource(
     return (handover || hasNothingToGiveUp(program))
         && subject.healthy().size() == program.versionRuns().size()
         && !program.isStranded()
+        && !program.hasOverlaps()
         && Math.max(program.sourceInForceFrom(), program.requestedStart().start()) <= next.from()
         && planner.isSame(next, program, fleet);
   }

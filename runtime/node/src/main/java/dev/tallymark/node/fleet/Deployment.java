@@ -99,6 +99,17 @@ public record Deployment(
     return startPoint().scope().catchUp().isPresent() && !QuestionName.isQuestion(name);
   }
 
+  /** Whether a version of formats 3 to 9 shares its facts with another, or goes on beside it. */
+  public boolean hasOverlaps() {
+    return versionRuns().stream()
+        .anyMatch(
+            run ->
+                run.startPoint().scope().isDivided()
+                    || (!run.isCatchUp()
+                        && run.id() != id
+                        && run.tenure().until() > tenure().from()));
+  }
+
   /** If not, its stored plan can run again, but only a new version can begin from its progress. */
   public boolean canBePlannedAgain() {
     return startPoint().scope().catchUp().isEmpty() && !startPoint().scope().isDivided();
