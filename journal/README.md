@@ -307,3 +307,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
 - [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
+- [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)

@@ -139,11 +139,12 @@ public record Succession(List<Version> versions, String output) {
 
   /**
    * A table that has been followed by another for the same text has had its last word: what the
-   * next one dropped was cancelled.
+   * next one dropped was cancelled. And a new table answers only to the table before it.
    */
   private boolean isAnswerableTo(int old, int place) {
     return predecessors(place).limit(MOST_VERSIONS_BACK).anyMatch(one -> one == old)
-        && IntStream.range(old + 1, place).allMatch(later -> isEdit(old, later));
+        && IntStream.range(old + 1, place)
+            .allMatch(later -> isEdit(old, later) && isEdit(place - 1, place));
   }
 
   /** Whether it needs a fact that had expired, of which the change has told. */

@@ -125,17 +125,16 @@ public final class WaitBounds {
                     .anyMatch(way -> !way.fixedBy(Set.of()).contains(way.head().get(column))));
   }
 
-  /** Whether it has a time column, or a number that is computed, as a day's is. */
+  /** Whether it has a time column, a number that may bound a wait, or an aggregate of facts. */
   public boolean mayShowATime(List<Object> row) {
-    var computed = new HashSet<Integer>();
-    for (Way way : ways) {
-      Set<String> names =
-          way.copiesOf(variablesOf(way.body().stream().filter(Subgoal.Match.class::isInstance)));
-      names.addAll(way.fixedBy(Set.of()));
-      computed.addAll(
-          columnsWhere(i -> row.get(i) instanceof Number && !names.contains(way.head().get(i))));
-    }
-    return !computed.isEmpty() || !timeColumns().isEmpty();
+    return !timeColumns().isEmpty()
+        || !totals().isEmpty()
+        || !boundsOf(part(row, _ -> true))
+            .equals(boundsOf(part(row, column -> row.get(column) instanceof String)));
+  }
+
+  private Set<Long> boundsOf(Map<Integer, Object> known) {
+    return endsOf(known, false).stream().map(Ends::bounded).collect(Collectors.toSet());
   }
 
   /** The columns that may show an aggregate of facts, or what a min or a max of facts picks. */
