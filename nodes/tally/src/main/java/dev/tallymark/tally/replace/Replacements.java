@@ -306,10 +306,8 @@ public final class Replacements {
    */
   public static Deployment withPlanMadeAgain(Deployment run, Fleet fleet, Genesis genesis) {
     var bodies = new PlanBodies();
-    if (fleet.programs().get(run.name()) instanceof Deployment program
-        && new RunPlanner(genesis).planCatchUpAgain(program, run, fleet)
-            instanceof RunPlanner.Draft(Deployment draft, _)) {
-      bodies.add(draft);
+    if (fleet.programs().get(run.name()) instanceof Deployment program) {
+      new RunPlanner(genesis).catchUpLike(run, program, fleet).ifPresent(bodies::add);
     }
     return run.withBodiesFrom(bodies);
   }

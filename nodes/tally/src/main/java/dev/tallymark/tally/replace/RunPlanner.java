@@ -238,27 +238,31 @@ final class RunPlanner {
         });
   }
 
-  /** Gives the program another run in place of a catch-up whose plan or facts are lost. */
-  Verdict planCatchUpAgain(Deployment program, Deployment lost, Fleet fleet) {
+  /** A new run like a catch-up whose plan or facts are lost, unless there can be none. */
+  Optional<Deployment> catchUpLike(Deployment lost, Deployment program, Fleet fleet) {
     var timeline = new Timeline(program.fullHistory(fleet.revisions()));
     NewRuns fresh = newRuns(program, fleet, new VersionAnalyses(genesis, fleet.revisions()));
-    ProgramVersion version = timeline.inForceAfter(lost.tenure().from());
     try {
-      return asBefore(program, () -> fresh.catchUp(timeline, version))
-          .map(
-              again ->
-                  program.versionRuns().stream()
-                      .map(run -> run.id() == lost.id() ? again : run.forDepots())
-                      .toList())
-          .<Verdict>map(
-              runs ->
-                  new Draft(
-                      Deployment.of(runs, program.history(), fleet.revisions().tables().size()),
-                      List.of()))
-          .orElse(new Failure("the versions before it are forgotten"));
-    } catch (NewRuns.Refused refused) {
-      return new Failure(String.valueOf(refused.getMessage()));
+      return timeline.versions().stream()
+          .filter(version -> version.number() == lost.tenure().version())
+          .findAny()
+          .flatMap(version -> asBefore(program, () -> fresh.catchUp(timeline, version)));
+    } catch (NewRuns.Refused _) {
+      return Optional.empty();
     }
+  }
+
+  /** Gives the program such a run in place of the lost one. */
+  Verdict planCatchUpAgain(Deployment program, Deployment lost, Fleet fleet) {
+    if (!(catchUpLike(lost, program, fleet).orElse(null) instanceof Deployment again)) {
+      return new Failure("its catch-up cannot be planned again");
+    }
+    List<Deployment> runs =
+        program.versionRuns().stream()
+            .map(run -> run.id() == lost.id() ? again : run.forDepots())
+            .toList();
+    return new Draft(
+        Deployment.of(runs, program.history(), fleet.revisions().tables().size()), List.of());
   }
 
   /**
