@@ -1,3 +1,5 @@
+Replaced by [N51](n51-a-threshold-joined-each-candidate-with-each-member.md), which has the cause and the fix.
+
 # Progress stalls after edits of a sliding threshold
 
 **Found by** an independent, model-written test of the core on real processes. It is open.

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.language.core.Literal;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
@@ -76,7 +78,27 @@ class PlanningCostTest {
   }
 
   @Test
-  void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {
+  void aThresholdWithAStartJoinsNoFactWithAnother() {
+    Schema schema = Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow();
+    var source =
+        new Source(
+            "program.dl",
+            """
+            .decl busy(next: symbol, window: time) .output busy
+            busy(r, w) :- move{next: r, at: t}, w = hop(t, 6h, 3h),
+                          count : { move{next: r, at: u}, w <= u, u < w + 6h } >= 4.
+            """);
+    Compiler.Compiled run =
+        Compiler.compile(schema, source, new Layout.Fleet(2), StartPoint.at(1L << 40)).orElseThrow();
+    assertThat(run.analysis().program().rules())
+        .allSatisfy(
+            rule ->
+                assertThat(rule.body())
+                    .filteredOn(one -> one instanceof Literal.Atom atom && atom.relation().equals("move"))
+                    .hasSize(1));
+  }
+
+  @Test void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {
     Schema schema = Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow();
     var source = new Source("program.dl", PROGRAM);
     var budget = new CompileBudget();
