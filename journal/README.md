@@ -19,7 +19,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 11. [A close keeps its round between the two members](a-close-keeps-its-round.md)
 12. [A member is replaced on evidence, and the grace after that is short](members-are-replaced-on-evidence.md)
 13. [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)
-14. [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
+14. [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md)
 15. [A change names the state that it means](a-change-names-the-state-that-it-means.md)
 16. [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md)
 17. [What the simulator found](what-the-simulator-found.md)
@@ -234,6 +234,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The upgrade to formats 4 stops the fleet, and recorded fleets guard the stores](the-upgrade-to-formats-4-stops-the-fleet.md)
 - [Versions are judged by the facts of each derivation](versions-are-judged-by-the-facts-of-each-derivation.md)
 - [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
+- [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md): three runs, what waits for the old version, and expired waits.
 - [The modules lie in five groups, and the test suites run side by side](the-modules-lie-in-five-groups.md)
 
 ## The store in files, all cores, and quick failover
@@ -300,6 +301,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
 - [The manual is grouped by reader, and states each thing once](the-manual-is-grouped-by-reader.md)
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
+- [A merge runs the changed mutants and grouped squeezes, and real clocks go first](a-merge-runs-changed-mutants-and-grouped-squeezes.md)
 - [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
 - [Checks that changed with the fixes of formats 9](checks-that-changed-with-formats-9.md)
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)
@@ -307,3 +309,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
 - [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
+- [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
