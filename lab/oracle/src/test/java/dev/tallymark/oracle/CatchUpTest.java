@@ -137,6 +137,7 @@ class CatchUpTest {
   @Test
   void aListThatDropsAnOldCancellationRaisesNothing() {
     scan("p", 10, "new", 30);
+    scan("alerted", 10, "new", 30);
     table("cancelled", row("p"));
     stop(DUE);
     table("cancelled", row("q"));
@@ -230,6 +231,14 @@ class CatchUpTest {
   }
 
   @Test
+  void aConstantIsNoTime() {
+    scan("p", 10, "mid", 0);
+    String rules = ROW + "o(p, 0) :- scan{parcel: p, status: \"%s\"}.";
+    stop(rules.formatted("new"));
+    assertThat(catchUp(rules.formatted("mid"))).containsOnly("p 0");
+  }
+
+  @Test
   void anEditDoesNotCountThePastAgain() {
     pickups(10);
     String rules =
@@ -241,10 +250,10 @@ class CatchUpTest {
   @Test
   void aRowWhoseTimeTheOldVersionHadFinishedWithDoesNotCatchUp() {
     pickups(60, 90);
-    scan("p60", 90, "mid", 0);
+    scan("p60", 90, "new", 0);
     String rules = ROW + "o(p, t) :- %s, scan{parcel: p, at: v}, t <= v, v <= t + %d.";
     stop(rules.formatted(PICKUP, 20));
-    assertThat(catchUp(rules.formatted(PICKUP, 40))).containsOnly("p90 90");
+    assertThat(catchUp(rules.formatted(PICKUP, 40))).containsOnly("p60 90", "p90 90");
   }
 
   @Test

@@ -148,7 +148,6 @@ class PlansOfChangesTest {
   }
 
   @Test
-  @KnownBug("too complex to plan")
   void aRecursionMayHaveManyQuotientsInItsWindows() {
     String rules =
         """
@@ -168,12 +167,8 @@ class PlansOfChangesTest {
         .isEmpty();
   }
 
-  /**
-   * The program of the simulator's seed 2000633. It takes over five drafts, of a second or more
-   * each.
-   */
+  /** The program of the simulator's seed 2000633. */
   @Test
-  @KnownBug("a plan within two drafts")
   void anIntricateVersionIsPlannedSoon() {
     String rules =
         """

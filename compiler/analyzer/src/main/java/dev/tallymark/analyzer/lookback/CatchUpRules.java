@@ -157,7 +157,7 @@ public final class CatchUpRules {
       Set<Variable> bounding =
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
       for (int column : key) {
-        boolean isTime = row.get(column).type() == Type.TIME || bounding.contains(row.get(column));
+        boolean isTime = waits.showsATime(column) || bounding.contains(row.get(column));
         (isTime ? shownTimes : shownNames).add(column);
       }
     }

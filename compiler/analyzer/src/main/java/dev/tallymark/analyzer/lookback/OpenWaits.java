@@ -99,6 +99,19 @@ final class OpenWaits {
     return copied;
   }
 
+  /** Whether the column has the type of a time, and some way gives it more than a constant. */
+  boolean showsATime(int column) {
+    return ways.stream()
+        .anyMatch(
+            way -> {
+              Term value = way.row().get(column);
+              List<Literal> equations =
+                  way.body().stream().filter(Literal.Comparison.class::isInstance).toList();
+              return value.type() == Type.TIME
+                  && !Variables.bound(equations, Set.of()).containsAll(Variables.of(value));
+            });
+  }
+
   /** Whether the column shows a count or the like, which more facts could have changed. */
   boolean showsAnAggregate(int column) {
     return ways.stream()

@@ -51,11 +51,15 @@ final class ThresholdMembers {
         || !Collections.disjoint(group, secrets.variables(body).keySet())) {
       return members.stream().map(one -> Literals.concat(body, names.apart(one, group))).toList();
     }
-    Literal.Atom groups = declare("groups", group);
-    Literal.Atom met = declare("groups with a member", group);
-    rules.add(new Rule(groups, List.copyOf(asking), threshold.span()));
+    List<Literal> groups = List.of();
+    if (!members.stream().allMatch(one -> Variables.bound(one, Set.of()).containsAll(group))) {
+      Literal.Atom asked = declare("groups", group);
+      rules.add(new Rule(asked, List.copyOf(asking), threshold.span()));
+      groups = List.of(asked);
+    }
+    Literal.Atom met = declare("met", group);
     for (List<Literal> member : members) {
-      rules.add(new Rule(met, Literals.concat(List.of(groups), member), threshold.span()));
+      rules.add(new Rule(met, Literals.concat(groups, member), threshold.span()));
     }
     return List.of(Literals.concat(body, List.of(met)));
   }

@@ -83,9 +83,10 @@ class LookBackTest {
             "route_in_trouble(r, w) :- late/later(_#1, r, w),"
                 + " count#3 = count : { late(_#2, r, w) }, count#3 >= 20.",
             "route_in_trouble(r, w) :- late(_#1, r, w), count#3 = count : { late(_#2, r, w) },"
-                + " count#3 >= 20, late/later(start guard 0, r, w).",
+                + " count#3 >= 20, met 0/later(r, w).",
             "late/later(p, r, w) :- scan(p, _#1, t, r, _#2, x, _#3), t > x, w = bucket(t, 1h),"
-                + " t > START.");
+                + " t > START.",
+            "met 0/later(r, w) :- late/later(_#2, r, w).");
   }
 
   @Test

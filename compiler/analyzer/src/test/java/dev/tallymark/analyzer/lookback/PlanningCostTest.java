@@ -1,13 +1,12 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.language.core.Literal;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -89,16 +88,19 @@ class PlanningCostTest {
                           count : { move{next: r, at: u}, w <= u, u < w + 6h } >= 4.
             """);
     Compiler.Compiled run =
-        Compiler.compile(schema, source, new Layout.Fleet(2), StartPoint.at(1L << 40)).orElseThrow();
+        Compiler.compile(schema, source, new Layout.Fleet(2), StartPoint.at(1L << 40))
+            .orElseThrow();
     assertThat(run.analysis().program().rules())
         .allSatisfy(
             rule ->
                 assertThat(rule.body())
-                    .filteredOn(one -> one instanceof Literal.Atom atom && atom.relation().equals("move"))
+                    .filteredOn(
+                        one -> one instanceof Literal.Atom atom && atom.relation().equals("move"))
                     .hasSize(1));
   }
 
-  @Test void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {
+  @Test
+  void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {
     Schema schema = Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow();
     var source = new Source("program.dl", PROGRAM);
     var budget = new CompileBudget();
