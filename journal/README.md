@@ -307,6 +307,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)
 - [What the fixes of formats 8 cost](what-the-fixes-of-formats-8-cost.md)
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
+- [Four tests of one row or one fact pick what catches up](four-tests-of-one-row-or-fact-pick-the-catch-up.md)
 - [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)

@@ -370,6 +370,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
+- [N51: under a start, a threshold joined each candidate with each member](n51-a-threshold-joined-each-candidate-with-each-member.md)
 - [X21: a stale tag passed for an unknown node](x21-a-stale-tag-passed-for-an-unknown-node.md)
 - [D32: an honest retry passed for a guess](d32-an-honest-retry-passed-for-a-guess.md): receipts under an `Idempotency-Key`.
 - [W49: a replaced table went on raising alerts](w49-a-replaced-table-went-on-alerting.md)
