@@ -71,7 +71,7 @@ Each went to the author of that part, and is mended.
 | `DividedVersionsTest` | `ChangesOfRandomProgramsTest` | The same programs. Its checks of clocks and edges have no subject |
 | `PassedOverTest` | `ChangesWithNoFactTest` | Reports still skip no time, and no table may now be refused. The pairing of deadlines is gone |
 | `OpenDeadlinesTest` | four cases expect more rows | A past deadline that is later than the last decided one catches up |
-| `ChangesOfValuesTest` | a parcel may get two rows, and a day's number is a `number` | As above. Each row that all versions give must still come |
+| `ChangesOfValuesTest` | a parcel may get two rows, and a day's number is a `number` | As above. Each row that all versions give must still come, but for one case: a table that moves the number of a day, whose rows then rest on other scans. That is weaker, by the first rule of what is not owed |
 | the simulator's `VersionShare` | owes what is final in force, and the rows that catch up | It also checks `catch_up`, and that a key keeps its total. During a silence it no longer demands a later version's totals, which now wait for the old ones |
 | `NewVersions` | two kinds of refusal are no longer excused | |
 | the promise check, the scripted check | `succession.py` | They also check `catch_up`. Four forgeries of clocks gave way to five of the new promise |

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,7 +50,6 @@ class ChangesOfValuesTest {
         "o(d, y) :- PICKUP, y = t + HOURS * 25m, UNMET",
         "o(d, y) :- PICKUP, y = bucket(x, 1d) + HOURS * 1h, UNMET",
         "o(format_time(y, \"%F\"), 0) :- PICKUP, y = bucket(t, 1d) + HOURS * 1h, UNMET",
-        "o(d, part_of(t + HOURS * 1h, \"day\")) :- SCAN",
         "o(cat(d, to_string(n)), w + HOURS * 1h) :- PICKUP, w = bucket(t, 1d),"
             + " n = count : { scan{depot: d, status: \"pickup\", at: u}, bucket(u, 1d) = w }"
       })
@@ -57,6 +57,13 @@ class ChangesOfValuesTest {
     var _ = rowsOf(text(rule.replace("HOURS", "24")), text(rule.replace("HOURS", "72")));
     String listed = rule.replace("HOURS", "h") + ", weight(\"pickup\", h)";
     var _ = rowsOf(version(listed, 24, 0), version(listed, 72, 0), version(listed, 96, 0));
+  }
+
+  /** A table that does the same is not held to that, since its rows rest on other scans. */
+  @Test
+  void norDoesAnEditThatMovesTheNumberOfADay() {
+    String rule = "o(d, part_of(t + %dh, \"day\")) :- SCAN";
+    var _ = rowsOf(text(rule.formatted(24)), text(rule.formatted(72)));
   }
 
   @ParameterizedTest
