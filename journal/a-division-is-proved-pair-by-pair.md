@@ -1,3 +1,5 @@
+Replaced by [a change stops the old version](a-change-stops-the-old-version.md).
+
 # A division is proved pair by pair, and an overlap compares nothing
 
 **The problem.** [The last attempt](versions-overlap-unless-a-clock-is-shown-to-divide-them.md) claimed to accept only what it had proved. But it proved that each *fact* is decided, and left away the waits, the tables' rows and the row itself. Where even that failed, three more conditions led back to the bare clock: a recursion, a bound off site, and an aggregate in the row.

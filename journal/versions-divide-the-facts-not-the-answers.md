@@ -1,3 +1,5 @@
+Replaced by [a change stops the old version](a-change-stops-the-old-version.md).
+
 # Versions divide the facts, not the answers
 
 **The problem.** A version owned the rows that became *final* in its time. That moment depends on the rules. When a window went from 24 h to 12 h at `T`, a parcel last seen 18 h before `T`

@@ -1,3 +1,5 @@
+Replaced by [a change stops the old version](a-change-stops-the-old-version.md).
+
 # Versions overlap unless a clock is shown to divide them
 
 **The problem.** The cut between versions had been mended three times, and [seven faults](bugs/w32-w34-rows-that-were-open-at-a-change.md) were still open.
