@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -73,6 +74,29 @@ class PlanningCostTest {
             .limit(source, () -> Compiler.compile(checked, source, new Layout.Fleet(1), start));
 
     assertThat(planned.value()).isPresent();
+  }
+
+  @Test
+  void aThresholdWithAStartJoinsNoFactWithAnother() {
+    Schema schema = Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow();
+    var source =
+        new Source(
+            "program.dl",
+            """
+            .decl busy(next: symbol, window: time) .output busy
+            busy(r, w) :- move{next: r, at: t}, w = hop(t, 6h, 3h),
+                          count : { move{next: r, at: u}, w <= u, u < w + 6h } >= 4.
+            """);
+    Compiler.Compiled run =
+        Compiler.compile(schema, source, new Layout.Fleet(2), StartPoint.at(1L << 40))
+            .orElseThrow();
+    assertThat(run.analysis().program().rules())
+        .allSatisfy(
+            rule ->
+                assertThat(rule.body())
+                    .filteredOn(
+                        one -> one instanceof Literal.Atom atom && atom.relation().equals("move"))
+                    .hasSize(1));
   }
 
   @Test
