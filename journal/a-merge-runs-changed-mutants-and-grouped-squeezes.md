@@ -26,9 +26,9 @@ Every figure here is one run on 32 cores that were busy with other work, at a lo
 | The tests' build has no Error Prone. A checked build runs beside them, in `target/checked` | the tests begin after 32 to 39 s, not 95. It compiles everything twice, for 2 more CPU-minutes |
 | `nodes` and `tools` are suites of their own | the longest chain of modules is 8 minutes, not 14. Added up from the modules' times |
 | Twelve JVMs for the integration tests, slowest class first | 81 minutes / 12, and the slowest class has 4.6. Reckoned |
-| Sixteen threads for the seeds, and both compilers for the other simulator tests | not measured apart |
+| Eight threads for the seeds, and both compilers for the other simulator tests | not measured apart |
 
-That leaves about 280 CPU-minutes, or nine minutes of 32 cores. **The whole has not been timed on a quiet machine.**
+That leaves about 280 CPU-minutes, or nine minutes of 32 cores. **The whole has not been timed on a quiet machine.** One run beside other work, at a load of 220 to 280, got about 11 cores, and was stopped unfinished.
 
 ## Which mutants have changed?
 
@@ -48,11 +48,12 @@ Running each squeeze alone on 20 seeds would cost the same, and hide nothing, bu
 
 ## Real clocks go first
 
-More threads would make tests of real processes time out. So those and the unit tests keep their priority, and the rest runs under `nice`.
+More threads would make tests of real processes time out. So those, the unit tests and the seeds keep their priority, and the rest runs under `nice`.
 Squeezes and mutants come last, since they have no time limit, and threads enough to fill the machine at the end. A machine of under 16 cores runs two suites at a time.
 
 ## Wrong guesses
 
 - We thought that seed searches were most of the mutants' cost. They are 407 seeds in all. The control held up the first verdict for 7 of the 24 minutes.
 - Idle threads help with a mutant's seeds. At first they went on through the later seeds after one had hit, while an earlier one was still running. They now stop.
+- The seeds first ran under `nice` too. At a load of 250 none of their classes had ended after twelve minutes, and a seed has ten by the clock.
 - We meant to cut JVM starts from the integration tests. `up` and `down` are 10 of their 100 CPU-minutes, and the nodes are 69. Giving the nodes other JVM options would test what nobody runs, so no integration test was changed.
