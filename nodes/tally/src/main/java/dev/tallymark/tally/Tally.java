@@ -263,6 +263,11 @@ public interface Tally {
     done.accept(SwitchedOffSites.NONE);
   }
 
+  /** Calls back once, with the retention that a change would need now, unless that is all facts. */
+  default void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
+    done.accept(OptionalLong.empty());
+  }
+
   /** Gives programs and static relations new versions. */
   default Replacements replacements() {
     throw new UnsupportedOperationException("this node only serves answers");

@@ -461,6 +461,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
+    replacements.findRetentionForChanges(program, done);
+  }
+
+  @Override
   public Replacements replacements() {
     return replacements;
   }

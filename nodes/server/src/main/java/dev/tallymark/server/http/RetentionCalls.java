@@ -129,7 +129,7 @@ final class RetentionCalls {
     OptionalLong kept =
         session.ask(machines -> machines.catalog().current().retention().factsMillis());
     session.<OptionalLong>await(
-        (machines, done) -> machines.role().replacements().findRetentionForChanges(program, done),
+        (machines, done) -> machines.role().findRetentionForChanges(program, done),
         needed -> {
           body.put("retention_for_changes", needed.isPresent() ? (Long) needed.getAsLong() : null);
           if (kept.isPresent() && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {

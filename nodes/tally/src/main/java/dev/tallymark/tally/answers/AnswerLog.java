@@ -229,6 +229,7 @@ final class AnswerLog {
     coverage = Optional.of(new RunCoverage(program));
     resumedFrom = coverage.get().endOfLastGap();
     gate.follow(program);
+    offered = Time.NEVER; // a new version may have begun before it
     reachedByRun.keySet().retainAll(program.runs().map(Deployment::id).toList());
     saveIfResumed();
   }
