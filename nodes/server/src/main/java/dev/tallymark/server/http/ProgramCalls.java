@@ -490,7 +490,8 @@ final class ProgramCalls {
                   }
                 });
           } else {
-            replyWithAnalysis(exchange, program, body);
+            RetentionCalls.addRetentionForChanges(
+                session, program, body, () -> replyWithAnalysis(exchange, program, body));
           }
         });
   }

@@ -67,6 +67,14 @@ class TrialOfLaterTableTest {
         ".decl seen(name: symbol) .output seen seen(r) :- scan(_, t), !{ scan(_, u), t < u, u <= t + 50 }, region(r).";
     assertThat(trial(genesis, quiet, 50)).contains("north").doesNotContain("south");
     assertThat(trial(genesis, quiet, 51)).contains("south").doesNotContain("north");
+    // The founding table waits for 50 ms, and the later one for 10.
+    String shorter =
+        quiet
+            .replace("!{", "n = count : { region(\"south\") }, !{")
+            .replace("t + 50", "t + 50 - 40 * n");
+    assertThat(trial(genesis, shorter, 60))
+        .contains("south", "\"catch_up\":true")
+        .doesNotContain("north");
     assertThat(trial(genesis, ".output region")).contains("south").doesNotContain("north");
     assertThat(genesis.knownStatics().newest("region")).containsExactlyElementsOf(rows("south"));
   }

@@ -42,6 +42,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -345,15 +346,22 @@ final class RunPlanner {
   }
 
   /**
-   * How far back a change of its newest version at a time would read. Empty if to the first fact.
+   * How far back a change of its newest version about this time may read. Empty if to the first
+   * fact.
    */
   OptionalLong lookBackOfChange(Deployment program, long at, Revisions revisions) {
     var analyses = new VersionAnalyses(genesis, revisions);
-    long first =
-        asBefore(program, () -> analyses.firstFactOfChange(program.history().getLast(), at));
-    return first < -LookBack.LAST_CLOCK / 2
-        ? OptionalLong.empty()
-        : OptionalLong.of(Math.max(0, at + 1 - first));
+    LongUnaryOperator firstFact =
+        time ->
+            asBefore(program, () -> analyses.firstFactOfChange(program.history().getLast(), time));
+    long first = firstFact.applyAsLong(at);
+    if (first < -LookBack.LAST_CLOCK / 2) {
+      return OptionalLong.empty();
+    }
+    // A window reads the most just before it ends, which is where the present one begins.
+    long worst = Math.min(first, at) - 2;
+    long then = Math.max(firstFact.applyAsLong(worst), -LookBack.LAST_CLOCK);
+    return OptionalLong.of(Math.max(0, Math.max(at + 1 - first, worst + 1 - then)));
   }
 
   private static List<Timeline.Period> owing(Timeline timeline, long start) {

@@ -41,7 +41,8 @@ class ReplaceIT {
         tally.insist("PUT", MISSING + "?replace=true&start=5", quick).is(409);
         JsonNode replaced = tally.insist("PUT", MISSING + "?replace=true", quick).is(200).json();
         assertThat(replaced.get("start").longValue()).isEqualTo(26 * HOUR);
-        assertThat(replaced.at("/divided_at/missing").longValue()).isEqualTo(24 * HOUR);
+        assertThat(replaced.at("/divided_at/missing").longValue()).isEqualTo(26 * HOUR);
+        assertThat(replaced.get("retention_for_changes").longValue()).isEqualTo(2 * HOUR);
         assertThat(
                 tally
                     .insist("PUT", MISSING + "?replace=true", quick)
@@ -62,11 +63,21 @@ class ReplaceIT {
         send(cluster, "C", 27 * HOUR);
         send(cluster, "D", 29 * HOUR);
         cluster.closeAll(40 * HOUR);
-        // The new rules would take B for past, so the old ones decide it.
+        // The old rules were still waiting on B, so the new ones catch up on it.
         assertThat(rows(missing, "depot"))
-            .containsExactly("A d000 1", "B d000 1", "C d000 2", "D d000 2");
+            .containsExactly("A d000 1", "B d000 2", "C d000 2", "D d000 2");
         assertThat(rows(placed, "region"))
             .containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
+        assertThat(missing.answers())
+            .map(one -> one.has("catch_up"))
+            .containsExactly(false, true, false, false);
+        assertThat(
+                command(cluster, "export", "missing", "--json")
+                    .lines()
+                    .filter(line -> line.contains("\"catch_up\":true")))
+            .singleElement()
+            .asString()
+            .contains("\"B\"");
         tally.get("/v1/seals/" + missing.answers().getFirst().at("/seal/id").asString()).is(200);
       }
       tally.insist("PUT", "/v1/programs/later", PLACED).is(201);
@@ -108,7 +119,7 @@ class ReplaceIT {
       try (Subscriber scans = tally.subscribe("scans")) {
         assertThat(scans.through(50 * HOUR).answers())
             .map(one -> one.at("/row/n").intValue() + " from version " + one.get("version"))
-            .containsExactly("1 from version 2");
+            .containsExactly("1 from version 3");
       }
 
       tally.insist("PUT", path + "?handover=false", count.formatted("1h")).is(400);

@@ -185,6 +185,32 @@ class PostgresSinkIT {
   }
 
   @Test
+  void anExistingTableGetsTheMarkOfRowsThatCatchUp() throws Exception {
+    startAndStore("changed").close();
+    database.query("alter table tallymark.changed drop column _catch_up");
+    answer("other");
+    String waiting =
+        """
+        .decl changed(parcel: symbol, at: time) .output changed
+        changed(p, t) :- scan{parcel: p, at: t, status: "changed"}.
+        changed(p, t) :- scan{parcel: p, at: t, status: "open"}, !{ scan{status: "never", at: u}, t < u, u <= t + %s }.
+        """;
+    String path = "/v1/programs/changed?replace=true";
+    cluster.node("t0").insist("PUT", path, waiting.formatted("1h")).is(200);
+    answer("open");
+    answer("other");
+    try (Connector sink = start("changed", database.url())) {
+      assertThat(versionsOnceComplete(sink, "changed")).containsExactly("1");
+      cluster.node("t0").insist("PUT", path, waiting.formatted("1ms")).is(200);
+      answer("changed");
+
+      assertThat(versionsOnceComplete(sink, "changed")).containsExactly("1", "3", "3");
+      assertThat(database.query("select _catch_up::text from tallymark.changed order by at"))
+          .containsExactly("false", "true", "false");
+    }
+  }
+
+  @Test
   void aTableWithoutVersionsGoesOnUnderAnyRoleAndItsOwnerAddsThem() throws Exception {
     startAndStore("earlier").close();
     database.query(

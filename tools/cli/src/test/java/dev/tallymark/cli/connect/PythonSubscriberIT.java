@@ -48,6 +48,16 @@ class PythonSubscriberIT {
   }
 
   @Test
+  void anAnswerSaysWhetherItCaughtUp() throws Exception {
+    String caughtUp = ANSWER.replace("\"seal\"", "\"version\": 2, \"catch_up\": true, \"seal\"");
+    Consumer<PrintWriter> events =
+        out -> out.printf(ANSWER, 1).printf(caughtUp, 2).printf(PROGRESS, 1);
+
+    assertThat(run(events, "print([(a.version, a.catch_up) for a in fleet.subscribe('p', 1)])"))
+        .contains("[(1, False), (2, True)]");
+  }
+
+  @Test
   void aSubscriptionThatEndsHasGivenEachCaveatOnce() throws Exception {
     Consumer<PrintWriter> events =
         out -> out.printf(ANSWER, undefined.incrementAndGet()).printf(PROGRESS, 1);
