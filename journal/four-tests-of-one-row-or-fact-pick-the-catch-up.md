@@ -64,6 +64,9 @@ Else a text that waits for `due` would be tested at each daily table for ever. A
 Where both versions wait alike, as with a new list of cancellations, each rule of the catch-up contradicts its own wait, and there is no third run.
 The new version's own run still reads its whole look-back, which for a wait on `due` is every kept fact.
 
+A table of over 100 rows that the row has no key for counts by the range of its numbers. As first written, a row that hid its parcel was joined with a list of 100,000 orders, twice over.
+Planning a catch-up for such a list, or for a timetable of 108,000 rows, took 0.5 to 1.7 s in single runs on a busy machine.
+
 Rules with over 512 ways, or whose tests have no plan, catch up over the old version's whole look-back, with a warning. That loses nothing that the tests would give for an open wait, but gives old rows too.
 So no change is refused for being unclear.
 

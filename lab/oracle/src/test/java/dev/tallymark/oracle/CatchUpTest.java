@@ -37,6 +37,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each rule of a catch-up, on a few facts. Times are small numbers, and the change is at 100. */
@@ -132,6 +133,23 @@ class CatchUpTest {
     table("patience", row("d0", 12L));
     assertThat(catchUp(rules)).containsOnly("p70");
     assertThat(readsFrom).isEqualTo(51);
+  }
+
+  @Test
+  void aLongTableThatTheRowHasNoKeyForCountsByItsRange() {
+    scan("p", 70, "mid", 0);
+    scan("q", 71, "mid", 0);
+    String rules =
+        ROW + "o(p, t) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
+    table("patience");
+    tables.put(
+        inForce.get("patience"),
+        IntStream.range(0, 600).mapToObj(i -> row("d" + i, 1L + i % 30)).toList());
+    stop(rules);
+    String next = missing("t", 12).replace("new", "mid");
+    assertThat(catchUp(next)).containsOnly("q 71");
+    assertThat(ScopedProgram.staticsReadBy(plan(next).orElseThrow().orElseThrow().analysis()))
+        .isEmpty();
   }
 
   @Test

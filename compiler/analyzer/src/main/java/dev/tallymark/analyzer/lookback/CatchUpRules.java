@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -304,29 +303,12 @@ public final class CatchUpRules {
       var bodies = new LinkedHashSet<List<Literal>>();
       for (RowTest test : tests) {
         List<Literal> body = oldTables.imported(test.after(times.stoppedAt));
-        List<Literal> aboutRow = linkedToColumns(body);
-        List<Literal> others = body.stream().filter(one -> !aboutRow.contains(one)).toList();
-        if (others.isEmpty()
-            || !new TableQuestions(draft.current(), tables)
-                .ranges(List.of(), others)
-                .map(List::isEmpty)
-                .orElse(false)) {
-          bodies.add(aboutRow);
-        }
+        new UnkeyedTables(new TableQuestions(draft.current(), tables), old.needs())
+            .without(body)
+            .ifPresent(bodies::add);
       }
       return bodies.contains(List.of()) ? List.of(List.of()) : List.copyOf(bodies);
     }
-  }
-
-  private static List<Literal> linkedToColumns(List<Literal> body) {
-    Set<Variable> linked = Variables.of(body);
-    linked.removeIf(variable -> !RowTest.isColumn(variable));
-    Predicate<Literal> isLinked = literal -> !Collections.disjoint(Variables.of(literal), linked);
-    for (int known = -1; known < linked.size(); ) {
-      known = linked.size();
-      linked.addAll(Variables.of(body.stream().filter(isLinked).toList()));
-    }
-    return body.stream().filter(isLinked).toList();
   }
 
   private List<Literal> applied(List<Literal> test, List<Term> values) {

@@ -34,6 +34,14 @@ record TableQuestions(Program program, TableReader tables) {
                     .toList());
   }
 
+  /** The greatest number there is, if counting them takes too much work. */
+  int rowsOf(Literal.Atom atom) {
+    return tables
+        .answers(question(atom.arguments(), List.of(atom)))
+        .map(List::size)
+        .orElse(Integer.MAX_VALUE);
+  }
+
   private Program question(List<Term> row, List<Literal> body) {
     var rules = new ArrayList<>(program.rules());
     rules.add(new Rule(new Literal.Atom(ANSWER, row, Span.NOWHERE), body, Span.NOWHERE));
