@@ -166,7 +166,14 @@ public final class CatchUpRules {
       return version.ranToTheChange
           && version.edited.contains(output)
           && shownTimes.isEmpty()
-          && shownNames.stream().noneMatch(waits::showsAnAggregate);
+          && shownNames.stream().noneMatch(this::showsAnAggregateInBoth);
+    }
+
+    private boolean showsAnAggregateInBoth(int column) {
+      return waits.showsAnAggregate(column)
+          && next.waysOf(output)
+              .map(own -> new OpenWaits(next, own).showsAnAggregate(column))
+              .orElse(true);
     }
 
     List<Rule> openRows() {
