@@ -38,7 +38,7 @@ The two losses are rows with no time that each table gives only while the other 
 | --- | --- |
 | A way with facts has no bounded deadline, so its names are always open. An edit that adds rows of zero on ticks would give every tick since 1970 | A row on a free tick needs a past deadline to be later than |
 | The fourth test gave a program that began yesterday all of history | It gives only what is final after the program's own `start` |
-| A count with no key shows no time, so an edit counted the whole past again: 5 more chains had two totals | The fourth test skips a row that shows an aggregate |
+| A count with no key shows no time, so an edit counted the whole past again: 5 more chains had two totals | The fourth test skips a row that shows an aggregate in both versions |
 | The facts that an old threshold was counting were never tested | One member of it is part of each way |
 | A fact's own lateness counted as a wait, so each table on a wait for `due` read all facts a second time | Nobody waits for a fact that has come |
 
@@ -63,6 +63,9 @@ Else a text that waits for `due` would be tested at each daily table for ever. A
 ## What it costs
 Where both versions wait alike, as with a new list of cancellations, each rule of the catch-up contradicts its own wait, and there is no third run.
 The new version's own run still reads its whole look-back, which for a wait on `due` is every kept fact.
+
+A table of over 100 rows that the row has no key for counts by the range of its numbers. As first written, a row that hid its parcel was joined with a list of 100,000 orders, twice over.
+Planning a catch-up for such a list, or for a timetable of 108,000 rows, took 0.5 to 1.7 s in single runs on a busy machine.
 
 Rules with over 512 ways, or whose tests have no plan, catch up over the old version's whole look-back, with a warning. That loses nothing that the tests would give for an open wait, but gives old rows too.
 So no change is refused for being unclear.
