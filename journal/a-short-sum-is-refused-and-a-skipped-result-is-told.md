@@ -1,5 +1,7 @@
 # A short sum is refused, and a skipped result is told
 
+Its refusals are replaced by [A sum adds up facts](a-sum-adds-up-facts.md).
+
 **The problem.** A model-run trial with a carrier's data summed revenue by team, `sum m : { sale{c: c, day: w, pence: m}, account{customer: c, team: g} }`, and got 473,244.90 for 490,024.30.
 That is Soufflé's meaning: with several atoms, `_` tells no rows apart, so a customer's equal prices count once. `explain` and `deploy` warned, but `ask` dropped every warning.
 A price of `"7,50"` also vanished from a sum, and only the program's meters counted it. A question has no meters once it is done.

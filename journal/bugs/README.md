@@ -372,3 +372,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
 - [X21: a stale tag passed for an unknown node](x21-a-stale-tag-passed-for-an-unknown-node.md)
 - [D32: an honest retry passed for a guess](d32-an-honest-retry-passed-for-a-guess.md): receipts under an `Idempotency-Key`.
+- [W53: two sales of 250 added up to 250](w53-two-sales-of-250-added-up-to-250.md)

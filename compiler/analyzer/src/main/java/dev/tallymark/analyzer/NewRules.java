@@ -4,7 +4,7 @@ import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
-import dev.tallymark.language.rules.ShortSums;
+import dev.tallymark.language.rules.Sums;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +16,7 @@ public final class NewRules {
   private NewRules() {}
 
   public static List<Diagnostic> refusals(Program written, Plan plan) {
-    return Stream.concat(ShortSums.in(written).stream(), OffsiteStay.ofKeptValues(plan).stream())
+    return Stream.concat(Sums.refusals(written).stream(), OffsiteStay.ofKeptValues(plan).stream())
         .toList();
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.language;
 
 import dev.tallymark.language.core.Directive;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
@@ -15,6 +16,7 @@ import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
 import dev.tallymark.language.rules.InputUnions;
 import dev.tallymark.language.rules.LateUnions;
+import dev.tallymark.language.rules.Sums;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
@@ -72,6 +74,9 @@ public final class Language {
             .distinct()
             .toList();
     var written = new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
+    if (new LinkedText(tree.source().text()).sumsEveryFact()) {
+      written = Sums.overEveryFact(written, findings);
+    }
     return InputUnions.expand(LateUnions.expand(written, Lateness.check(tree, written, findings)));
   }
 }

@@ -9,7 +9,7 @@ import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.language.rules.ShortSums;
+import dev.tallymark.language.rules.Sums;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Case;
@@ -177,7 +177,7 @@ class RandomQuestionsTest {
     void ask() {
       var source = new Source("p.dl", subject.program());
       Optional<Deployment> stored = Optional.empty();
-      if (!ShortSums.in(Language.check(fleet.schema(), source).orElseThrow()).isEmpty()) {
+      if (!Sums.refusals(Language.check(fleet.schema(), source).orElseThrow()).isEmpty()) {
         assertThatThrownBy(
                 () -> fleet.start(source.text(), Optional.of(startPoint), OptionalLong.empty()))
             .hasMessageContaining("uncounted-wildcard");

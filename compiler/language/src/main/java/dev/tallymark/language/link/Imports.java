@@ -47,10 +47,11 @@ public final class Imports {
 
   /** Empty after an error, since each use of a missing module would be another. */
   public static Optional<Tree> check(Tree tree, Findings findings) {
-    String own = new LinkedText(tree.source().text()).ownText();
+    var linked = new LinkedText(tree.source().text());
+    String own = linked.ownText();
     return findings.attempt(
         () -> {
-          if (own.length() < tree.source().text().length()) {
+          if (own.length() < linked.rules().length()) {
             // A comment or a rule that the program leaves open would go on in its first module.
             var _ = Parser.parse(new Source(tree.source().name(), own), findings);
           }

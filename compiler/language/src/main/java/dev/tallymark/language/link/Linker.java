@@ -26,6 +26,6 @@ public final class Linker {
         text.imports().stream().filter(seen::add).forEach(wanted::add);
       }
     }
-    return new Source(program.name(), linked.toString());
+    return new Source(program.name(), new LinkedText(linked.toString()).withMeaning().text());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.language.parse;
 
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.grammar.RulesLexer;
@@ -27,7 +28,9 @@ public final class Parser {
   private Parser(Source source, Findings findings) {
     this.findings = findings;
     this.source = source;
-    tokens = new CommonTokenStream(new ListTokenSource(tokensToParse(source.text())));
+    tokens =
+        new CommonTokenStream(
+            new ListTokenSource(tokensToParse(new LinkedText(source.text()).rules())));
     tokens.fill();
     Extrema.mark(tokens.getTokens());
     ContextualKeywords.mark(tokens.getTokens());
@@ -65,7 +68,7 @@ public final class Parser {
   }
 
   private static Optional<Diagnostic> unreadable(Source source) {
-    String text = source.text();
+    String text = new LinkedText(source.text()).rules();
     if (text.length() > Limits.CHARACTERS) {
       return Optional.of(
           Limits.exceeded(

@@ -45,8 +45,9 @@ record ModuleCalls(
 
   static Source link(Modules modules, Source program) {
     Source linked = modules.link(program);
-    if (linked.text().length() > program.text().length()
-        && linked.text().getBytes(UTF_8).length > ProgramCalls.MAX_SOURCE_BYTES) {
+    String rules = new LinkedText(linked.text()).rules();
+    if (rules.length() > program.text().length()
+        && rules.getBytes(UTF_8).length > ProgramCalls.MAX_SOURCE_BYTES) {
       throw new Problem(
           413,
           "With its modules, the program has over %d KiB. Import fewer, or split the largest."

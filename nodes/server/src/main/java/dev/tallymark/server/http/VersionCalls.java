@@ -316,8 +316,10 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   /** In the unified format. It is empty if only the tables differ. */
   private static String diff(ProgramVersion old, ProgramVersion next) {
-    List<String> from = LinkedText.withoutHeadings(old.source()).lines().toList();
-    List<String> to = LinkedText.withoutHeadings(next.source()).lines().toList();
+    List<String> from =
+        LinkedText.withoutHeadings(new LinkedText(old.source()).rules()).lines().toList();
+    List<String> to =
+        LinkedText.withoutHeadings(new LinkedText(next.source()).rules()).lines().toList();
     if (from.equals(to)) {
       return "";
     }

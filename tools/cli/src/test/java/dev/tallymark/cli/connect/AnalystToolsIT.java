@@ -196,7 +196,7 @@ class AnalystToolsIT {
   @Order(6)
   void aShortSumIsRefusedWhereverItIsNew() throws Exception {
     String sum =
-        ".decl r(n: number) .output r r(n) :- n = sum t : { scan{depot: d, at: t}, region(d, _), t < 1d }.";
+        ".decl r(n: number) .output r r(n) :- n = sum 1 : { scan{parcel: p, at: 1}, scan{parcel: p, at: 2} }.";
     for (String call :
         List.of("PUT /v1/programs/sum", "PUT " + MISSING + "?replace=true", "POST /v1/ask")) {
       String[] words = call.split(" ", 2);

@@ -1,0 +1,138 @@
+package dev.tallymark.language.rules;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Whose rows a {@code sum} or {@code mean} adds up: the facts of each stream's atom that gives its
+ * value, or else those of its only stream's atom, if the value is a constant or comes from tables.
+ * The other atoms only have to hold.
+ */
+final class SumRows {
+  private final Aggregate sum;
+  private final Predicate<Atom> isStream;
+  private final Predicate<Atom> isTable;
+  private final List<Atom> atoms = new ArrayList<>();
+
+  /** The local variables that the value is computed from. */
+  private final Set<Variable> value = new HashSet<>();
+
+  SumRows(Aggregate sum, Predicate<Atom> isStream, Predicate<Atom> isTable) {
+    this.sum = sum;
+    this.isStream = isStream;
+    this.isTable = isTable;
+    var equals = new HashMap<Term, List<Term>>();
+    for (Literal literal : sum.body()) {
+      if (literal instanceof Atom atom) {
+        atoms.add(atom);
+      } else if (literal instanceof Literal.Comparison(var operator, Term left, Term right, _)
+          && operator == Literal.Operator.EQUAL) {
+        equals.computeIfAbsent(left, _ -> new ArrayList<>()).add(right);
+        equals.computeIfAbsent(right, _ -> new ArrayList<>()).add(left);
+      }
+    }
+    traceValue(equals);
+  }
+
+  private void traceValue(Map<Term, List<Term>> equals) {
+    var read = new HashSet<Term>();
+    atoms.forEach(atom -> read.addAll(atom.arguments()));
+    var open = new ArrayDeque<>(variables(sum.target().orElseThrow()).toList());
+    while (open.poll() instanceof Variable variable) {
+      if (!sum.outer().contains(variable) && value.add(variable) && !read.contains(variable)) {
+        equals
+            .getOrDefault(variable, List.of())
+            .forEach(term -> variables(term).forEach(open::add));
+      }
+    }
+  }
+
+  /** The columns left out of the atoms whose every fact counts. */
+  List<Variable> alsoCounted() {
+    return countedAtoms().stream().flatMap(this::leftOut).toList();
+  }
+
+  /** An atom of which several rows may still count as one, though they may be meant to add up. */
+  Optional<Atom> doubtful() {
+    List<Atom> counted = countedAtoms();
+    boolean looksTablesUp = !atoms.stream().allMatch(isTable);
+    boolean hasGiver = atoms.stream().anyMatch(this::givesValue);
+    return atoms.stream()
+        .filter(atom -> leftOut(atom).findAny().isPresent() && !counted.contains(atom))
+        .filter(
+            atom ->
+                isTable.test(atom)
+                    ? !looksTablesUp && (givesValue(atom) || !hasGiver)
+                    : givesValue(atom) || counted.isEmpty())
+        .findFirst();
+  }
+
+  Stream<Variable> leftOut(Atom atom) {
+    return atom.arguments().stream()
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .filter(variable -> Names.isWildcard(variable.name()) && !Names.isCopy(variable.name()))
+        .filter(variable -> !sum.over().contains(variable));
+  }
+
+  private List<Atom> countedAtoms() {
+    List<Atom> streams = atoms.stream().filter(isStream).toList();
+    List<Atom> givers = streams.stream().filter(this::givesValue).toList();
+    if (!givers.isEmpty()) {
+      // A value that two streams are joined on does not say whose facts are meant.
+      boolean isJoinedOn =
+          value.stream()
+              .anyMatch(one -> givers.stream().filter(atom -> binds(atom, one)).count() > 1);
+      return isJoinedOn ? List.of() : givers;
+    }
+    return streams.size() == 1 && valueIsOfTables() ? streams : List.of();
+  }
+
+  private boolean valueIsOfTables() {
+    return sum.body().stream()
+        .filter(
+            literal ->
+                literal instanceof Atom atom
+                    ? givesValue(atom)
+                    : literal instanceof Aggregate inner && value.contains(inner.result()))
+        .flatMap(SumRows::atomsIn)
+        .allMatch(isTable);
+  }
+
+  private boolean givesValue(Atom atom) {
+    return value.stream().anyMatch(variable -> binds(atom, variable));
+  }
+
+  private static boolean binds(Atom atom, Variable variable) {
+    return atom.arguments().contains(variable);
+  }
+
+  static Stream<Atom> atomsIn(Literal literal) {
+    return switch (literal) {
+      case Atom atom -> Stream.of(atom);
+      case Literal.Point point -> point.body().stream().flatMap(SumRows::atomsIn);
+      default -> Stream.empty();
+    };
+  }
+
+  private static Stream<Variable> variables(Term term) {
+    return switch (term) {
+      case Variable variable -> Stream.of(variable);
+      case Term.Call call -> call.arguments().stream().flatMap(SumRows::variables);
+      case Term.Symbol _, Term.Numeric _ -> Stream.empty();
+    };
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tallymark.language.rules;
+
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.text.Findings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Makes each {@code sum} and {@code mean} count every fact that {@link SumRows} finds it to be
+ * over, so that two sales at one price add up. It reports those for which that is unclear.
+ */
+public final class Sums {
+  private static final String CODE = "uncounted-wildcard";
+
+  private final Program program;
+
+  /** The relations that follow from a stream or a tick. All others are tables. */
+  private final Set<String> changing = new HashSet<>();
+
+  private Sums(Program program) {
+    this.program = program;
+    var readers = new HashMap<String, List<String>>();
+    for (Rule rule : program.rules()) {
+      rule.body().stream()
+          .flatMap(SumRows::atomsIn)
+          .map(atom -> readers.computeIfAbsent(atom.relation(), _ -> new ArrayList<>()))
+          .forEach(heads -> heads.add(rule.head().relation()));
+    }
+    var open = new ArrayDeque<String>();
+    program.relations().values().stream()
+        .filter(one -> one.kind() instanceof Relation.Stream || one.kind() instanceof Relation.Tick)
+        .forEach(one -> open.add(one.name()));
+    while (open.poll() instanceof String name) {
+      if (changing.add(name)) {
+        open.addAll(readers.getOrDefault(name, List.of()));
+      }
+    }
+  }
+
+  /** The program with its sums over every fact. It warns of those that a fleet would refuse. */
+  public static Program overEveryFact(Program program, Findings findings) {
+    var sums = new Sums(program);
+    sums.doubts(Diagnostic::warning).forEach(findings::add);
+    List<Rule> rules =
+        program.rules().stream()
+            .map(rule -> new Rule(rule.head(), sums.widened(rule.body()), rule.span()))
+            .toList();
+    return new Program(
+        program.schema(), program.relations(), rules, program.outputs(), program.directives());
+  }
+
+  /** One error for each unclear sum, however many rules its clause has become. */
+  public static List<Diagnostic> refusals(Program program) {
+    return new Sums(program).doubts(Diagnostic::error);
+  }
+
+  static boolean adds(Literal.Fold fold) {
+    return fold == Literal.Fold.SUM || fold == Literal.Fold.MEAN;
+  }
+
+  private List<Literal> widened(List<Literal> body) {
+    return body.stream().map(this::widened).toList();
+  }
+
+  private Literal widened(Literal literal) {
+    return switch (literal) {
+      case Literal.Negation(var outer, var inner, var span) ->
+          new Literal.Negation(outer, widened(inner), span);
+      case Aggregate one -> {
+        List<Variable> more = adds(one.fold()) ? rowsOf(one).alsoCounted() : List.of();
+        yield new Aggregate(
+            one.result(),
+            one.fold(),
+            one.target(),
+            Stream.concat(one.over().stream(), more.stream()).toList(),
+            one.outer(),
+            widened(one.body()),
+            one.span());
+      }
+      default -> literal;
+    };
+  }
+
+  private SumRows rowsOf(Aggregate sum) {
+    CompileBudget.spend(sum.body().size() * (1 + sum.over().size()));
+    return new SumRows(sum, this::isStream, atom -> !changing.contains(atom.relation()));
+  }
+
+  private boolean isStream(Atom atom) {
+    return program.relation(LateUnions.writtenName(atom.relation())).kind()
+        instanceof Relation.Stream;
+  }
+
+  private interface Severity {
+    Diagnostic of(String code, String message, Span span, String label);
+  }
+
+  private List<Diagnostic> doubts(Severity severity) {
+    var found = new LinkedHashMap<Span, Diagnostic>();
+    for (Aggregate sum : program.rules().stream().flatMap(rule -> sums(rule.body())).toList()) {
+      rowsOf(sum)
+          .doubtful()
+          .ifPresent(atom -> found.putIfAbsent(sum.span(), doubt(severity, sum, atom)));
+    }
+    return List.copyOf(found.values());
+  }
+
+  private static Stream<Aggregate> sums(List<Literal> body) {
+    return body.stream()
+        .flatMap(
+            literal ->
+                switch (literal) {
+                  case Aggregate sum when adds(sum.fold()) ->
+                      Stream.concat(Stream.of(sum), sums(sum.body()));
+                  case Literal.Point point -> sums(point.body());
+                  default -> Stream.empty();
+                });
+  }
+
+  private Diagnostic doubt(Severity severity, Aggregate sum, Atom blamed) {
+    String word = sum.fold().name().toLowerCase(Locale.ROOT);
+    String once = "once(" + writtenVariables(sum) + ")";
+    return severity
+        .of(
+            CODE,
+            "this `%s` would count rows of `%s` once if they differ only in the columns left out"
+                .formatted(word, LateUnions.writtenName(blamed.relation())),
+            blamed.span(),
+            "two rows with equal values count as one")
+        .note(
+            "every fact counts only of a stream's atom that gives the value, or of the only"
+                + " stream's atom if the value is a constant or comes from a table")
+        .help(
+            ("to count every row, give a variable to each column: `%s`. To count equal values"
+                    + " once, derive them first, by `%s :- ...` with this body, and take the `%s`"
+                    + " over `{ %s }`")
+                .formatted(withEveryColumn(sum, blamed), once, word, once));
+  }
+
+  private String withEveryColumn(Aggregate sum, Atom atom) {
+    Set<String> taken =
+        Stream.concat(sum.outer().stream(), sum.over().stream())
+            .map(variable -> Names.written(variable.name()))
+            .collect(Collectors.toSet());
+    List<String> columns = program.relation(atom.relation()).columnNames();
+    return rowsOf(sum)
+        .leftOut(atom)
+        .map(variable -> columns.get(atom.arguments().indexOf(variable)))
+        .map(column -> column + ": _" + column + (taken.contains("_" + column) ? "2" : ""))
+        .collect(Collectors.joining(", ", LateUnions.writtenName(atom.relation()) + "{..., ", "}"));
+  }
+
+  private static String writtenVariables(Aggregate sum) {
+    Set<Term> read =
+        sum.body().stream()
+            .flatMap(one -> one instanceof Atom atom ? atom.arguments().stream() : Stream.empty())
+            .collect(Collectors.toSet());
+    return Stream.concat(sum.outer().stream().filter(read::contains), sum.over().stream())
+        .map(Variable::name)
+        .filter(name -> !Names.isWildcard(name))
+        .map(Names::written)
+        .collect(Collectors.joining(", "));
+  }
+}

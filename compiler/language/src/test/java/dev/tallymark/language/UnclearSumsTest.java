@@ -1,0 +1,104 @@
+package dev.tallymark.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.link.Linker;
+import dev.tallymark.language.rules.Sums;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which sums are refused. {@code SumsOverFactsTest} has the totals of the others. */
+class UnclearSumsTest {
+  private static final String SCHEMA =
+      """
+      .stream sale(item: symbol, shop: symbol owner, at: time clock, pence: number)
+      .stream scan(shop: symbol owner, route: symbol, parcel: symbol blinded, status: symbol, at: time clock) late 1h
+      .static region(shop: symbol, name: symbol)
+      .static tariff(item: symbol, pence: number)
+      """;
+
+  private static final String RULES =
+      """
+      .decl early(item: symbol, shop: symbol, at: time, pence: number)
+      early(i, d, t, m) :- sale(i, d, t, m), t < 100.
+      .decl r(g: symbol) .output r
+      r(g) :- region(_, g),
+      """;
+
+  private static Source linked(String text) {
+    return Linker.link(new Source("r.dl", text), _ -> Optional.empty());
+  }
+
+  private static Result<Program> check(String body) {
+    return Language.check(
+        Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow(), linked(RULES + body + "."));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9 < sum m : { early(i, d, _, m), region(d, g) }",
+        "9.0 < mean m : { early(_, d, _, m), region(d, g) }",
+        "9 < sum m : { early(i, d, t, m), scan{shop: d} }",
+        "9 < sum m + n : { sale{item: i, pence: m}, early(i, _, _, n) }",
+        "9 < sum 250 : { early(i, d, _, _), region(d, g) }",
+        "9 < sum 250 : { sale{shop: d}, sale{item: i, shop: d, pence: 0} }",
+        "9 < sum 250 : { sale{shop: d}, scan{shop: d} }",
+        "9 < sum m : { sale{item: i, pence: m, at: 1}, sale{item: i, pence: m, at: 2} }",
+        "9 < sum 250 : { region(_, i), tariff(i, m) }",
+        "9 < sum m : { tariff(_, m), region(g, n) }",
+        "9 < sum n : { sale{shop: d}, n = count : { scan{shop: d} } }",
+        "!{ 9 < sum m : { early(_, d, _, m), region(d, g) } }",
+        "(g = \"a\" ; g = \"b\"), 9 < sum m : { early(_, d, _, m), region(d, g) }"
+      })
+  void aSumThatDoesNotSayWhoseRowsItAddsIsRefusedOnce(String body) {
+    Result<Program> checked = check(body);
+    assertThat(checked.diagnostics()).extracting(Diagnostic::code).contains("uncounted-wildcard");
+    assertThat(Sums.refusals(checked.orElseThrow())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9 < sum m : { sale{pence: m} }",
+        "9 < sum m : { early(_, _, _, m) }",
+        "9 < sum m : { sale{shop: d, pence: m}, region(d, _) }",
+        "9 < sum m : { sale{shop: d, pence: m}, scan{shop: d} }",
+        "9 < sum 250 : { scan{shop: d}, region(d, g) }",
+        "9 < sum m : { sale{item: i}, tariff(i, m) }",
+        "9 < sum n : { sale{shop: g}, n = max m : { tariff(_, m) } }",
+        "9 < sum m : { early(i, d, t, m), region(d, _) }",
+        "9 < sum m : { tariff(i, m), region(i, _) }",
+        "9 < sum 250 : { tariff(d, 1), region(d, g) }"
+      })
+  void noOtherIsRefusedOrWarnedOf(String body) {
+    Result<Program> checked = check(body);
+    assertThat(checked.diagnostics())
+        .extracting(Diagnostic::code)
+        .doesNotContain("uncounted-wildcard");
+    assertThat(Sums.refusals(checked.orElseThrow())).isEmpty();
+  }
+
+  @Test
+  void theRefusalShowsBothWaysToWriteIt() {
+    Program program = check("9 < sum m : { early(_, d, _, m), region(d, g) }").orElseThrow();
+    assertThat(Diagnostics.render(Sums.refusals(program)))
+        .contains("error[uncounted-wildcard]", "early{..., item: _item, at: _at}", "once(g, d, m)");
+  }
+
+  @Test
+  void theMarkOfTheMeaningIsNoPartOfWhatTheAuthorSees() {
+    String unfinished = ".decl r(n: number)\nr(n) :- n = sum 1 : { r(_) }";
+    assertThat(new LinkedText(linked(unfinished).text()).ownText()).isEqualTo(unfinished);
+    assertThat(Diagnostics.render(Language.parse(linked(unfinished)).diagnostics()))
+        .isEqualTo(
+            Diagnostics.render(Language.parse(new Source("r.dl", unfinished)).diagnostics()));
+  }
+}
