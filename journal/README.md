@@ -212,6 +212,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A scanner tries a second node after 200 ms](a-scanner-tries-a-second-node-after-200-ms.md)
 - [A short sum is refused, and a skipped result is told](a-short-sum-is-refused-and-a-skipped-result-is-told.md)
 - [A sum adds up facts, and a stored text says which meaning it has](a-sum-adds-up-facts.md)
+- [A program imports another as it does a module](a-program-imports-another-as-a-module.md)
 - [A source's offsets live in the depot's log, and every append and close names those it relies on](a-sources-offsets-live-in-the-depots-log.md)
 - [A bare time must lie in this century](a-bare-time-must-lie-in-this-century.md)
 - [A time in another unit is refused](a-time-in-another-unit-is-refused.md)

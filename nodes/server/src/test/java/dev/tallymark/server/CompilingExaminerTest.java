@@ -123,7 +123,7 @@ class CompilingExaminerTest {
         new Source(
             "p",
             OUT
-                + "out(\"\", n) :- n = sum t : { scan{parcel: p, at: t}, scan{parcel: p, at: 5}, t < 1d }.");
+                + "out(\"\", n) :- n = sum 1 : { scan{parcel: p, at: t}, scan{parcel: p, at: 5}, t < 1d }.");
     var deployed = new Deployment(1, "p", source.text(), Time.NEVER);
 
     assertThat(verdict(examiner, source)).isInstanceOf(Examiner.Refused.class);

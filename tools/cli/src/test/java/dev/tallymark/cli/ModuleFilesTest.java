@@ -69,7 +69,7 @@ class ModuleFilesTest {
           .import m m.a(2).              | a(1).          | p.dl:2 | can only be read here
           .import m .output m.a          | a(1).          | p.dl:2 | can only be read here
           .import m .decl m.b(x: number) | a(1).          | p.dl:2 | can only be read here
-          .import m                      | .output a      | m.dl:2 | no inputs or outputs
+          .import m                      | .input a       | m.dl:2 | no inputs or outputs
           .import m                      | .import m      | m.dl:2 | in a cycle: m, m
           .import m                      | a(1            | m.dl:2 | error[syntax]
           .import m                      | a("x").        | m.dl:2 | symbol

@@ -71,6 +71,17 @@ public record LinkedText(String text) {
     return sectionsBefore(text.length());
   }
 
+  /** Each with its heading. */
+  public List<String> sectionTexts() {
+    var texts = new ArrayList<String>();
+    int end = rules().length();
+    for (Section section : sections().reversed()) {
+      texts.add(text.substring(section.heading, end));
+      end = section.heading;
+    }
+    return texts.reversed();
+  }
+
   private List<Section> sectionsBefore(int end) {
     var found = new ArrayList<Section>();
     for (int at = text.indexOf('\0', 0, end); at >= 0; at = text.indexOf('\0', at + 1, end)) {

@@ -3,6 +3,7 @@ package dev.tallymark.language.link;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.parse.Parser;
@@ -30,9 +31,15 @@ public final class Imports {
   private final Map<String, Map<String, Name>> importsOf = new HashMap<>();
   private final Set<String> namesOfProgram = new HashSet<>();
 
+  /** Modules that are linked in two versions, since an imported program is pinned to one. */
+  private final Set<String> twice = new HashSet<>();
+
   private Imports(Tree tree, Findings findings) {
     this.findings = findings;
     for (LinkedText.Section section : new LinkedText(tree.source().text()).sections()) {
+      if (moduleFromOffset.containsValue(section.module())) {
+        twice.add(section.module());
+      }
       moduleFromOffset.put(section.start(), section.module());
     }
     moduleFromOffset.values().forEach(module -> importsOf.put(module, new LinkedHashMap<>()));
@@ -58,7 +65,8 @@ public final class Imports {
           var imports = new Imports(tree, findings);
           imports.follow(PROGRAM, new ArrayList<>(), new HashSet<>());
           tree.statements().forEach(imports::check);
-          return tree;
+          return new Tree(
+              tree.source(), tree.statements().stream().filter(imports::isKept).toList());
         });
   }
 
@@ -67,6 +75,8 @@ public final class Imports {
     for (Name next : importsOf(module).values()) {
       if (!importsOf.containsKey(next.text())) {
         findings.add(unknown(next));
+      } else if (twice.remove(next.text())) {
+        findings.add(twoVersions(next));
       } else if (path.contains(next.text())) {
         findings.add(cycle(next, path.subList(path.indexOf(next.text()), path.size())));
       } else if (seen.add(next.text())) {
@@ -83,13 +93,29 @@ public final class Imports {
       clause.heads().forEach(head -> requireOwn(head.atom().relation(), module));
     } else if (statement instanceof Statement.Io io && module.equals(PROGRAM)) {
       requireOwn(io.relation(), module);
-    } else if (statement instanceof Statement.Io) {
-      findings.add(
-          Diagnostic.error(
-                  "module-output", "a module has no inputs or outputs", statement.span(), "")
-              .help("remove this. Programs that import the module can read all of its relations"));
+    } else if (statement instanceof Statement.Io io && io.kind() == Directive.Kind.INPUT) {
+      findings.add(ofModule(io));
     }
     OwnNames.usedBy(statement).forEach(name -> requireVisible(name, module));
+  }
+
+  /** The outputs of an imported program are not those of its importer. */
+  private boolean isKept(Statement statement) {
+    return !(statement instanceof Statement.Io) || moduleOf(statement).equals(PROGRAM);
+  }
+
+  static Diagnostic ofModule(Statement.Io io) {
+    return Diagnostic.error("module-output", "a module has no inputs or outputs", io.span(), "")
+        .help("remove this. Programs that import the module can read all of its relations");
+  }
+
+  private static Diagnostic twoVersions(Name module) {
+    return Diagnostic.error(
+            "two-versions",
+            "`" + module.text() + "` is imported in two versions",
+            module.span(),
+            "an imported program has an earlier one")
+        .help("replace that program with its own text, which gives it the newest");
   }
 
   private void requireOwn(Name name, String module) {
@@ -129,7 +155,7 @@ public final class Imports {
     return Diagnostic.error(
             "unknown-module", "unknown module `" + module.text() + "`", module.span(), "not found")
         .help(
-            "give it to the fleet with `tallymark module put %1$s.dl`. Without a fleet, put %1$s.dl beside the program, or name its folder with `--modules`"
+            "give it to the fleet with `tallymark module put %1$s.dl`, or deploy a program of that name. Without a fleet, put %1$s.dl beside the program, or name its folder with `--modules`"
                 .formatted(module.text()));
   }
 

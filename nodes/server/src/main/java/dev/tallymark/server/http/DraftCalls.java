@@ -92,9 +92,20 @@ final class DraftCalls {
         () -> {
           Modules modules = ModuleCalls.modules(session);
           ReadRights rights = exchange.reads().rights();
+          var programs = ProgramCalls.programs(session);
           UnaryOperator<Source> linker =
               draft -> {
-                Source linked = ModuleCalls.link(modules, draft);
+                Source linked =
+                    ModuleCalls.link(
+                        modules,
+                        draft,
+                        name ->
+                            Optional.ofNullable(programs.get(name))
+                                .flatMap(
+                                    held -> {
+                                      rights.objectionTo(held).ifPresent(ReadGuard::refuse);
+                                      return ImportedPrograms.of(held);
+                                    }));
                 rights.objectionToRules(linked.text()).ifPresent(ReadGuard::refuse);
                 return linked;
               };

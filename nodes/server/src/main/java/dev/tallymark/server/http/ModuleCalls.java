@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.link.Linker;
 import dev.tallymark.language.link.ModuleText;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.node.fleet.Catalog;
@@ -21,7 +22,9 @@ import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Ask;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
@@ -38,13 +41,24 @@ record ModuleCalls(
    * read what the rules do.
    */
   static Source link(Session<Tally> session, Source program) {
-    Source linked = link(modules(session), program);
+    Source linked =
+        link(
+            modules(session),
+            program,
+            name ->
+                Optional.ofNullable(ProgramCalls.programs(session).get(name))
+                    .flatMap(
+                        held -> {
+                          session.exchange().reads().requireProgram(held);
+                          return ImportedPrograms.of(held);
+                        }));
     session.exchange().reads().requireRules(linked);
     return linked;
   }
 
-  static Source link(Modules modules, Source program) {
-    Source linked = modules.link(program);
+  static Source link(
+      Modules modules, Source program, Function<String, Optional<Linker.Found>> programs) {
+    Source linked = modules.link(program, programs);
     String rules = new LinkedText(linked.text()).rules();
     if (rules.length() > program.text().length()
         && rules.getBytes(UTF_8).length > ProgramCalls.MAX_SOURCE_BYTES) {
@@ -130,7 +144,7 @@ record ModuleCalls(
           Result<Examiner.Accepted> checked =
               CompilingExaminer.compile(
                   genesis.snapshot(),
-                  link(held.after(put), importerOf(name)),
+                  link(held.after(put), importerOf(name), _ -> Optional.empty()),
                   StartPoint.BEGINNING,
                   poll);
           var _ = Drafts.accepted(checked);

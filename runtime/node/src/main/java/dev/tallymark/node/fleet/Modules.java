@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A fleet's modules, by name. None imports itself, or one that is not here. */
@@ -27,11 +28,17 @@ public record Modules(SortedMap<String, RuleModule> byName) {
 
   /** With the newest versions of the modules that it imports. */
   public Source link(Source program) {
+    return link(program, _ -> Optional.empty());
+  }
+
+  /** The same, where a name that is no module's may be a program's. */
+  public Source link(Source program, Function<String, Optional<Linker.Found>> programs) {
     return Linker.link(
         program,
         name ->
             Optional.ofNullable(byName.get(name))
-                .map(module -> new Linker.Found(module.version(), module.text())));
+                .map(module -> new Linker.Found(module.version(), module.text()))
+                .or(() -> programs.apply(name)));
   }
 
   /** The modules that import this one directly. */

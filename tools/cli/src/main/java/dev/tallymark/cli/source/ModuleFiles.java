@@ -31,7 +31,8 @@ public final class ModuleFiles {
                 find(file, name)
                     .flatMap(
                         found -> {
-                          Result<ModuleText> parsed = Sources.read(found).then(ModuleText::parse);
+                          Result<ModuleText> parsed =
+                              Sources.read(found).then(ModuleText::ofProgram);
                           mistakes.addAll(parsed.diagnostics());
                           return parsed.value().map(text -> new Linker.Found(0, text));
                         }));

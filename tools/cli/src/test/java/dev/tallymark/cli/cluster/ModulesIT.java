@@ -83,6 +83,35 @@ class ModulesIT {
   }
 
   @Test
+  void aProgramImportsTheVersionOfAnotherThatItMayRead() throws Exception {
+    String base = ".import digits .decl b(x: number) .output b b(10 * x) :- digits.n(x).";
+    String next = ".import base .decl c(x: number) .output c c(x + 1) :- base.b(x).";
+    put("digits", ONE).is(201);
+    tally.insist("PUT", "/v1/programs/base", base).is(201);
+    put("digits", ".decl n(x: number) n(2).").is(200);
+    Reply deployed = tally.insist("PUT", "/v1/programs/next", next).is(201);
+    deployed.includes("{\"imports\": {\"base\": 1, \"digits\": 1}}");
+    assertThat(deployed.json().get("outputs").propertyNames()).containsExactly("c");
+    assertThat(tally.insist("POST", "/v1/ask", next).is(200).text()).contains("\"x\":11");
+    assertThat(tally.insist("POST", "/v1/ask", ".import digits " + next).is(422).text())
+        .contains("two-versions");
+
+    tally.insist("PUT", "/v1/programs/base?replace=true", base).is(200);
+    assertThat(tally.insist("POST", "/v1/ask", ".import digits " + next).is(200).text())
+        .contains("\"x\":21");
+    tally.insist("DELETE", "/v1/programs/base", "").is(204);
+    assertThat(tally.insist("POST", "/v1/ask?schema_of=next", next).is(200).text())
+        .contains("\"x\":11");
+    assertThat(tally.insist("POST", "/v1/ask", next).is(422).text()).contains("unknown module");
+
+    Node admin = tally.as(cluster.adminToken());
+    admin.insist("PUT", "/v1/programs/base?readers=finance", base).is(201);
+    tally.insist("POST", "/v1/ask", next).is(403);
+    tally.insist("POST", "/v1/drafts/analysis", next).is(403);
+    tally.insist("PUT", "/v1/programs/other", next).is(403);
+  }
+
+  @Test
   void onlyItsAuthorOrAnAdminChangesAModuleAndNoLateTryDoes() throws Exception {
     String path = "/v1/modules/own";
     Node admin = tally.as(cluster.adminToken());
