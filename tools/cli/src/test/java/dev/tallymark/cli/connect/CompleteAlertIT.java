@@ -36,10 +36,21 @@ class CompleteAlertIT {
         var cluster = Cluster.up(temp, options)) {
       String source = Files.readString(EXAMPLE.resolve("lost.dl"));
       cluster.node("t0").insist("PUT", "/v1/programs/lost?start=0", source).is(201);
+      String found = Files.readString(EXAMPLE.resolve("found.dl"));
+      cluster.node("t0").insist("PUT", "/v1/programs/found?start=0", found).is(201);
       playAWeek(cluster);
       try (var sink =
           new Connector(
-              temp, "postgres", "-c", cluster.dir(), "--program", "lost", "--to", database.url())) {
+              temp,
+              "postgres",
+              "-c",
+              cluster.dir(),
+              "--program",
+              "lost",
+              "--program",
+              "found",
+              "--to",
+              database.url())) {
         String complete =
             "select count(*) from tallymark._progress where complete_through >= '1970-01-08T00:00:00Z'";
         Shell.eventually(
@@ -48,8 +59,7 @@ class CompleteAlertIT {
       }
       assertThat(database.query("select parcel from tallymark.lost"))
           .containsExactlyInAnyOrder("voided", "strayed");
-      assertThat(database.query("select parcel from tallymark.lost_found"))
-          .containsExactly("strayed");
+      assertThat(database.query("select parcel from tallymark.found")).containsExactly("strayed");
     }
   }
 
