@@ -373,3 +373,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X21: a stale tag passed for an unknown node](x21-a-stale-tag-passed-for-an-unknown-node.md)
 - [D32: an honest retry passed for a guess](d32-an-honest-retry-passed-for-a-guess.md): receipts under an `Idempotency-Key`.
 - [W53: two sales of 250 added up to 250](w53-two-sales-of-250-added-up-to-250.md)
+- [W51: the complete alert reported parcels that were bagged after a weekend](w51-the-complete-alert-reported-bagged-parcels.md)
+- [X23: under `offsite`, more left a site than a program needs, and copies outlasted the limit](x23-more-left-a-site-under-offsite.md)

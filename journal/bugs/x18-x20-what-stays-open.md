@@ -1,5 +1,7 @@
 # X18 and X20: what stays open, and why
 
+The first two rows are fixed by [X23](x23-more-left-a-site-under-offsite.md).
+
 **Found by** a model-written reading of the known issues. No fix below was built. Each was weighed against the code.
 
 | how it shows | why it stays | shown by |

@@ -1,7 +1,6 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
-import static dev.tallymark.simulator.ScriptedFleet.SCHEMA;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +33,7 @@ class LocalWorkChoiceTest {
   private static final String DELIVERIES =
       "out(p, t) :- scan{parcel: p, at: t, status: \"delivered\"}.";
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final StoredRows stored = new StoredRows();
   private long storedScans = 4_000_000;
 
@@ -47,6 +46,15 @@ class LocalWorkChoiceTest {
     assertThat(choice(RESCANS.replace("depot: d", "depot: d, route: r"), NOW))
         .isEqualTo(LocalWork.AT_DEPOTS);
     assertThat(choice(RESCANS.replace("scan", "dispatch"), NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  void nothingIsSharedUnaskedUnderAnOffsiteLimit() {
+    fleet = ScriptedFleet.withSchema(OffsiteRowsTest.SCHEMA, 2, 2);
+    assertThat(choice(RESCANS.replace("1m", "23h"), NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    fleet.deploy("missing", example("missing"));
+    assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choice(DELIVERIES, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
   }
 
   @Test
@@ -103,12 +111,12 @@ class LocalWorkChoiceTest {
         where -> {
           CompiledProgram compiled =
               CompiledProgram.compile(
-                      SCHEMA,
+                      fleet.genesis().schema(),
                       new Layout.Fleet(2, where),
                       new Source("p", OUT + rules),
                       StartPoint.at(start))
                   .orElseThrow();
-          Plan plan = compiled.plan().decode(SCHEMA).orElseThrow();
+          Plan plan = compiled.plan().decode(fleet.genesis().schema()).orElseThrow();
           return Optional.of(
               new LocalWorkChoice.Option(
                   plan,

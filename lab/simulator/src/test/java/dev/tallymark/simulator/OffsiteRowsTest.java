@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Rows must leave a twin in time, in whatever order they came. */
 class OffsiteRowsTest {
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       Language.schema(
               new Source(
                   "schema",

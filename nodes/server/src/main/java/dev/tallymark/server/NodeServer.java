@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.analyzer.offsite.OffsiteLimits;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
@@ -18,7 +19,6 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.host.CatalogMark;
 import dev.tallymark.server.host.Machines;
-import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.SamplingWatchdog;
@@ -152,7 +152,7 @@ final class NodeServer {
     } else {
       var supervisor =
           supervise(
-              RocksSettings.TALLY.purgedEvery(() -> PurgeSchedule.periodFor(genesis.schema())),
+              RocksSettings.TALLY.purgedEvery(() -> OffsiteLimits.graceMillis(genesis.schema())),
               host -> Roles.tally(host, genesis, this::sharesMachine, moves.wasMoved()));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);

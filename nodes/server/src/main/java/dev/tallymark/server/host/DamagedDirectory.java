@@ -16,14 +16,18 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@code damaged-TIME} directory. It is opened when it is first read, and none of its files is
- * ever changed. Its write-ahead logs and its table files are read apart, so that damage to one does
- * not hide what the others have. An error of the device may pass, so it is opened anew now and
- * then.
+ * changed, unless all are erased. Its write-ahead logs and its table files are read apart, so that
+ * damage to one does not hide what the others have. An error of the device may pass, so it is
+ * opened anew now and then.
  */
 final class DamagedDirectory implements DamagedStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DamagedDirectory.class);
+
   static final String PREFIX = "damaged-";
 
   /** This file says that the node has had a whole store since. */
@@ -139,6 +143,27 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
       // It then has nothing to give.
     }
     return values;
+  }
+
+  /** By the time of day. A directory that somebody has renamed goes by its last change. */
+  long setAsideAt() {
+    String suffix = String.valueOf(directory.getFileName()).substring(PREFIX.length());
+    return suffix.matches("\\d{1,18}") ? Long.parseLong(suffix) : directory.toFile().lastModified();
+  }
+
+  /** Any thread may call this. It then has nothing to give. */
+  void erase() {
+    try {
+      if (Files.exists(directory)) {
+        RocksPlace.deleteTree(directory);
+        LOG.warn("deleted {}, which has rows under an offsite limit", directory);
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "could not delete {}, which has rows under an offsite limit: {}",
+          directory,
+          e.toString());
+    }
   }
 
   void supersede() throws IOException {

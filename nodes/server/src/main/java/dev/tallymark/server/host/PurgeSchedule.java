@@ -1,7 +1,5 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.analyzer.offsite.OffsiteStay;
-import dev.tallymark.language.core.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,13 +11,8 @@ import java.util.function.Supplier;
  * deleted rows for weeks, which an {@code offsite} limit forbids. The time of the last purge is
  * that of a file, so restarts neither put the next one off nor cause one.
  */
-public final class PurgeSchedule {
+final class PurgeSchedule {
   private static final String MARKER = "purged";
-
-  /** So deleted rows outlast the shortest limit by about this part of it. */
-  private static final int PURGES_PER_LIMIT = 24;
-
-  private static final long SHORTEST_PERIOD_MILLIS = 10_000;
 
   private final Path marker;
   private final Supplier<OptionalLong> periodMillis;
@@ -29,12 +22,10 @@ public final class PurgeSchedule {
     this.periodMillis = periodMillis;
   }
 
-  /** Empty if no stream has a limit. */
-  public static OptionalLong periodFor(Schema schema) {
-    return schema.streams().stream()
-        .flatMapToLong(stream -> OffsiteStay.limitOf(stream).stream())
-        .map(limit -> Math.max(SHORTEST_PERIOD_MILLIS, limit / PURGES_PER_LIMIT))
-        .min();
+  /** Whether what was set aside at this time of day may be kept no longer. */
+  boolean hasOutlived(long wallMillis) {
+    OptionalLong period = periodMillis.get();
+    return period.isPresent() && System.currentTimeMillis() - wallMillis >= period.getAsLong();
   }
 
   boolean isDue() {

@@ -261,13 +261,21 @@ public record RocksPlace(
   @Override
   public void dropSnapshot() {
     if (Files.exists(snapshotDirectory())) {
-      try (Stream<Path> files = Files.walk(snapshotDirectory())) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      } catch (IOException | UncheckedIOException e) {
+      try {
+        deleteTree(snapshotDirectory());
+      } catch (IOException e) {
         LOG.warn("{} could not be deleted: {}", snapshotDirectory(), e.toString());
       }
+    }
+  }
+
+  static void deleteTree(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -59,7 +59,7 @@ final class RocksStore implements Store {
   private final DeletedRanges deletedRanges = new DeletedRanges();
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
-  private List<DamagedDirectory> damaged = List.of();
+  private volatile List<DamagedDirectory> damaged = List.of();
 
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
@@ -396,6 +396,7 @@ final class RocksStore implements Store {
 
     try {
       deletedRanges.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
+      eraseOldDamagedStores();
       if (purges.isDue()) {
         purge();
       }
@@ -422,6 +423,15 @@ final class RocksStore implements Store {
   private void flush() throws RocksDBException {
     try (var waiting = new FlushOptions().setWaitForFlush(true)) {
       db.flush(waiting);
+    }
+  }
+
+  /** They have rows under a limit, which cannot be taken out of them. */
+  private void eraseOldDamagedStores() {
+    for (DamagedDirectory directory : damaged) {
+      if (purges.hasOutlived(directory.setAsideAt())) {
+        directory.erase();
+      }
     }
   }
 

@@ -224,6 +224,29 @@ class RocksStoreTest {
     }
   }
 
+  @Test
+  void aDamagedStoreIsErasedOnlyUnderALimitAndAfterItsGrace() throws IOException {
+    byte[] row = "a parcel that was scanned".getBytes(StandardCharsets.UTF_8);
+    try (Store store = new RocksPlace(data, RocksSettings.TALLY).open()) {
+      store.write(new Batch().put(bytes(9, 1), row));
+    }
+    long anHourAgo = System.currentTimeMillis() - 3_600_000;
+    Files.move(data.resolve("store"), data.resolve("damaged-" + anHourAgo));
+    for (var grace : List.of(OptionalLong.empty(), OptionalLong.of(7_200_000))) {
+      try (Store store =
+          new RocksPlace(data, RocksSettings.TALLY.purgedEvery(() -> grace)).open()) {
+        store.tidy();
+        assertThat(filesWith(row)).isNotEmpty();
+      }
+    }
+    var limited = RocksSettings.TALLY.purgedEvery(() -> OptionalLong.of(1_800_000));
+    try (Store store = new RocksPlace(data, limited).open()) {
+      store.tidy();
+      assertThat(filesWith(row)).isEmpty();
+      assertThat(store.damagedStores()).allMatch(gone -> gone.readable(bytes(9, 1)).isEmpty());
+    }
+  }
+
   private List<Path> filesWith(byte[] value) throws IOException {
     var found = new ArrayList<Path>();
     try (Stream<Path> all = Files.walk(data)) {

@@ -3,6 +3,7 @@ package dev.tallymark.tally.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -48,6 +50,11 @@ public final class TwinStore {
   private final byte[] forgottenKey;
   private final byte[] filesKey;
   private final KeptCopy kept;
+  private final Clock clock;
+
+  /** By the steady clock. Going back to the kept copy, and keeping it again, does not renew it. */
+  private OptionalLong keptSince = OptionalLong.empty();
+
   private final TwinFiles files;
 
   /**
@@ -64,6 +71,7 @@ public final class TwinStore {
   public TwinStore(Host host, LaneShard shard) {
     this.host = host;
     disk = host.disk();
+    clock = host.clock();
     prefixes = List.of(checkpointKey(shard), Outbox.keyOf(shard).toBytes());
     holdingsKey = holdingsKey(shard);
     partialKey = shard.keyIn(Space.COPY).octet(1).toBytes();
@@ -275,6 +283,19 @@ public final class TwinStore {
   /** Empty unless a kept copy is whole. */
   public Optional<Holdings> kept() {
     return kept.holdings();
+  }
+
+  /** How long this process has held on to an earlier checkpoint. */
+  public long keptForMillis() {
+    return clock.steadyMillis() - keptSince.orElse(clock.steadyMillis());
+  }
+
+  /** A new checkpoint has taken the place of the last. */
+  public void checkpointed() {
+    keptSince =
+        kept().isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(keptSince.orElse(clock.steadyMillis()));
   }
 
   /** Whether a restart could find a kept copy, for whose sake the senders must drop nothing. */

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.analyzer.offsite.OffsiteLimits;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -391,7 +392,11 @@ public final class Twin {
   }
 
   private List<Long> worthKeeping(LongPredicate saved) {
-    return fleet.isReplayable() || !fence.isSettled() || diskRoom.isShort()
+    long grace = OffsiteLimits.graceMillis(genesis.schema()).orElse(Long.MAX_VALUE);
+    return fleet.isReplayable()
+            || !fence.isSettled()
+            || diskRoom.isShort()
+            || store.keptForMillis() > grace
         ? List.of()
         : suspendedAlone().stream().filter(saved::test).toList();
   }
@@ -819,6 +824,7 @@ public final class Twin {
     @Override
     public void committed(List<Long> leftOut) {
       savings.committed(leftOut);
+      store.checkpointed();
       if (hasRegainedAll) {
         store.dropForgotten();
       }

@@ -1,5 +1,6 @@
 package dev.tallymark.node.estimate;
 
+import dev.tallymark.analyzer.offsite.OffsiteLimits;
 import dev.tallymark.analyzer.place.SentFacts;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -69,11 +70,14 @@ public final class LocalWorkChoice {
     // On a busy fleet most programs can read the store alone, and need no other plan.
     Optional<Option> fromStore =
         stored.all().findAny().flatMap(_ -> choice.fitting(LocalWork.ALL_ON_SHARDS));
-    if (fromStore.filter(choice::needsOnlyTheStore).isPresent()) {
+    // Sharing sends more than one program needs, so under a limit its author must ask for it.
+    if (fromStore.filter(option -> OffsiteLimits.applyTo(option.plan)).isEmpty()
+        && fromStore.filter(choice::needsOnlyTheStore).isPresent()) {
       return LocalWork.ALL_ON_SHARDS;
     }
     return planner
         .apply(LocalWork.AT_DEPOTS)
+        .filter(atDepots -> !OffsiteLimits.applyTo(atDepots.plan))
         .map(atDepots -> choice.best(atDepots, fromStore))
         .orElse(LocalWork.AT_DEPOTS);
   }
