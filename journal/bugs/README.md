@@ -367,6 +367,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D31: exact times were rejected as rounded](d31-exact-times-were-rejected-as-rounded.md)
 - [M21: valid codes and dates were refused](m21-valid-codes-and-dates-were-refused.md)
 - [W54: a semicolon cut a filter short](w54-a-semicolon-cut-a-filter-short.md)
+- [N50: a fetch quota stopped the Kafka source](n50-a-fetch-quota-stopped-the-kafka-source.md)
+- [N50: a missing topic held a connector up in silence](n50-a-missing-topic-held-a-connector-up.md)
+- [M20: four sign-ins failed](m20-four-sign-ins-failed.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,20 @@ class BuildScriptsTest {
     }
     assertThat(classes).isGreaterThan(100);
     assertThat(neverRun).as("classes with tests that never run").isEmpty();
+  }
+
+  /** They are loaded by name, so no jar's dependencies show them. */
+  @Test
+  void aReleasesRuntimeHasTheModulesOfKerberos() throws Exception {
+    String jlink =
+        Files.readAllLines(HOME.resolve("bin/release")).stream()
+            .filter(line -> line.startsWith("jlink "))
+            .findFirst()
+            .orElseThrow();
+    assertThat(jlink.split("[,\"]", -1))
+        .contains(
+            Security.getProviders("SaslClientFactory.GSSAPI")[0].getClass().getModule().getName(),
+            Class.forName("com.sun.security.auth.module.Krb5LoginModule").getModule().getName());
   }
 
   @Test

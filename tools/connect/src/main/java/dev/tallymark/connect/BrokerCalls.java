@@ -21,6 +21,7 @@ final class BrokerCalls implements LeaderLogs.Brokers {
   private final KafkaClient network;
   private final Map<Integer, Node> connected = new HashMap<>();
   private long connectionsMade;
+  private long throttledNanos;
 
   BrokerCalls(KafkaClient network) {
     this.network = network;
@@ -30,12 +31,18 @@ final class BrokerCalls implements LeaderLogs.Brokers {
     return connectionsMade;
   }
 
+  /** How long it has waited, in all, because the client was over one of Kafka's quotas. */
+  long throttledNanos() {
+    return throttledNanos;
+  }
+
   @Override
   public AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) {
     // Connections are kept by the broker's id, and a broker may have moved.
     if (connected.put(broker.id(), broker) instanceof Node before && !before.equals(broker)) {
       network.close(broker.idString());
     }
+    awaitQuota(broker);
     try {
       if (!NetworkClientUtils.isReady(network, broker, Time.SYSTEM.milliseconds())) {
         if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, PATIENCE_MILLIS)) {
@@ -49,6 +56,19 @@ final class BrokerCalls implements LeaderLogs.Brokers {
     } catch (IOException e) {
       network.close(broker.idString());
       throw new NetworkException("broker " + broker.id() + " did not reply: " + e.getMessage(), e);
+    }
+  }
+
+  /** A connection that Kafka has throttled is not ready, but it is still the same one. */
+  private void awaitQuota(Node broker) {
+    while (!network.connectionFailed(broker)) {
+      long delay = network.pollDelayMs(broker, Time.SYSTEM.milliseconds());
+      if (delay == 0 || delay == Long.MAX_VALUE) {
+        return;
+      }
+      long began = System.nanoTime();
+      network.poll(delay, Time.SYSTEM.milliseconds());
+      throttledNanos += System.nanoTime() - began;
     }
   }
 }

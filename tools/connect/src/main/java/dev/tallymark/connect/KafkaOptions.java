@@ -18,6 +18,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.metrics.Metrics;
@@ -120,7 +122,9 @@ final class KafkaOptions {
     if (brokers.contains("@")) {
       throw new Stop("--brokers takes no user or password. Give those in --kafka-config.");
     }
-    if (settings.getProperty(SaslConfigs.SASL_JAAS_CONFIG) instanceof String login) {
+    // As Kafka's clients will see them, once its `config.providers` have filled in their values.
+    Map<String, Object> resolved = new AbstractConfig(new ConfigDef(), settings, false).originals();
+    if (resolved.get(SaslConfigs.SASL_JAAS_CONFIG) instanceof String login) {
       requireWellFormed(login);
     }
     settings.put("bootstrap.servers", brokers);
@@ -134,7 +138,7 @@ final class KafkaOptions {
           JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(login)));
     } catch (IllegalArgumentException | KafkaException _) {
       throw new Stop(
-          "In %s, sasl.jaas.config must be like `MODULE required username=\"NAME\" password=\"SECRET\";`, with the quotes and the semicolon, and name a module that Kafka allows."
+          "In %s, sasl.jaas.config must be like `MODULE required username=\"NAME\" password=\"SECRET\";`, with the quotes and the semicolon, and name a module that Kafka allows. A ${...} in it needs its provider in config.providers, and a value there."
               .formatted(file));
     }
   }

@@ -27,6 +27,7 @@ final class KafkaSinkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Producer<byte[], byte[]> producer = kafka.producer();
+    TopicWatch.start(kafka.admin(), producer, topic);
     relay.run(() -> new KafkaSink(new Outlet(producer, topic)));
     return 0;
   }

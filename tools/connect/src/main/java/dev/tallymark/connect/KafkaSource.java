@@ -95,6 +95,7 @@ final class KafkaSource {
   private long reportAt = System.nanoTime();
   private long heldWarningAt = reportAt + STALL_NANOS;
   private long roundAt = reportAt - ROUND_NANOS;
+  private long unthrottledRoundAt = roundAt;
 
   KafkaSource(
       Partitions partitions,
@@ -201,15 +202,16 @@ final class KafkaSource {
   }
 
   private void round() throws IOException, InterruptedException {
-    if (System.nanoTime() - roundAt > STALL_NANOS) {
+    if (partitions.unthrottledNanos() - unthrottledRoundAt > STALL_NANOS) {
       grace.trouble();
     }
     roundAt = System.nanoTime();
+    unthrottledRoundAt = partitions.unthrottledNanos();
     Instant at = Instant.now();
     // It may forget its places, and then fail before it has taken them up again.
     assigned = false;
     Map<TopicPartition, Long> ends = partitions.survey();
-    if (System.nanoTime() - roundAt > SLOW_NANOS) {
+    if (partitions.unthrottledNanos() - unthrottledRoundAt > SLOW_NANOS) {
       grace.trouble();
     }
     grace.heard();

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.Producer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,9 +163,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             progress,
             partitions::taken,
             late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
-            rejects == null
-                ? Optional.empty()
-                : Optional.of(new Outlet(kafka.producerOfRejects(), rejects)));
+            rejects == null ? Optional.empty() : Optional.of(outletOfRejects(rejects)));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
     new KafkaSource(
@@ -177,6 +176,12 @@ final class KafkaSourceCommand implements Callable<Integer> {
             new KafkaSource.Terms(streams, closes, closing, allowance, grace))
         .run();
     return 0;
+  }
+
+  private Outlet outletOfRejects(String topic) throws IOException {
+    Producer<byte[], byte[]> producer = kafka.producerOfRejects();
+    TopicWatch.start(kafka.admin(), producer, topic);
+    return new Outlet(producer, topic);
   }
 
   private void check(JsonNode schema, List<String> named) {

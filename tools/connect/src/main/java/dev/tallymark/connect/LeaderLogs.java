@@ -19,6 +19,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.InconsistentTopicIdException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
@@ -98,6 +99,9 @@ final class LeaderLogs {
   /** When each deposed leader that still goes on was first seen, by the steady clock. */
   private final Map<Reign, Long> deposedSince = new HashMap<>();
 
+  /** Of the topics of the last ends. */
+  private Map<String, Uuid> ids = Map.of();
+
   LeaderLogs(Brokers brokers) {
     this.brokers = brokers;
   }
@@ -114,6 +118,28 @@ final class LeaderLogs {
         }
         Thread.sleep(PAUSE_MILLIS);
       }
+    }
+  }
+
+  /**
+   * Throws unless the leaders of these ends still lead, in the same epochs, and the topics have not
+   * been made again. It fetches no record, so it counts against no quota of bytes.
+   */
+  void requireSameReigns(Map<TopicPartition, End> ends) {
+    var confirmed = new HashSet<TopicPartition>();
+    for (Node leader : ends.values().stream().map(End::leader).distinct().toList()) {
+      for (View view : viewsAt(leader)) {
+        if (ends.get(view.state.topicPartition) instanceof End end
+            && end.leader.equals(leader)
+            && view.state.leaderId.equals(Optional.of(leader.id()))
+            && view.state.leaderEpoch.equals(end.epoch)) {
+          confirmed.add(view.state.topicPartition);
+        }
+      }
+    }
+    if (confirmed.size() < ends.size()) {
+      throw new FencedLeaderEpochException(
+          "a partition's leader has changed since the last survey");
     }
   }
 
@@ -140,7 +166,7 @@ final class LeaderLogs {
   }
 
   private Map<TopicPartition, View> latestViews(Collection<TopicDescription> topics) {
-    Map<String, Uuid> ids =
+    ids =
         topics.stream()
             .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
     var toAsk = new ArrayDeque<Node>();
@@ -163,7 +189,7 @@ final class LeaderLogs {
       if (!broker.isEmpty() && !isLeftAlone && asked.add(broker.id())) {
         claimants.remove(broker.id());
         try {
-          for (View view : viewsAt(broker, ids)) {
+          for (View view : viewsAt(broker)) {
             if (view.state.leaderId.equals(Optional.of(broker.id()))) {
               claims.add(view);
               claimants.put(broker.id(), broker);
@@ -190,7 +216,7 @@ final class LeaderLogs {
     return views;
   }
 
-  private List<View> viewsAt(Node broker, Map<String, Uuid> ids) {
+  private List<View> viewsAt(Node broker) {
     var request = MetadataRequest.Builder.forTopicNames(List.copyOf(ids.keySet()), false);
     var reply = (MetadataResponse) brokers.ask(broker, request);
     for (var topic : reply.topicMetadata()) {

@@ -28,7 +28,6 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
-import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -63,6 +62,7 @@ final class Partitions {
   private final Map<String, String> streams;
 
   private final TopicSettings settings;
+  private final BrokerCalls brokers;
   private final LeaderLogs surveyedLogs;
   private final TrailCheck trails;
 
@@ -83,9 +83,9 @@ final class Partitions {
       KafkaOptions kafka,
       Map<String, String> streams)
       throws IOException {
-    var brokers = new BrokerCalls(kafka.network());
+    brokers = new BrokerCalls(kafka.network());
     surveyedLogs = new LeaderLogs(brokers);
-    trails = new TrailCheck(brokers, brokers::connectionsMade);
+    trails = new TrailCheck(brokers, brokers::connectionsMade, surveyedLogs::requireSameReigns);
     probedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
     this.progress = progress;
     this.admin = admin;
@@ -234,10 +234,7 @@ final class Partitions {
     ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
     try {
       // Only a check after the fetch covers it, since a log may be replaced at any moment.
-      Set<TopicPartition> broken = trails.broken(progress.of(records.partitions()));
-      if (!broken.isEmpty()) {
-        throw new OffsetNotAvailableException(broken + " no longer has the last record read");
-      }
+      trails.requireFollow(progress.of(records.partitions()), records);
     } catch (RetriableException e) {
       records.partitions().forEach(this::seekAcknowledged);
       throw e;
@@ -289,6 +286,11 @@ final class Partitions {
           "Kafka no longer has the records at %s, so facts may be lost. To go on without them, reset the group's offsets."
               .formatted(gone));
     }
+  }
+
+  /** A steady clock that stands while a quota holds the surveys up, which is no sign of trouble. */
+  long unthrottledNanos() {
+    return System.nanoTime() - brokers.throttledNanos();
   }
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */

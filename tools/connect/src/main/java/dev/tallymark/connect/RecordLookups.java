@@ -41,8 +41,8 @@ final class RecordLookups {
   /** The last that names topics, as brokers without topic ids need. */
   private static final short FETCH_VERSION = 12;
 
-  /** Twice a producer's default batch. */
-  private static final int FIRST_BYTES = 32 << 10;
+  /** Enough for the end of a transaction. Whatever comes with it counts against a quota. */
+  private static final int FIRST_BYTES = 512;
 
   private static final int MAX_BYTES = 8 << 20;
 

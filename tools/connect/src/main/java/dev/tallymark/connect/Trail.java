@@ -49,7 +49,7 @@ record Trail(List<Print> prints) {
     }
   }
 
-  private static Print printOf(ConsumerRecord<byte[], byte[]> it) {
+  static Print printOf(ConsumerRecord<byte[], byte[]> it) {
     int epoch = it.leaderEpoch().orElse(-1);
     return new Print(
         it.offset(), checksum(epoch, it.timestamp(), it.key(), it.value(), it.headers().toArray()));

@@ -12,10 +12,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 
 /** Tells by their {@link Trail}s whether offsets are still those of the logs that Kafka has. */
 final class TrailCheck {
@@ -23,7 +27,14 @@ final class TrailCheck {
 
   private final LeaderLogs.Brokers brokers;
   private final LongSupplier connectionsMade;
+  private final Consumer<Map<TopicPartition, LeaderLogs.End>> requireSameReigns;
   private final Map<TopicPartition, Offset> checked = new HashMap<>();
+
+  /**
+   * The last record that each log has shown since it could last have shrunk. It is still there
+   * while the reign and the connection last, and to fetch it again would use up a quota.
+   */
+  private final Map<TopicPartition, Print> shown = new HashMap<>();
 
   // As of the last survey.
   private RecordLookups logs;
@@ -31,7 +42,11 @@ final class TrailCheck {
   private long connections;
 
   /** The surveys must use the same connections. */
-  TrailCheck(LeaderLogs.Brokers brokers, LongSupplier connectionsMade) {
+  TrailCheck(
+      LeaderLogs.Brokers brokers,
+      LongSupplier connectionsMade,
+      Consumer<Map<TopicPartition, LeaderLogs.End>> requireSameReigns) {
+    this.requireSameReigns = requireSameReigns;
     this.connectionsMade = connectionsMade;
     this.brokers = brokers;
     logs = new RecordLookups(brokers, Map.of());
@@ -50,6 +65,7 @@ final class TrailCheck {
     connections = connectionsMade.getAsLong();
     if (!haveOnlyGrown) {
       checked.clear();
+      shown.clear();
     }
     return haveOnlyGrown;
   }
@@ -66,7 +82,16 @@ final class TrailCheck {
                 .findFirst()
                 .ifPresent(print -> last.put(partition, print)));
     var offsets = new HashMap<TopicPartition, Long>();
-    last.forEach((partition, print) -> offsets.put(partition, print.offset()));
+    var relied = new HashMap<TopicPartition, LeaderLogs.End>();
+    last.forEach(
+        (partition, print) -> {
+          if (print.equals(shown.get(partition))) {
+            relied.put(partition, logs.endOf(partition));
+          } else {
+            offsets.put(partition, print.offset());
+          }
+        });
+    requireSameReigns.accept(relied);
     var broken = new HashSet<TopicPartition>();
     logs.at(offsets)
         .forEach(
@@ -78,7 +103,27 @@ final class TrailCheck {
     if (connectionsMade.getAsLong() != connections) {
       throw new NetworkException("a broker may have started again since the last survey");
     }
+    last.keySet().removeAll(broken);
+    shown.putAll(last);
     return broken;
+  }
+
+  /**
+   * Throws unless these records, which have just been fetched, follow the places in the same logs.
+   * The consumer must be no older than the last survey that found a log that may have shrunk.
+   */
+  void requireFollow(Map<TopicPartition, Offset> places, ConsumerRecords<byte[], byte[]> records) {
+    Set<TopicPartition> broken = broken(places);
+    if (!broken.isEmpty()) {
+      throw new OffsetNotAvailableException(broken + " no longer has the last record read");
+    }
+    for (TopicPartition partition : records.partitions()) {
+      ConsumerRecord<byte[], byte[]> last = records.records(partition).getLast();
+      // One of a later epoch comes from a leader that no survey has seen.
+      if (last.leaderEpoch().orElse(-1) <= logs.endOf(partition).epoch().orElse(-1)) {
+        shown.put(partition, Trail.printOf(last));
+      }
+    }
   }
 
   private static boolean is(Print print, Found found) {

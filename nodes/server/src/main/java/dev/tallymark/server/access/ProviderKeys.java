@@ -1,5 +1,6 @@
 package dev.tallymark.server.access;
 
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,10 +85,30 @@ final class ProviderKeys {
       triedAt = nanoTime.getAsLong();
     }
     try {
-      return succeeded(JWKSet.parse(read(keysAddress())));
+      return succeeded(readableKeys(read(keysAddress())));
     } catch (IOException | ParseException | RuntimeException e) {
       return failed(e.toString());
     }
+  }
+
+  /**
+   * A key of an unknown type or curve, or that lacks a member, is ignored (RFC 7517, section 5).
+   */
+  private static JWKSet readableKeys(String text) throws ParseException {
+    Map<String, Object>[] listed =
+        JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(text), "keys");
+    if (listed == null) {
+      throw new ParseException("the provider's key set has no `keys`", 0);
+    }
+    var keys = new ArrayList<JWK>();
+    for (Map<String, Object> key : listed) {
+      try {
+        keys.add(JWK.parse(key));
+      } catch (ParseException | RuntimeException _) {
+        // A token that it has signed is rejected, as is any whose key is not listed.
+      }
+    }
+    return new JWKSet(keys);
   }
 
   private synchronized Fetched succeeded(JWKSet fetched) {

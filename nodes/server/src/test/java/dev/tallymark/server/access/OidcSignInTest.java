@@ -10,7 +10,6 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -41,6 +40,7 @@ class OidcSignInTest {
   private final String issuer = "http://127.0.0.1:" + server.getAddress().getPort() + "/";
   private final AtomicLong nanos = new AtomicLong();
   private volatile ECKey key = newKey("first");
+  private volatile String otherKeys = "";
   private volatile boolean down;
   private OidcSignIn signIn = signIn(issuer, "roles");
 
@@ -51,7 +51,7 @@ class OidcSignInTest {
           try (exchange) {
             String body =
                 exchange.getRequestURI().getPath().equals("/keys")
-                    ? new JWKSet(key).toString()
+                    ? "{\"keys\": [%s%s]}".formatted(otherKeys, key.toPublicJWK())
                     : "{\"issuer\": \"%s\", \"jwks_uri\": \"%skeys\"}".formatted(issuer, issuer);
             exchange.sendResponseHeaders(down ? 503 : 200, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
@@ -69,6 +69,21 @@ class OidcSignInTest {
   @ValueSource(strings = {"JWT", "application/jwt", "at+jwt", "application/at+jwt", "at+JWT"})
   void everySpellingOfAnAccessTokensTypeIsAccepted(String type) throws Exception {
     assertThat(check(key, type, "roles", ANALYST)).isInstanceOf(SignIn.Known.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty': 'EC', 'crv': 'BP-256', 'x': 'AQ', 'y': 'AQ'}",
+        "{'kty': 'OKP', 'crv': 'Ed41417', 'x': 'AQ'}",
+        "{'kty': 'RSA', 'e': 'AQAB'}",
+        "{'kty': 'AKP'}",
+        "{}"
+      })
+  void aKeyThatCannotBeReadLocksNobodyOut(String foreign) throws Exception {
+    otherKeys = foreign.replace('\'', '"') + ",";
+    assertThat(check(key)).isInstanceOf(SignIn.Known.class);
+    assertThat(check(newKey("unlisted"))).isInstanceOf(SignIn.Rejected.class);
   }
 
   @Test

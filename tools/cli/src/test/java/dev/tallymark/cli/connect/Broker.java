@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -51,9 +52,15 @@ final class Broker implements AutoCloseable {
   private Process process;
 
   Broker(Path directory) throws Exception {
+    this(directory, UnaryOperator.identity());
+  }
+
+  /** {@code change} is given the usual settings. */
+  Broker(Path directory, UnaryOperator<String> change) throws Exception {
     this.directory = Files.createDirectories(directory);
     Files.writeString(
-        settings(), SETTINGS.formatted(address, freeAddress(), directory.resolve("data")));
+        settings(),
+        change.apply(SETTINGS.formatted(address, freeAddress(), directory.resolve("data"))));
     format(settings());
     process = java("kafka.Kafka", settings().toString());
     admin = Admin.create(Map.of("bootstrap.servers", address));
@@ -146,6 +153,11 @@ final class Broker implements AutoCloseable {
     kill();
   }
 
+  /** The only place from which a broker may take an OAuth provider's keys. */
+  static Path keysFile(Path directory) {
+    return directory.resolve("keys.json");
+  }
+
   private Path settings() {
     return directory.resolve("broker.properties");
   }
@@ -159,6 +171,7 @@ final class Broker implements AutoCloseable {
                 "-Xmx512m",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + keysFile(directory).toUri(),
                 "-cp",
                 jars));
     command.addAll(List.of(arguments));
@@ -168,7 +181,7 @@ final class Broker implements AutoCloseable {
         .start();
   }
 
-  private static String freeAddress() {
+  static String freeAddress() {
     return "127.0.0.1:" + TestPorts.claim();
   }
 }

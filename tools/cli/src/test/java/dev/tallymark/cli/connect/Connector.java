@@ -6,6 +6,8 @@ import dev.tallymark.cli.cluster.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One {@code tallymark connect} process, which can be killed and started again. */
@@ -15,17 +17,22 @@ final class Connector implements AutoCloseable {
   private Process process;
 
   Connector(Path directory, Object... arguments) throws IOException {
+    this(directory, Map.of(), List.of(arguments));
+  }
+
+  Connector(Path directory, Map<String, String> environment, List<?> arguments) throws IOException {
     log = Files.createTempFile(directory, "connector", ".log");
     builder =
         new ProcessBuilder(
                 Stream.concat(
                         Stream.of(Shell.HOME.resolve("bin/tallymark"), "connect"),
-                        Stream.of(arguments))
+                        arguments.stream())
                     .map(String::valueOf)
                     .toList())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("TALLYMARK_NO_BUILD", "1");
+    builder.environment().putAll(environment);
     process = builder.start();
   }
 
