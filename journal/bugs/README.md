@@ -367,6 +367,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D31: exact times were rejected as rounded](d31-exact-times-were-rejected-as-rounded.md)
 - [M21: valid codes and dates were refused](m21-valid-codes-and-dates-were-refused.md)
 - [W54: a semicolon cut a filter short](w54-a-semicolon-cut-a-filter-short.md)
+- [N50: a fetch quota stopped the Kafka source](n50-a-fetch-quota-stopped-the-kafka-source.md)
+- [N50: a missing topic held a connector up in silence](n50-a-missing-topic-held-a-connector-up.md)
+- [M20: four sign-ins failed](m20-four-sign-ins-failed.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
@@ -377,3 +380,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W50: a change lost rows that both versions derive, or gave two totals](w50-a-change-lost-rows-or-gave-two-totals.md)
 - [X22: overlapping versions sent rows off site that never became answers](x22-overlaps-sent-rows-that-were-no-answers.md)
 - [M15: an answer changed its version](m15-an-answer-changed-its-version.md)
+- [W53: two sales of 250 added up to 250](w53-two-sales-of-250-added-up-to-250.md)
+- [W51: the complete alert reported parcels that were bagged after a weekend](w51-the-complete-alert-reported-bagged-parcels.md)
+- [X23: under `offsite`, more left a site than a program needs, and copies outlasted the limit](x23-more-left-a-site-under-offsite.md)

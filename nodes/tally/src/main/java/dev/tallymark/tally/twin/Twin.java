@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.analyzer.offsite.OffsiteLimits;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.query.Saturating;
@@ -390,7 +391,11 @@ public final class Twin {
   }
 
   private List<Long> worthKeeping(LongPredicate saved) {
-    return fleet.isReplayable() || !fence.isSettled() || diskRoom.isShort()
+    long grace = OffsiteLimits.graceMillis(genesis.schema()).orElse(Long.MAX_VALUE);
+    return fleet.isReplayable()
+            || !fence.isSettled()
+            || diskRoom.isShort()
+            || store.keptForMillis() > grace
         ? List.of()
         : suspendedAlone().stream().filter(saved::test).toList();
   }
@@ -809,6 +814,7 @@ public final class Twin {
     @Override
     public void committed(List<Long> leftOut) {
       savings.committed(leftOut);
+      store.checkpointed();
       if (hasRegainedAll) {
         store.dropForgotten();
       }
