@@ -77,7 +77,11 @@ class ModulesIT {
         .includes("{\"imports\": {\"parcels\": 1}}");
     scanOneOfEach(40);
     try (Subscriber answers = tally.subscribe("seen")) {
-      assertThat(answers.through(45).column("p")).containsExactly("P10", "P20", "P31", "P40");
+      // The rows show no time, so each edit catches up on all that its module lets through.
+      assertThat(answers.through(45).answers())
+          .map(one -> one.at("/row/p").asString() + (one.has("catch_up") ? " caught up" : ""))
+          .containsExactlyInAnyOrder(
+              "P10", "P20", "P11 caught up", "P21 caught up", "P31", "P30 caught up", "P40");
     }
     tally.insist("DELETE", "/v1/modules/parcels", "").is(409);
   }

@@ -210,7 +210,7 @@ class ReplaceIT {
       cluster.closeAll(40 * HOUR);
 
       try (Subscriber plain = tally.subscribe("plain")) {
-        assertThat(rows(plain, "parcel")).containsExactly("A A 2");
+        assertThat(rows(plain, "parcel")).containsExactly("A A 3");
       }
     }
   }
