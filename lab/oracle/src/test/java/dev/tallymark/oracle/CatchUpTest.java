@@ -37,6 +37,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each rule of a catch-up, on a few facts. Times are small numbers, and the change is at 100. */
@@ -135,8 +136,26 @@ class CatchUpTest {
   }
 
   @Test
+  void aLongTableThatTheRowHasNoKeyForCountsByItsRange() {
+    scan("p", 70, "mid", 0);
+    scan("q", 71, "mid", 0);
+    String rules =
+        ROW + "o(p, t) :- %s, patience(d, h), %s".formatted(PICKUP, UNMET.formatted("t + h"));
+    table("patience");
+    tables.put(
+        inForce.get("patience"),
+        IntStream.range(0, 600).mapToObj(i -> row("d" + i, 1L + i % 30)).toList());
+    stop(rules);
+    String next = missing("t", 12).replace("new", "mid");
+    assertThat(catchUp(next)).containsOnly("q 71");
+    assertThat(ScopedProgram.staticsReadBy(plan(next).orElseThrow().orElseThrow().analysis()))
+        .isEmpty();
+  }
+
+  @Test
   void aListThatDropsAnOldCancellationRaisesNothing() {
     scan("p", 10, "new", 30);
+    scan("alerted", 10, "new", 30);
     table("cancelled", row("p"));
     stop(DUE);
     table("cancelled", row("q"));
@@ -230,6 +249,14 @@ class CatchUpTest {
   }
 
   @Test
+  void aConstantIsNoTime() {
+    scan("p", 10, "mid", 0);
+    String rules = ROW + "o(p, 0) :- scan{parcel: p, status: \"%s\"}.";
+    stop(rules.formatted("new"));
+    assertThat(catchUp(rules.formatted("mid"))).containsOnly("p 0");
+  }
+
+  @Test
   void anEditDoesNotCountThePastAgain() {
     pickups(10);
     String rules =
@@ -241,10 +268,10 @@ class CatchUpTest {
   @Test
   void aRowWhoseTimeTheOldVersionHadFinishedWithDoesNotCatchUp() {
     pickups(60, 90);
-    scan("p60", 90, "mid", 0);
+    scan("p60", 90, "new", 0);
     String rules = ROW + "o(p, t) :- %s, scan{parcel: p, at: v}, t <= v, v <= t + %d.";
     stop(rules.formatted(PICKUP, 20));
-    assertThat(catchUp(rules.formatted(PICKUP, 40))).containsOnly("p90 90");
+    assertThat(catchUp(rules.formatted(PICKUP, 40))).containsOnly("p60 90", "p90 90");
   }
 
   @Test
