@@ -75,6 +75,7 @@ Each went to the author of that part, and is mended.
 | the simulator's `VersionShare` | owes what is final in force, and the rows that catch up | It also checks `catch_up`, and that a key keeps its total. During a silence it no longer demands a later version's totals, which now wait for the old ones |
 | `NewVersions` | two kinds of refusal are no longer excused | |
 | the promise check, the scripted check | `succession.py` | They also check `catch_up`. Four forgeries of clocks gave way to five of the new promise |
+| the promise check's `same_versions` | lets nodes differ in the version of a row that a later version streams | Weaker, by the decision that such a row waits for nothing. Each version that it bears must still derive it. Every other row has one version |
 | edits of a comment in three campaigns and the promise check | they add `N >= 0` to a rule | A comment makes no version, so they would have tried nothing |
 | the analysts' campaign | no longer excuses lost rows after an edit that warned or got no reply | |
 

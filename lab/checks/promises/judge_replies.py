@@ -128,8 +128,13 @@ class ReplyJudge(Judge):
                     if event["kind"] == "answer":
                         versions[program.row(event["row"])][connection["node"]] = event.get("version")
             if versions:
-                differing = [(row, found) for row, found in versions.items() if len(set(found.values())) > 1]
+                differing = [(row, found) for row, found in versions.items() if not self.is_streamed_by_the_later(program, row, found)]
                 self.expect(not differing, "B2 V1", "in the end, nodes differ in the version of an answer", name, len(differing), differing[:2])
+
+    def is_streamed_by_the_later(self, program, row, numbers):
+        """A row that needs no close does not wait for the earlier versions, so a node may have it from the later one first."""
+        later = [program.versions[number] for number in sorted(set(numbers.values()))[1:]]
+        return all(any(not way.needs for way in program.timeline.derivations(row, version.after, version.through, catch_up=False)) for version in later)
 
     def honest_progress(self):
         """These programs read every depot's scans, so a `progress` that has passed a silent one was a guess, even if no answer was lost by it."""

@@ -81,7 +81,7 @@ public record Succession(List<Version> versions, String output) {
     WaitBounds waits = waitsOf(old);
     WaitBounds own = waitsOf(place);
     if (isEdit(old, place)
-        && Stream.of(waits, own).anyMatch(Succession::mayShowNoTime)
+        && (Stream.of(waits, own).anyMatch(Succession::mayShowNoTime) || mayWaitWithoutEnd(old, place, row))
         && times(place, row).anyMatch(time -> time.mayBeWithin(from(0), at))) {
       return true;
     }
@@ -101,6 +101,14 @@ public record Succession(List<Version> versions, String output) {
             .anyMatch(wasAwaited);
   }
 
+  /** Whether the old version may wait for ever on the fact whose clock the row shows. */
+  private boolean mayWaitWithoutEnd(int old, int place, List<Object> row) {
+    WaitBounds waits = waitsOf(old);
+    return waits.mayWaitForEverOnAShownClock(row)
+        && !ways(place, row).stream()
+            .allMatch(way -> !way.facts().isEmpty() && way.facts().stream().allMatch(waits::boundsEveryWait));
+  }
+
   private static boolean mayShowNoTime(WaitBounds waits) {
     return waits.totals().containsAll(waits.timeColumns());
   }
@@ -114,7 +122,7 @@ public record Succession(List<Version> versions, String output) {
    */
   public boolean standsInFor(int old, List<Object> open, int place, List<Object> past) {
     long at = from(place);
-    if (!isAnswerableTo(old, place)) {
+    if (!isAnswerableTo(old, place) || (old < place - 1 && !hadItsFacts(old, open))) {
       return false;
     }
     if (isEdit(old, place)
@@ -132,8 +140,6 @@ public record Succession(List<Version> versions, String output) {
                 : !Collections.disjoint(way.facts(), other.facts());
     return ways(old, open).stream()
         .filter(way -> way.finalTime().latest() > at)
-        .filter(
-            way -> old == place - 1 || way.facts().stream().allMatch(f -> f.clock() <= until(old)))
         .anyMatch(way -> ways(place, past).stream().anyMatch(other -> areTied.test(way, other)));
   }
 
@@ -145,6 +151,11 @@ public record Succession(List<Version> versions, String output) {
     return predecessors(place).limit(MOST_VERSIONS_BACK).anyMatch(one -> one == old)
         && IntStream.range(old + 1, place)
             .allMatch(later -> isEdit(old, later) && isEdit(place - 1, place));
+  }
+
+  private boolean hadItsFacts(int place, List<Object> row) {
+    return ways(place, row).stream()
+        .allMatch(way -> way.possibleFacts().stream().allMatch(fact -> fact.clock() <= until(place)));
   }
 
   /** Whether it needs a fact that had expired, of which the change has told. */

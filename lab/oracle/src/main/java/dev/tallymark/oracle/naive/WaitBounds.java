@@ -63,6 +63,30 @@ public final class WaitBounds {
         .anyMatch(one -> time < one.bounded && one.bounded < Event.FOR_EVER);
   }
 
+  /** Whether some way shows the clock of a fact, and has a wait that the row may not bound. */
+  public boolean mayWaitForEverOnAShownClock(List<Object> row) {
+    return ways.stream()
+        .filter(this::showsAClock)
+        .flatMap(way -> endsOf(way, way.head(), part(row, _ -> true), false))
+        .anyMatch(one -> one.all.latest() == Event.FOR_EVER);
+  }
+
+  private boolean showsAClock(Way way) {
+    Set<String> shown = way.copiesOf(Set.copyOf(way.head()));
+    return way.body().stream()
+        .anyMatch(
+            one ->
+                one instanceof Subgoal.Match atom
+                    && waits.isStream(atom)
+                    && shown.contains(relations.clockOf(atom)));
+  }
+
+  /** Whether some way reads the fact, and it bounds every wait of each that does. */
+  public boolean boundsEveryWait(Derivation.Ground fact) {
+    List<Ends> found = findEnds(ways, fact);
+    return !found.isEmpty() && found.stream().allMatch(one -> one.all.latest() < Event.FOR_EVER);
+  }
+
   /** Whether the fact may bound a wait that ends after the time. */
   public boolean mayWaitForFact(Derivation.Ground fact, long time) {
     return endsOf(fact).stream().anyMatch(e -> e.bounded > time);
