@@ -81,7 +81,8 @@ public record Succession(List<Version> versions, String output) {
     WaitBounds waits = waitsOf(old);
     WaitBounds own = waitsOf(place);
     if (isEdit(old, place)
-        && (Stream.of(waits, own).anyMatch(Succession::mayShowNoTime) || mayWaitWithoutEnd(old, place, row))
+        && (Stream.of(waits, own).anyMatch(Succession::mayShowNoTime)
+            || mayWaitWithoutEnd(old, place, row))
         && times(place, row).anyMatch(time -> time.mayBeWithin(from(0), at))) {
       return true;
     }
@@ -106,7 +107,10 @@ public record Succession(List<Version> versions, String output) {
     WaitBounds waits = waitsOf(old);
     return waits.mayWaitForEverOnAShownClock(row)
         && !ways(place, row).stream()
-            .allMatch(way -> !way.facts().isEmpty() && way.facts().stream().allMatch(waits::boundsEveryWait));
+            .allMatch(
+                way ->
+                    !way.facts().isEmpty()
+                        && way.facts().stream().allMatch(waits::boundsEveryWait));
   }
 
   private static boolean mayShowNoTime(WaitBounds waits) {
@@ -155,7 +159,8 @@ public record Succession(List<Version> versions, String output) {
 
   private boolean hadItsFacts(int place, List<Object> row) {
     return ways(place, row).stream()
-        .allMatch(way -> way.possibleFacts().stream().allMatch(fact -> fact.clock() <= until(place)));
+        .allMatch(
+            way -> way.possibleFacts().stream().allMatch(fact -> fact.clock() <= until(place)));
   }
 
   /** Whether it needs a fact that had expired, of which the change has told. */
