@@ -27,7 +27,7 @@ class ChangesBesideOtherDepotsTest {
     fleet.close(now + 100 * HOUR, "d001");
     fleet.world.run(20_000);
 
-    assertThat(ann.replace(program, quiet + "// edited"))
+    assertThat(ann.replace(program, quiet.replace("w - 1d < u", "w - 23h < u")))
         .as("an edit during the holiday")
         .isInstanceOf(ReplaceOutcome.Done.class);
   }
