@@ -36,6 +36,7 @@ Most of those losses are rows that the new version makes final after the change,
 Each is a rule in `Succession`, and no seed is excused.
 
 - A past row that rests on other facts than the open one, unless they are one row that bounds the old wait, or an edit left them with no time to show.
+- A row whose old wait nothing bounds, such as a threshold over all time, unless after an edit it shows no time, or the clock of the fact that waits.
 - A past deadline that is no later than one which the old version had decided for the same names.
 - What a version before the last had open, unless this change is an edit, that version was the last of its text, and it had all the row's facts.
   So if one table drops an order, and the next lists it again with a deadline that has passed, no alert comes. The first had cancelled it.
@@ -52,6 +53,8 @@ Each went to the author of that part, and is mended.
 | A list that still held a past row was refused once that row's facts had expired: 14 of 30 such chains | everyday chains |
 | An output with a daily report and a wait for `due` was refused, or left out rows whose facts were kept | everyday chains |
 | While a computed number counted as a time, an edit of a zone lost rows that both versions derive | `ChangesOfValuesTest` |
+| A constant in a time column counted as a time, and `w + h * 1h` was not solved for `w`. Each lost a row | composed rules, `ChangesOfValuesTest` |
+| A row that showed the clock of a fact on which the old text waited without end was lost. The definition gained that case | random programs |
 | A catch-up could not be planned again after the catalog was rebuilt, so its program was suspended | the simulator |
 | A question that caught up at a table got 422 | the scripted check, the promise check |
 

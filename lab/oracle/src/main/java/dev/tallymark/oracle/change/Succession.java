@@ -119,10 +119,15 @@ public record Succession(List<Version> versions, String output) {
 
   /**
    * Whether a row that was past for a version when it began must stand in for one that an earlier
-   * version had open. It need not if the two rest on different facts, since nothing that one depot
-   * holds then ties them. They are tied all the same if they are one row, which bounds the old
-   * wait, or if an edit has left them with no time to show. Two rows that rest on no fact are tied
-   * unless the past one is as old as a deadline that the old version had decided.
+   * version had open. Nothing that one depot holds ties them, unless one of these does:
+   *
+   * <ul>
+   *   <li>an edit has left them with no time to show;
+   *   <li>they are one row, which bounds the old wait;
+   *   <li>they share a fact that bounds it, or whose clock the row shows after an edit;
+   *   <li>neither rests on a fact, and the old version had decided no deadline as late as the past
+   *       one.
+   * </ul>
    */
   public boolean standsInFor(int old, List<Object> open, int place, List<Object> past) {
     long at = from(place);
@@ -137,11 +142,16 @@ public record Succession(List<Version> versions, String output) {
     if (open.equals(past) && waitsOf(old).waitsForRow(open, at)) {
       return true;
     }
+    WaitBounds waits = waitsOf(old);
+    Predicate<Derivation.Ground> ties =
+        fact ->
+            waits.mayWaitForFact(fact, at)
+                || (isEdit(old, place) && past.contains(fact.clock()) && waits.mayWaitForEverOnAShownClock(past));
     BiPredicate<Derivation, Derivation> areTied =
         (way, other) ->
             way.possibleFacts().isEmpty() && other.possibleFacts().isEmpty()
-                ? !waitsOf(old).mayHaveADeadline(past, other.finalTime().earliest(), at)
-                : !Collections.disjoint(way.facts(), other.facts());
+                ? !waits.mayHaveADeadline(past, other.finalTime().earliest(), at)
+                : way.facts().stream().filter(other.facts()::contains).anyMatch(ties);
     return ways(old, open).stream()
         .filter(way -> way.finalTime().latest() > at)
         .anyMatch(way -> ways(place, past).stream().anyMatch(other -> areTied.test(way, other)));
