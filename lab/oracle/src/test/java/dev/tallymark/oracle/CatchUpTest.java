@@ -249,6 +249,13 @@ class CatchUpTest {
   }
 
   @Test
+  void aJoinWithNoBoundWasWaitingOnEveryRow() {
+    pickups(10);
+    stop(ROW + "o(p, t) :- %s, scan{parcel: p, status: \"mid\"}.".formatted(PICKUP));
+    assertThat(catchUp(missing("t", 12))).containsOnly("p10 10");
+  }
+
+  @Test
   void aConstantIsNoTime() {
     scan("p", 10, "mid", 0);
     String rules = ROW + "o(p, 0) :- scan{parcel: p, status: \"%s\"}.";

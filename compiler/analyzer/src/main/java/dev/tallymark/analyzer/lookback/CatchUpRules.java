@@ -165,7 +165,7 @@ public final class CatchUpRules {
     boolean isEditWithNoTime() {
       return version.ranToTheChange
           && version.edited.contains(output)
-          && shownTimes.isEmpty()
+          && (shownTimes.isEmpty() || waits.waitsForEverOnAShownFact())
           && shownNames.stream().noneMatch(this::showsAnAggregateInBoth);
     }
 

@@ -99,6 +99,27 @@ final class OpenWaits {
     return copied;
   }
 
+  /**
+   * Whether some way shows the clock of a fact, and can wait for ever after it, as a join with no
+   * bound does. That time then says nothing of when the row is final.
+   */
+  boolean waitsForEverOnAShownFact() {
+    for (Way way : ways) {
+      for (Literal fact : way.body()) {
+        if (old.streamOf(fact).isPresent()
+            && old.clockOf(fact).filter(way.row()::contains).isPresent()
+            && way.body().stream().noneMatch(old::isDerived)) {
+          Set<Variable> given = Variables.of(fact);
+          given.addAll(Variables.ofTerms(way.row()));
+          if (evaluate(way.body(), way.waits(), given, old.needs()).ends.contains(List.of())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   /** Whether the column has the type of a time, and some way gives it more than a constant. */
   boolean showsATime(int column) {
     return ways.stream()
