@@ -20,6 +20,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -204,9 +205,16 @@ public final class Changes {
         earlier.stream()
             .mapToLong(old -> firstFactAfter(old.analysis(), stop, tables))
             .reduce(times.stoppedAt() + 1, Math::min);
+    long start = first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1;
+    boolean editsARowWithNoTime =
+        earlier.stream()
+            .filter(CatchUpRules.Earlier::ranToTheChange)
+            .flatMap(old -> old.edited().stream())
+            .map(output -> own.program().relation(output).columns())
+            .anyMatch(columns -> columns.stream().noneMatch(column -> column.type() == Type.TIME));
     var from =
         new StartPoint(
-            first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1,
+            editsARowWithNoTime ? Math.min(start, times.requestedStart()) : start,
             run.since(),
             run.scope().endingAt(run.start()).catchingUp(List.of()));
     return Compiler.planToStore(

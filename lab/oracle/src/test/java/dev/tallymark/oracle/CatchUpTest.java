@@ -388,6 +388,13 @@ class CatchUpTest {
     assertThat(planned.diagnostics()).extracting(Diagnostic::code).containsExactly("wide-catch-up");
     Compiler.Compiled run = planned.orElseThrow().orElseThrow();
     assertThat(texts(play(run.plan(), run.lookBack().earliest(), history))).containsOnly("p80 80");
+
+    String timeless = text.replace(ROW, NAME).replace("o(p, t) :-", "o(p) :-");
+    earlier.clear();
+    stop(timeless.formatted("t + 24"));
+    run = plan(timeless.formatted("t + 12")).orElseThrow().orElseThrow();
+    assertThat(texts(play(run.plan(), run.lookBack().earliest(), history)))
+        .containsOnly("p60", "p80");
   }
 
   @Test
