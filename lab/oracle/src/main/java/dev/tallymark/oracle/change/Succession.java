@@ -5,7 +5,6 @@ import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.FinalTime;
 import dev.tallymark.oracle.naive.WaitBounds;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -146,7 +145,9 @@ public record Succession(List<Version> versions, String output) {
     Predicate<Derivation.Ground> ties =
         fact ->
             waits.mayWaitForFact(fact, at)
-                || (isEdit(old, place) && past.contains(fact.clock()) && waits.mayWaitForEverOnAShownClock(past));
+                || (isEdit(old, place)
+                    && past.contains(fact.clock())
+                    && waits.mayWaitForEverOnAShownClock(past));
     BiPredicate<Derivation, Derivation> areTied =
         (way, other) ->
             way.possibleFacts().isEmpty() && other.possibleFacts().isEmpty()
