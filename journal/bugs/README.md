@@ -378,3 +378,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W53: two sales of 250 added up to 250](w53-two-sales-of-250-added-up-to-250.md)
 - [W51: the complete alert reported parcels that were bagged after a weekend](w51-the-complete-alert-reported-bagged-parcels.md)
 - [X23: under `offsite`, more left a site than a program needs, and copies outlasted the limit](x23-more-left-a-site-under-offsite.md)
+- [D30: sources closed over a history](d30-sources-closed-over-a-history.md): a depot is founded with the claim, and only success withdraws it.

@@ -1,3 +1,5 @@
+Replaced by [D30](d30-sources-closed-over-a-history.md).
+
 # A Kafka source closed over a history that was being loaded
 
 **Found by** an independent, model-written test of the clients, connectors and files.

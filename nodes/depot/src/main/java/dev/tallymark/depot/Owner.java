@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -121,6 +122,9 @@ final class Owner {
 
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
+    if (log.length() == 0 && genesis.awaitsHistory()) {
+      awaitHistory();
+    }
     if (genesis.isClosedByClients()) {
       followListing();
     } else if (log.length() == 0 && !genesis.fleet().sites().containsKey(depot)) {
@@ -133,6 +137,15 @@ final class Owner {
     lead.whenCommitted(clockReporter::report);
     lead.whenCommitted(this::reportEnds);
     catalogChanged();
+  }
+
+  /** Neither a source nor the clock may close over a history, even before its load has begun. */
+  private void awaitHistory() {
+    var entries = new ArrayList<>(intake.changeSources(SourceState.claimingHistory()).entries());
+    if (genesis.closeAllowanceMillis().isPresent()) {
+      entries.add(new Entry.ClockSetting(1, OptionalLong.empty()));
+    }
+    lead.append(entries);
   }
 
   private boolean hasLeft() {

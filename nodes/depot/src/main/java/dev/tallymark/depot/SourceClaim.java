@@ -12,6 +12,9 @@ import dev.tallymark.seal.Time;
  *     that took effect need not be kept, since a close never goes back.
  */
 public record SourceClaim(String stream, long through) {
+  /** The claim of a history that is not yet loaded whole. Only the admin may withdraw it. */
+  public static final String HISTORY = "history";
+
   static final String EVERY_STREAM = "*";
 
   void write(Out out) {

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,17 @@ public record SourceState(
 
   public static SourceState ofOffsets(Map<String, SourceOffset> offsets) {
     return new SourceState(Map.of(), offsets);
+  }
+
+  static SourceState claimingHistory() {
+    var claim = new SourceClaim(SourceClaim.EVERY_STREAM, Time.NEVER);
+    return new SourceState(Map.of(), Map.of(), Map.of(SourceClaim.HISTORY, claim), 0);
+  }
+
+  /** Whether, as a change, it would take the history's claim off any stream. */
+  public boolean releasesHistory() {
+    return claims.get(SourceClaim.HISTORY) instanceof SourceClaim claim
+        && !claim.stream().equals(SourceClaim.EVERY_STREAM);
   }
 
   /** About its size in bytes. */

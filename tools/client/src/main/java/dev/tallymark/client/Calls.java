@@ -41,6 +41,11 @@ public final class Calls {
     return nodes.postLines(path, lines, keys, onFailure);
   }
 
+  /** {@code PUT /v1/sources}, which goes on if another source's change comes between. */
+  public JsonNode changeSources(JsonNode change) throws IOException, InterruptedException {
+    return SourceClient.put(nodes, change);
+  }
+
   public JsonNode call(String method, String path, String body)
       throws IOException, InterruptedException {
     return nodes.call(method, path, body, onFailure);

@@ -88,7 +88,7 @@ public final class SourceClient {
 
   /** Sets them whatever they were, which may skip records. */
   public void reset(Map<String, Offset> offsets) throws IOException, InterruptedException {
-    put(object().set("offsets", json(offsets)));
+    put(nodes, object().set("offsets", json(offsets)));
   }
 
   public Optional<String> note(String name) throws IOException, InterruptedException {
@@ -102,7 +102,7 @@ public final class SourceClient {
 
   /** An empty text removes the note. */
   public void setNote(String name, String text) throws IOException, InterruptedException {
-    put(object().put("source", name).put("id", text));
+    put(nodes, object().put("source", name).put("id", text));
   }
 
   /** The stream that each log feeds, by the log's name. Those of all the depot's sources. */
@@ -123,15 +123,14 @@ public final class SourceClient {
   public void setClaims(Map<String, String> streams) throws IOException, InterruptedException {
     ObjectNode change = object();
     streams.forEach(change.putObject("claims")::put);
-    put(change);
+    put(nodes, change);
   }
 
   /** All sources of a depot share one tag, so another's change is no reason to give up. */
-  private void put(ObjectNode change) throws IOException, InterruptedException {
+  static JsonNode put(Nodes nodes, JsonNode change) throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
-        nodes.call("PUT", "/v1/sources", change.toString());
-        return;
+        return nodes.call("PUT", "/v1/sources", change.toString());
       } catch (IOException e) {
         boolean isStale =
             e instanceof Superseded || (e instanceof Refused refused && refused.status() == 412);

@@ -7,11 +7,15 @@ import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 
 /** The directory of a fleet on one machine. docs/operating.md lists what is in it. */
@@ -55,6 +59,24 @@ public record FleetDir(Path root) {
     // to. List each depot that the Kafka source closes. The gain was not measured. See
     // journal/the-source-closes-its-depot.md.
     return root.resolve("config/manual-depots.txt");
+  }
+
+  /** Lists the depots whose logs begin with the history's claim. */
+  public Path historyDepotsFile() {
+    return root.resolve("config/history-depots.txt");
+  }
+
+  public List<String> historyDepots() throws IOException {
+    return Files.exists(historyDepotsFile()) ? Files.readAllLines(historyDepotsFile()) : List.of();
+  }
+
+  /** For depots that are about to be founded or added. An earlier try may have listed them. */
+  public void listAsAwaitingHistory(List<String> depots, boolean awaits) throws IOException {
+    var listed = new TreeSet<>(historyDepots());
+    if (awaits ? listed.addAll(depots) : listed.removeIf(depots::contains)) {
+      String text = listed.stream().map(depot -> depot + "\n").collect(Collectors.joining());
+      write(historyDepotsFile(), text.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   /** Its presence lets nodes upgrade a store of version 1, whatever programs lose by that. */

@@ -32,7 +32,8 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node)
       throws IOException {
     Genesis usual = genesis(dir, config);
-    return isListedAsManual(dir, node) ? usual.closedByClients() : usual;
+    Genesis own = isListedAsManual(dir, node) ? usual.closedByClients() : usual;
+    return isListed(dir.historyDepotsFile(), node) ? own.awaitingHistory() : own;
   }
 
   /** For a command that reads stored facts, which only this schema gives their meaning. */
@@ -44,9 +45,13 @@ public final class Inputs {
 
   /** Whether the node's depot is left to be closed by its clients. */
   public static boolean isListedAsManual(FleetDir dir, Endpoint node) throws IOException {
+    return isListed(dir.manualDepotsFile(), node);
+  }
+
+  private static boolean isListed(Path list, Endpoint node) throws IOException {
     return node.depot().isPresent()
-        && Files.exists(dir.manualDepotsFile())
-        && Files.readAllLines(dir.manualDepotsFile()).stream()
+        && Files.exists(list)
+        && Files.readAllLines(list).stream()
             .map(String::strip)
             .anyMatch(node.depot().get()::equals);
   }

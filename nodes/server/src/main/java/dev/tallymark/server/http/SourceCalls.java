@@ -39,6 +39,9 @@ record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   }
 
   private void change(Exchange exchange, SourceState change) {
+    if (change.releasesHistory() && !exchange.bearer().isAdmin()) {
+      throw new Problem(403, "Withdrawing the history's claim takes the admin's token.");
+    }
     var session = new Session<>(exchange, supervisor);
     if (!(IfMatch.of(exchange).orElse(null) instanceof IfMatch ifMatch) || ifMatch.matchesAny()) {
       call(session, change, state -> reply(exchange, state));

@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
  * @param quotas the exception: no answer depends on them, so they may change between starts
  * @param foundingAllowanceMillis the fleet's own, also at a depot that its clients close
  * @param isClosedByClients whether this node's depot is listed as one that its clients close
+ * @param awaitsHistory whether it was founded or added as one whose history is still to be loaded
  */
 public record Genesis(
     KnownSchema schemas,
@@ -25,7 +26,8 @@ public record Genesis(
     Fleet fleet,
     Quotas quotas,
     OptionalLong foundingAllowanceMillis,
-    boolean isClosedByClients) {
+    boolean isClosedByClients,
+    boolean awaitsHistory) {
   public Genesis {
     statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
   }
@@ -51,6 +53,7 @@ public record Genesis(
         fleet,
         quotas,
         closeAllowanceMillis,
+        false,
         false);
   }
 
@@ -60,19 +63,46 @@ public record Genesis(
       OptionalLong closeAllowanceMillis,
       Fleet fleet,
       Quotas quotas) {
-    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis, false);
+    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis, false, false);
   }
 
   /** As a depot has it that is left to be closed by its clients, whatever the fleet's clock. */
   public Genesis closedByClients() {
     return new Genesis(
-        schemas, statics, OptionalLong.empty(), fleet, quotas, foundingAllowanceMillis, true);
+        schemas,
+        statics,
+        OptionalLong.empty(),
+        fleet,
+        quotas,
+        foundingAllowanceMillis,
+        true,
+        awaitsHistory);
+  }
+
+  /** As a depot has it whose log begins with the history's claim. */
+  public Genesis awaitingHistory() {
+    return new Genesis(
+        schemas,
+        statics,
+        closeAllowanceMillis,
+        fleet,
+        quotas,
+        foundingAllowanceMillis,
+        isClosedByClients,
+        true);
   }
 
   /** As all other nodes have it. */
   public Genesis asFounded() {
     return new Genesis(
-        schemas, statics, foundingAllowanceMillis, fleet, quotas, foundingAllowanceMillis, false);
+        schemas,
+        statics,
+        foundingAllowanceMillis,
+        fleet,
+        quotas,
+        foundingAllowanceMillis,
+        false,
+        false);
   }
 
   /** The newest schema that this node has heard of. It can grow between two calls. */
@@ -111,7 +141,8 @@ public record Genesis(
         fleet,
         quotas,
         foundingAllowanceMillis,
-        isClosedByClients);
+        isClosedByClients,
+        awaitsHistory);
   }
 
   /** The same with a schema that stays as it is now. */

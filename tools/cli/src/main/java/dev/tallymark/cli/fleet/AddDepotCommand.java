@@ -42,12 +42,26 @@ public final class AddDepotCommand extends FleetCommand {
           "One for each of its nodes: owner, replica, spares. Not for a fleet on one machine.")
   private @Nullable List<String> hosts;
 
+  // Keeps sources and clocks from closing over a history whose load has not begun. It is off
+  // because
+  // a depot with no history would then never close. Turn it on whenever `ingest --history` is to
+  // follow. The gain is right answers, and was not measured. See
+  // journal/bugs/d30-sources-closed-over-a-history.md.
+  @Option(
+      names = "--history",
+      description =
+          "It awaits `ingest --history`: until that has ended, neither a Kafka source nor its clock closes it.")
+  private boolean history;
+
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var admin = new Admin(dir);
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       if (!dir.config().sites().containsKey(depot)) {
         configure(dir, dir.config());
+      } else if (history && !dir.historyDepots().contains(depot)) {
+        throw new BadConfig(
+            "The fleet already has " + depot + ", which was added without --history.");
       } else if (hosts != null) {
         requireSameHosts(dir.config(), hosts);
       }
@@ -108,6 +122,7 @@ public final class AddDepotCommand extends FleetCommand {
                         Optional.of(depot),
                         nextPort))
             .toList();
+    dir.listAsAwaitingHistory(List.of(depot), history);
     PermitFile.grantAtFounding(dir, config, nodes);
     FleetDir.writeJson(dir.tokensFile(), FleetDir.read(dir.tokensFile(), Tokens.class).with(depot));
     FleetDir.writeJson(dir.fleetFile(), config.with(nodes));

@@ -86,6 +86,17 @@ final class FleetOptions {
       description = "Whether depots also close by their clocks (default: wall).")
   private @Nullable ClockKind clock;
 
+  // Keeps sources and clocks from closing over a history whose load has not begun. It is off
+  // because
+  // a depot with no history would then never close. Turn it on whenever `ingest --history` is to
+  // follow. The gain is right answers, and was not measured. See
+  // journal/bugs/d30-sources-closed-over-a-history.md.
+  @Option(
+      names = "--history",
+      description =
+          "The depots await `ingest --history`: until it has ended, neither a Kafka source nor a clock closes them.")
+  private boolean history;
+
   @Option(
       names = "--allowance",
       paramLabel = "TIME",
@@ -130,6 +141,10 @@ final class FleetOptions {
     if (depots == null || schema == null) {
       throw new BadConfig("A new fleet needs --schema FILE and --depots N.");
     }
+    if (history && clock == ClockKind.wall) {
+      throw new BadConfig(
+          "--history founds a fleet with a manual clock, and the load's end hands it to the wall clock. Leave --clock out.");
+    }
     int tallyCount = Objects.requireNonNullElse(tallies, DEFAULT_TALLIES);
     if (retention().factsMillis().isPresent() && tallyCount < 2) {
       throw new BadConfig("--retain needs two tally nodes, to hold the effects of expired facts.");
@@ -139,7 +154,9 @@ final class FleetOptions {
         Objects.requireNonNullElse(spares, usualSpares),
         tallyCount,
         Objects.requireNonNullElse(shards, Math.max(1, tallyCount / 2)),
-        clock == ClockKind.manual ? OptionalLong.empty() : OptionalLong.of(allowanceMillis()),
+        history || clock == ClockKind.manual
+            ? OptionalLong.empty()
+            : OptionalLong.of(allowanceMillis()),
         proxy,
         hosts,
         tallyHosts);
@@ -168,6 +185,7 @@ final class FleetOptions {
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
     FoundingDigests digests = FoundingDigests.record(dir);
+    dir.listAsAwaitingHistory(blueprint.depotNames(), history);
     quotas.write(dir);
     oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
@@ -204,6 +222,7 @@ final class FleetOptions {
             || tallies == config.tallies().size());
     agree(dir, "--shards", shards == null || shards == config.shards().size());
     agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);
+    agree(dir, "--history", !history || dir.historyDepots().containsAll(config.foundingDepots()));
     agree(dir, "--tls", tls == null || tls == new Keys(dir).useTls());
     agree(dir, "--clock", clock == null || (clock == ClockKind.wall) == closing.isPresent());
     agree(

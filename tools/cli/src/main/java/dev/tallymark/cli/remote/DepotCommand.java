@@ -27,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
       DepotCommand.ListAll.class,
       DepotCommand.Close.class,
       DepotCommand.SetClock.class,
+      DepotCommand.EndHistory.class,
       DepotCommand.Retire.class,
       WriteOffCommand.class
     })
@@ -173,6 +174,30 @@ public final class DepotCommand extends Family {
               clock.has("allowance_ms")
                   ? Times.exactly(clock.get("allowance_ms").asLong()) + " behind the clock"
                   : "when told to");
+    }
+  }
+
+  @Command(
+      name = "end-history",
+      description =
+          "Says that no more history will come to depots, so that their Kafka sources may close them.",
+      footer =
+          "%nA load with no --keep-open does this as it ends.%nExample: tallymark depot end-history d007")
+  static final class EndHistory extends RemoteCommand {
+    @Parameters(paramLabel = "DEPOT", description = "Which depots.")
+    private List<String> depots = new ArrayList<>();
+
+    @Option(names = "--all", description = "Every depot in cluster.json.")
+    private boolean all;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      return atEach(
+          this,
+          sites(fleet, chosen(fleet, depots, all), fleet::asAdminAt),
+          site -> Json.object().set("claims", HistoryLoad.withdrawClaim(site).path("claims")),
+          "HISTORY",
+          _ -> "ended");
     }
   }
 

@@ -2,7 +2,9 @@ package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
 import dev.tallymark.cli.remote.SortedRun.Dated;
+import dev.tallymark.client.Calls;
 import dev.tallymark.client.Refused;
+import dev.tallymark.depot.SourceClaim;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Sends sorted history to its depots, closes behind it, and then hands them over to the clock. In
@@ -71,8 +74,6 @@ final class HistoryLoad {
   /** Scanners that are live already may still be sending facts of the last day. */
   private static final long UNCLOSED_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-  private static final String CLAIM = "history";
-
   private final Options options;
   private final Fleet fleet;
   private final Receipt receipt;
@@ -102,10 +103,12 @@ final class HistoryLoad {
     history.sort(this::tell);
     SortedHistory.Progress begun = history.progress();
     checkDepots(begun.depots(), begun.sentBefore() == Long.MAX_VALUE);
-    // If it is killed or cut off, the claim stays for the next run.
-    setClaim(Optional.of("*"));
+    // No Kafka source closes past the claim. However this run stops, that stays for the next.
+    Together.each(manual, depot -> setClaim(sender.site(depot), Optional.of("*")));
     send(history);
-    setClaim(Optional.empty());
+    if (!options.keepOpen) {
+      Together.each(manual, depot -> withdrawClaim(fleet.asAdminAt(depot)));
+    }
     String clock =
         Json.object()
             .put("mode", "wall")
@@ -119,7 +122,7 @@ final class HistoryLoad {
                 .toList();
     history.deleteRows();
     if (options.keepOpen) {
-      return "Nothing is closed.";
+      return "Nothing is closed, and Kafka sources wait for the last load.";
     }
     return "Those depots close by the clock"
         + (listed.isEmpty()
@@ -127,17 +130,17 @@ final class HistoryLoad {
             : ", but for those in config/manual-depots.txt: " + String.join(", ", listed) + ".")
         + (begun.depots().containsAll(fleet.depots())
             ? ""
-            : " The others are as they were: see `tallymark depot clock`.");
+            : " The others are as they were. If they have no history to come, run `tallymark depot end-history` and `tallymark depot clock` for them.");
   }
 
-  /** No Kafka source closes past a claim. Rows that may be late need hold no source back. */
-  private void setClaim(Optional<String> stream) throws IOException, InterruptedException {
-    if (options.keepOpen || (keepLate && stream.isPresent())) {
-      return;
-    }
-    String claims =
-        Json.object().set("claims", Json.object().put(CLAIM, stream.orElse(null))).toString();
-    Together.each(manual, depot -> sender.site(depot).call("PUT", "/v1/sources", claims));
+  static JsonNode withdrawClaim(Calls asAdmin) throws IOException, InterruptedException {
+    return setClaim(asAdmin, Optional.empty());
+  }
+
+  private static JsonNode setClaim(Calls site, Optional<String> stream)
+      throws IOException, InterruptedException {
+    ObjectNode claim = Json.object().put(SourceClaim.HISTORY, stream.orElse(null));
+    return site.changeSources(Json.object().set("claims", claim));
   }
 
   /** Returns the depot if it stays manual, because its clients close it. */
@@ -171,7 +174,7 @@ final class HistoryLoad {
         throw new Failure(
             Exit.NO,
             depots.get(i)
-                + " closes by the clock, so its history would be late. Nothing was sent. If an earlier load of these files ran to its end, all is stored. Otherwise found a fleet with `--clock manual` to load history into it."
+                + " closes by the clock, so its history would be late. Nothing was sent. If an earlier load of these files ran to its end, all is stored. Otherwise found a fleet with `--history` to load history into it."
                 + " Where answers have relied on those times, --keep-late puts it in the streams' _late companions.");
       }
     }
@@ -228,18 +231,18 @@ final class HistoryLoad {
     Together.each(byDepot.values(), this::sendStreams);
     // A row that has expired is counted, and no option could store it.
     if (receipt.count(Late.REFUSED) > 0) {
-      setClaim(Optional.empty());
       throw new Failure(
           Exit.IN_PART,
           receipt.firstRefused()
-              + ". Its depot had closed that time already, so the load has stopped. With --keep-late it goes on, and puts such rows in the _late companions.");
+              + ". Its depot had closed that time already, so the load has stopped. With --keep-late it goes on, and puts such rows in the _late companions."
+              + " Kafka sources wait until it has ended, or until you give it up with `tallymark depot end-history`.");
     }
     if (!options.keepOpen) {
       // A close that names a claim is bound by all others, so it overtakes no Kafka source.
       String close =
           Json.object()
               .put("through", Math.min(through, lastClose))
-              .set("claims", Json.tree(List.of(CLAIM)))
+              .set("claims", Json.tree(List.of(SourceClaim.HISTORY)))
               .toString();
       Together.each(
           byDepot.keySet().stream().filter(manual::contains).toList(),

@@ -221,24 +221,33 @@ class IngestTest {
   }
 
   @Test
-  void aHistoryHoldsOtherSourcesBackUntilItIsSentOrFoundLate() throws Exception {
+  void aHistoryHoldsOtherSourcesBackUntilItsLastLoadHasEnded() throws Exception {
     write("archive/scan/a.csv", "depot,at\nd0,2026-01-04\n");
-    for (Reply toFacts : List.of(new Reply(409, "{'late': [0]}"), Reply.ok("{}"))) {
-      var calls = new CopyOnWriteArrayList<String>();
-      loadHistory(
-          request -> {
-            if (request.target().equals("/v1/facts/scan?time_unit=ms")) {
-              calls.add("facts");
-              return toFacts;
-            }
-            if (request.method().equals("PUT") && request.target().equals("/v1/sources")) {
-              calls.add(request.body().replace('"', '\''));
-            }
-            return depot(request);
-          });
-      assertThat(calls)
-          .containsExactly("{'claims':{'history':'*'}}", "facts", "{'claims':{'history':null}}");
-    }
+    String claim = "{'claims':{'history':'*'}}";
+    String withdrawal = "{'claims':{'history':null}}";
+
+    assertThat(callsOfALoad(new Reply(409, "{'late': [0]}"))).containsExactly(claim, "facts");
+    assertThat(callsOfALoad(Reply.ok("{}"), "--keep-open")).containsExactly(claim, "facts");
+    assertThat(callsOfALoad(Reply.ok("{}"), "--keep-late"))
+        .containsExactly(claim, "facts", withdrawal);
+    assertThat(callsOfALoad(Reply.ok("{}"))).containsExactly(claim, "facts", withdrawal);
+  }
+
+  private List<String> callsOfALoad(Reply toFacts, Object... options) throws Exception {
+    var calls = new CopyOnWriteArrayList<String>();
+    loadHistory(
+        request -> {
+          if (request.target().startsWith("/v1/facts/scan")) {
+            calls.add("facts");
+            return toFacts;
+          }
+          if (request.method().equals("PUT") && request.target().equals("/v1/sources")) {
+            calls.add(request.body().replace('"', '\''));
+          }
+          return depot(request);
+        },
+        options);
+    return calls;
   }
 
   @Test
@@ -329,8 +338,10 @@ class IngestTest {
     };
   }
 
-  private InProcess loadHistory(FakeNodes.Script depot) throws IOException {
-    return ingest(depot, "--history", temp.resolve("archive"));
+  private InProcess loadHistory(FakeNodes.Script depot, Object... options) throws IOException {
+    var words = new ArrayList<Object>(List.of("--history", temp.resolve("archive")));
+    words.addAll(List.of(options));
+    return ingest(depot, words.toArray());
   }
 
   private InProcess ingest(FakeNodes.Script depot, Object... more) throws IOException {

@@ -1,0 +1,71 @@
+package dev.tallymark.cli.cluster;
+
+import static dev.tallymark.cli.cluster.Shell.succeed;
+import static dev.tallymark.cli.cluster.Shell.tallymark;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A source that starts before a history's load closes nothing until the last load has ended. */
+class AwaitedHistoryIT {
+  private static final long DAY = 86_400_000;
+
+  private final long now = System.currentTimeMillis();
+
+  @TempDir Path temp;
+
+  @Test
+  void inAFleetThatWasFoundedForIt() throws Exception {
+    try (var cluster = Cluster.up(temp, "--depots", 2, "--tallies", 2, "--history")) {
+      Path dir = cluster.dir();
+      Node loaded = cluster.node("d000-a");
+      Node empty = cluster.node("d001-a");
+      assertThat(closeAsSource(loaded)).isFalse();
+      loaded.insist("PUT", "/v1/sources", "{\"claims\": {\"history\": null}}").is(403);
+
+      succeed(tallymark("ingest", "--cluster", dir, "--history", archive(9), "--keep-open"));
+      assertThat(closeAsSource(loaded)).isFalse();
+      succeed(tallymark("ingest", "--cluster", dir, "--history", archive(8)));
+
+      assertThat(loaded.insist("GET", "/v1/facts/scan", "").text().lines()).hasSize(2);
+      assertThat(closeAsSource(loaded)).isTrue();
+      assertThat(closeAsSource(empty)).isFalse();
+      succeed(tallymark("depot", "end-history", "d001", "--cluster", dir));
+      assertThat(closeAsSource(empty)).isTrue();
+    }
+  }
+
+  @Test
+  void andAtADepotThatIsAddedForItToAFleetOnTheWallClock() throws Exception {
+    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "wall")) {
+      succeed(tallymark("depot", "add", "d001", "--history", "--dir", cluster.dir()));
+      succeed(tallymark("up", "--dir", cluster.dir()));
+      var grown = new Cluster(cluster.dir());
+      Node added = grown.node("d001-a");
+
+      assertThat(added.insist("GET", "/v1/clock", "").json().path("mode").asString())
+          .isEqualTo("manual");
+      assertThat(added.insist("GET", "/v1/sources", "").json().path("claims").has("history"))
+          .isTrue();
+      assertThat(grown.node("d000-a").insist("GET", "/v1/sources", "").json().path("claims"))
+          .isEmpty();
+    }
+  }
+
+  /** Whether the close has taken effect. */
+  private boolean closeAsSource(Node depot) throws Exception {
+    depot.insist("PUT", "/v1/sources", "{\"claims\": {\"live/scans\": \"*\"}}").is(200);
+    String close = "{\"through\": %d, \"claims\": [\"live/scans\"]}".formatted(now);
+    return depot.insist("POST", "/v1/close", close).is(200).json().path("through").asLong() == now;
+  }
+
+  private Path archive(int daysAgo) throws Exception {
+    Path archive = temp.resolve("archive" + daysAgo);
+    Path file = Files.createDirectories(archive.resolve("scan")).resolve("scans.ndjson");
+    Files.writeString(file, Cluster.scan("P", "d000", now - daysAgo * DAY) + "\n");
+    return archive;
+  }
+}
