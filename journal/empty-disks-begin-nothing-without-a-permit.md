@@ -40,5 +40,7 @@ The checks on real processes run `accept-loss` when they start voters that are a
 
 ## What is left
 
+Replaced by [founding tickets](bugs/d33-empty-and-old-sites-passed-for-whole.md), as is the permit of a host's first `up`.
+
 A host that is installed afresh under its old name, from the founder's `config/`, has the very bytes of a new one. If both members of a site are, and the catalog knows no log of it, they begin one. Likewise the voters, if no node that they ask has a catalog.
 `move-node` avoids that, since a moved node gets no founding permit.

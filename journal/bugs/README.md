@@ -379,3 +379,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W51: the complete alert reported parcels that were bagged after a weekend](w51-the-complete-alert-reported-bagged-parcels.md)
 - [X23: under `offsite`, more left a site than a program needs, and copies outlasted the limit](x23-more-left-a-site-under-offsite.md)
 - [D30: sources closed over a history](d30-sources-closed-over-a-history.md): a depot is founded with the claim, and only success withdraws it.
+- [D33: empty and old sites passed for whole ones](d33-empty-and-old-sites-passed-for-whole.md): founding tickets, the wait after two reboots, and no adoption without a record.
+- [D27: a wrong close at most depots expired fresh facts](d27-a-wrong-close-at-most-depots-expired-fresh-facts.md)

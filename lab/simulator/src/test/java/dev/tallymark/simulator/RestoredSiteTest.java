@@ -604,6 +604,81 @@ class RestoredSiteTest {
   }
 
   @Test
+  void rolledBackMachinesWaitForTheOnlyTallyNodeThatKnowsBetter() {
+    rollBackPastWhatOnlyT1HasSeen();
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("rebooted", "[t1]");
+
+    fleet.tally("t1").start();
+    fleet.world.run(15_000);
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
+  void andStillDoOnceTheirHostsVouchForThemAgain() {
+    rollBackPastWhatOnlyT1HasSeen();
+    for (String member : site("d000")) {
+      fleet.member(member).crash();
+      fleet.member(member).disk().markCurrent();
+      fleet.member(member).start();
+    }
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  private void rollBackPastWhatOnlyT1HasSeen() {
+    FakeDisk.Copy old = backUp();
+    fleet.tally("t0").crash();
+    fleet.close(2 * HOUR, "d000");
+    fleet.world.run(3_000);
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    fleet.tally("t0").start();
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(30_000);
+  }
+
+  @Test
+  void withNoQuorumARebootedSiteAlsoWaitsForANodeThatOnlyTheOthersKnowOf() {
+    backUp();
+    site("d000").forEach(member -> fleet.catalog.setCutOff(member, true));
+    fleet.catalog.apply(new Change.AddTally("t2"));
+    fleet.world.run(1_000);
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("[t2]");
+  }
+
+  @Test
+  void aSiteThatWaitsAfterARebootServesOnceItIsCutOff() {
+    backUp();
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(5_000);
+    assertThat(health("d000-a")).asString().contains("[t1]");
+
+    fleet.world.network().cut(site("d000"), TALLIES);
+    fleet.world.run(16_000);
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
+  void aSiteWithOneMachineThatHasNotRebootedWaitsForNoTallyNode() {
+    backUp();
+    fleet.tally("t1").crash();
+    fleet.member("d000-a").powerCut();
+    fleet.member("d000-b").crash();
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  /** To the site, this is a power cut with its line down. */
+  @Test
   @KnownBug("Acked")
   void rolledBackMachinesAcknowledgeNothingWhileEveryTallyNodeIsDown() {
     FakeDisk.Copy replicas = backUp();

@@ -67,6 +67,8 @@ class RowImportTest {
   private static ScriptedFleet upgraded() throws IOException {
     ScriptedFleet fleet = ScriptedFleet.withRealCatalog(1, 3);
     StoredDisks.putInto(fleet.world, "/store-version-4/expired-facts.gz");
+    // The site's machines have not rebooted, or it would wait for the tally node that is unplugged.
+    List.of("d000-a", "d000-b").forEach(member -> fleet.member(member).disk().markCurrent());
     fleet.world.machines().forEach(Machine::start);
     return fleet;
   }

@@ -247,7 +247,7 @@ final class Rejoin {
     if (trouble.isEmpty()) {
       trouble =
           Optional.of(
-              "every voter of the catalog has lost its disk; bring one back, restore the catalog's backup, or run `tallymark %s %s` on this machine"
+              "every voter of the catalog has lost its disk; bring one back, restore the catalog's backup, or run `tallymark %s %s` on this machine. If the fleet is new, run `tallymark up --found` on each voter's machine instead"
                   .formatted(Permit.COMMAND, host.name()));
       LOG.warn("{} will not vote: {}", host.name(), trouble.get());
     }

@@ -79,6 +79,7 @@ class NewSiteTest {
         .isEmpty();
   }
 
+  /** The operator has given the founding permits a second time, and nothing else is left. */
   @Test
   @KnownBug("a second log")
   void norIfTheCatalogWasRolledBackToBeforeTheyFirstServed() {

@@ -44,6 +44,7 @@ final class Follow extends Session {
             self.oldCopies.lacking(),
             self.isRestored(),
             self.hasJustStarted(),
+            self.mayBeRolledBack(),
             self.holds(hello.end()),
             self.lacksCommit(hello.end(), hello.lastCommit()),
             self.log.start(),

@@ -309,6 +309,10 @@ public final class Member {
               ? "its members' logs end differently, and it waits for the catalog and the tally nodes %s to tell which is the live one"
               : "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing";
       return Optional.of(wait.formatted(restoreCheck().get().awaited()));
+    } else if (restoreCheck().filter(RestoreCheck::awaitsSilentNodes).isPresent()) {
+      return Optional.of(
+          "both members have rebooted, and it waits for the tally nodes %s to confirm that they were not rolled back; start those nodes, or move or remove any that is lost"
+              .formatted(restoreCheck().get().awaited()));
     } else if (Reconcile.FORKED.equals(lost)) {
       return Optional.of(
           lost

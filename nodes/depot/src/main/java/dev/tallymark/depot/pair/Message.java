@@ -65,6 +65,7 @@ sealed interface Message {
    * @param lacking a committed point that the sender's log does not pass through
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    * @param justStarted its process has not been in step with a partner yet
+   * @param mayBeRolledBack nor can its host vouch for its store, as after a reboot
    * @param holdsEnd its digests show that its log passes through the end that the hello named
    * @param lacksLastCommit its log does not pass through the commit that the hello named
    * @param start the entries of its log before this one have expired
@@ -78,6 +79,7 @@ sealed interface Message {
       Optional<LogPoint> lacking,
       boolean restored,
       boolean justStarted,
+      boolean mayBeRolledBack,
       boolean holdsEnd,
       boolean lacksLastCommit,
       long start,

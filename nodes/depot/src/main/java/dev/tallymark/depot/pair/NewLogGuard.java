@@ -40,7 +40,7 @@ final class NewLogGuard {
   }
 
   String reason() {
-    return "both members' disks are empty, and it has heard of no log of the depot; bring a disk back, restore the backups of the catalog and the site, or run `tallymark %s %s` on this machine to begin an empty log"
+    return "both members' disks are empty, and it has heard of no log of the depot; bring a disk back, restore the backups of the catalog and the site, or run `tallymark %s %s` on this machine to begin an empty log. If the depot is new, run `tallymark up --found` on both members' machines instead"
         .formatted(Permit.COMMAND, self.name());
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.depot.pair.RestoreCheck.Scope;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.PairOrigin;
@@ -144,8 +145,8 @@ final class Reconcile extends Session {
     switch (choice.verdict(self.hasAskedTwinsAbout(theirs.end()), self.site().epoch(), origin)) {
       case MINE -> goOnFrom(choice, false, state);
       case THEIRS -> goOnFrom(choice, true, state);
-      case ASK_TWINS_BRIEFLY -> askTwins(theirs.end(), false);
-      case ASK_EVERY_TWIN -> askTwins(theirs.end(), true);
+      case ASK_TWINS_BRIEFLY -> askTwins(theirs.end(), Scope.FIRST_TWIN);
+      case ASK_EVERY_TWIN -> askTwins(theirs.end(), Scope.EVERY_NODE);
       case FORKED -> listener.lost(FORKED);
     }
   }
@@ -196,6 +197,9 @@ final class Reconcile extends Session {
     // Machines that were both rolled back whole bear no mark, but both have then just started.
     boolean bothNew = self.hasJustStarted() && state.justStarted();
     boolean maybeOld = bothNew && best.registered() && !self.hasCreated(best.log());
+    boolean bothRebooted = self.mayBeRolledBack() && state.mayBeRolledBack();
+    Scope unmarked = bothRebooted ? Scope.EVERY_NODE_UNLESS_CUT_OFF : Scope.FIRST_TWIN;
+    Scope scope = vouchedFor ? unmarked : Scope.EVERY_NODE;
     catchUp =
         new CatchUp(
             this,
@@ -206,18 +210,18 @@ final class Reconcile extends Session {
                   self.log.truncate(target.position());
                   // The term is on this disk before the other claims it, so it is never drawn
                   // twice.
-                  afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor));
+                  afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(scope));
                 }));
     catchUp.proceed();
   }
 
   /** The next hello has the replica hold its copy against what they have seen. */
-  private void askTwins(Point theirEnd, boolean needsEveryTwin) {
+  private void askTwins(Point theirEnd, Scope scope) {
     choosesACopy = true;
     restoreCheck =
         new RestoreCheck(
             this,
-            needsEveryTwin,
+            scope,
             lacking -> {
               lacking
                   .or(() -> restoreCheck().flatMap(RestoreCheck::furthestSeen))
@@ -238,16 +242,16 @@ final class Reconcile extends Session {
             .anyMatch(node -> !node.answered && (waitsForSpares || node.name.equals(peer)));
   }
 
-  private void checkLog(boolean restored) {
+  private void checkLog(Scope scope) {
     restoreCheck =
         new RestoreCheck(
             this,
-            restored,
+            scope,
             lacking -> {
               if (lacking.isPresent()) {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog
                 listener.lost(OldCopyGuard.REASON);
-              } else if (restored) {
+              } else if (scope == Scope.EVERY_NODE) {
                 restoreCheck().flatMap(RestoreCheck::furthestSeen).ifPresent(self.oldCopies::learn);
                 offerInANewEpoch();
               } else {

@@ -14,9 +14,11 @@ import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -30,21 +32,42 @@ import java.util.stream.Stream;
  * <p>The twins may all be new, so it also asks every tally node what earlier twins had seen. Any
  * one may be the last that remembers.
  *
- * <p>A log that bears no mark is checked too when both members have just started. But such a site
- * must serve while it is cut off, so it goes by the twins that answer within a moment.
+ * <p>A log that bears no mark is checked too when both members have just started, since machines
+ * can be rolled back whole. Its {@link Scope} says whom it waits for. See {@code
+ * lab/models/reboot.pml}.
  */
 final class RestoreCheck {
+  enum Scope {
+    /** A host vouches for its store, so the twins that answer within a moment will do. */
+    FIRST_TWIN,
+    /**
+     * Both machines have rebooted, or were rolled back. A site must serve while it is cut off. But
+     * if it hears some tally node, a silent one may be the only one that knows better.
+     */
+    EVERY_NODE_UNLESS_CUT_OFF,
+    /** The log was restored. */
+    EVERY_NODE
+  }
+
   private record Twin(Route route, String node) {}
 
   /** How long a log with no mark waits for the first twin. */
   private static final long BRIEF_MILLIS = 1_400;
 
+  /** A line that has worked must be silent for this long before the site counts as cut off. */
+  private static final long CUT_OFF_MILLIS = 15_000;
+
   private static final Comparator<LogPoint> BY_POSITION =
       Comparator.comparingLong(LogPoint::position);
 
   private final Session session;
+  private final Scope scope;
   private final boolean needsEveryTwin;
   private long waitedMillis;
+
+  /** When, in {@link #waitedMillis}, it will count as cut off unless a tally node is heard. */
+  private long cutOffAt = BRIEF_MILLIS;
+
   private final Self self;
 
   /** Is given the point that the log lacks, if there is one. */
@@ -54,11 +77,14 @@ final class RestoreCheck {
 
   private final Set<String> agreedNodes = new HashSet<>();
 
+  /** The tally nodes that others know of. An old catalog lacks those that have joined since. */
+  private final Set<String> namedNodes = new TreeSet<>();
+
   /** Tells the replies to this check from older ones. */
   private final long round;
 
   /** The furthest point of each reply. */
-  private final List<LogPoint> named = new ArrayList<>();
+  private final Set<LogPoint> named = new LinkedHashSet<>();
 
   /** The catalog in a backup is old too, and may name other twins. */
   private boolean catalogIsFresh;
@@ -66,8 +92,9 @@ final class RestoreCheck {
   private boolean asking;
   private boolean finished;
 
-  RestoreCheck(Session session, boolean needsEveryTwin, Consumer<Optional<LogPoint>> done) {
-    this.needsEveryTwin = needsEveryTwin;
+  RestoreCheck(Session session, Scope scope, Consumer<Optional<LogPoint>> done) {
+    this.scope = scope;
+    needsEveryTwin = scope == Scope.EVERY_NODE;
     this.session = session;
     this.done = done;
     self = session.self;
@@ -76,6 +103,11 @@ final class RestoreCheck {
 
   boolean needsEveryTwin() {
     return needsEveryTwin;
+  }
+
+  /** Whether it has rebooted, is not cut off, and still waits. */
+  boolean awaitsSilentNodes() {
+    return scope == Scope.EVERY_NODE_UNLESS_CUT_OFF && waitedMillis >= BRIEF_MILLIS;
   }
 
   void ask() {
@@ -88,12 +120,13 @@ final class RestoreCheck {
       session.after(Session.RESEND_MILLIS, this::ask);
       return;
     }
-    if (needsEveryTwin && !catalogIsFresh && !asking) {
+    if (scope != Scope.FIRST_TWIN && !catalogIsFresh && !asking) {
       asking = true;
       self.catalog.refresh(
           fresh -> {
             asking = false;
             catalogIsFresh = fresh;
+            finishIfAllAgree();
           });
     }
     List<Twin> unheard = unheard();
@@ -103,13 +136,19 @@ final class RestoreCheck {
     boolean passes =
         needsEveryTwin
             ? catalogIsFresh && unheard.isEmpty() && unheardNodes.isEmpty()
-            : unheard.isEmpty() || !agreed.isEmpty() || waitedMillis >= BRIEF_MILLIS;
+            : (unheard.isEmpty() || !agreed.isEmpty() || waitedMillis >= BRIEF_MILLIS)
+                && !lacksANode();
     waitedMillis += Session.RESEND_MILLIS;
     if (lacking.isPresent() || passes) {
       finish(lacking);
     } else {
       byte[] question = SeenPoints.question(round).encode();
-      unheardNodes.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
+      // Those that have agreed show that the line is still up.
+      List<String> asked =
+          scope == Scope.EVERY_NODE_UNLESS_CUT_OFF
+              ? self.catalog.current().tallies()
+              : unheardNodes;
+      asked.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
       unheard.forEach(twin -> say(twin, new Forward.Hello(self.site().epoch())));
       session.after(Session.RESEND_MILLIS, this::ask);
     }
@@ -117,6 +156,7 @@ final class RestoreCheck {
 
   void receive(String from, Route route, Reply reply) {
     var twin = new Twin(route, from);
+    cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     if (finished || !unheard().contains(twin)) {
       return;
     }
@@ -124,16 +164,29 @@ final class RestoreCheck {
       say(twin, new Forward.Gone(ack.flow()));
     } else if (reply instanceof Reply.Open open && !mayYetTakeATail()) {
       weigh(Order.decode(open.have()).points().toList(), () -> agreed.add(twin));
-      if (!finished && !needsEveryTwin && unheard().isEmpty()) {
-        finish(Optional.empty());
-      }
+      finishIfAllAgree();
     }
   }
 
   void receive(String from, SeenPoints seen) {
+    cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     if (!finished && seen.round() == round && !mayYetTakeATail()) {
+      namedNodes.addAll(seen.tallies());
       weigh(List.of(seen.of(self.depot)), () -> agreedNodes.add(from));
+      finishIfAllAgree();
     }
+  }
+
+  private void finishIfAllAgree() {
+    if (!finished && !needsEveryTwin && unheard().isEmpty() && !lacksANode()) {
+      finish(Optional.empty());
+    }
+  }
+
+  private boolean lacksANode() {
+    return scope == Scope.EVERY_NODE_UNLESS_CUT_OFF
+        && waitedMillis < cutOffAt
+        && !unheardNodes().isEmpty();
   }
 
   private void weigh(List<LogPoint> points, Runnable agree) {
@@ -159,14 +212,17 @@ final class RestoreCheck {
 
   /** The tally nodes that it still waits for. */
   List<String> awaited() {
-    return Stream.concat(unheard().stream().map(Twin::node), unheardNodes().stream())
+    Stream<Twin> twins = needsEveryTwin ? unheard().stream() : Stream.empty();
+    return Stream.concat(twins.map(Twin::node), unheardNodes().stream())
         .distinct()
         .sorted()
         .toList();
   }
 
   private List<String> unheardNodes() {
-    return self.catalog.current().tallies().stream()
+    Stream<String> others = catalogIsFresh ? Stream.empty() : namedNodes.stream();
+    return Stream.concat(self.catalog.current().tallies().stream(), others)
+        .distinct()
         .filter(node -> !agreedNodes.contains(node))
         .toList();
   }

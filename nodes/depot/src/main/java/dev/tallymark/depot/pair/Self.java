@@ -27,6 +27,12 @@ final class Self {
   /** Present while its log is one that was restored, and that no pair has gone on from. */
   static final byte[] RESTORED = Space.PAIR.key().octet(1).toBytes();
 
+  /**
+   * Present from a start at which the host could not vouch for the store, until a pair has gone on.
+   * The host vouches again as soon as the catalog has answered, which says nothing of the log.
+   */
+  private static final byte[] UNVOUCHED = Space.PAIR.key().octet(4).toBytes();
+
   /** The ledger is asked for every second. If it still does not come, facts matter more. */
   private static final long LEDGER_PATIENCE_MILLIS = 2_500;
 
@@ -43,6 +49,7 @@ final class Self {
   private Standing standing;
   private long attempts;
   private boolean restored;
+  private boolean mayBeRolledBack;
   private boolean justStarted = true;
   private boolean leaving;
   private long createdLog = Log.UNNAMED;
@@ -63,6 +70,11 @@ final class Self {
     incarnation = freshName(host);
     standing = Standing.load(host.disk(), Pair.of(site));
     restored = host.disk().get(RESTORED) != null;
+    mayBeRolledBack = host.disk().get(UNVOUCHED) != null;
+    if (!mayBeRolledBack && !host.disk().isKnownToBeCurrent()) {
+      mayBeRolledBack = true;
+      host.disk().write(new Batch().put(UNVOUCHED, new byte[0]));
+    }
     log.setAside().usedIn(standing.pair().epoch());
   }
 
@@ -174,6 +186,11 @@ final class Self {
     leaving = true;
   }
 
+  /** Whether its machine may have gone back whole, which looks like any reboot. */
+  boolean mayBeRolledBack() {
+    return mayBeRolledBack;
+  }
+
   boolean hasJustStarted() {
     return justStarted;
   }
@@ -207,6 +224,10 @@ final class Self {
   void reconciled() {
     log.setAside().usedIn(pair().epoch());
     justStarted &= !standing.registered();
+    if (mayBeRolledBack && !justStarted) {
+      mayBeRolledBack = false;
+      host.disk().write(new Batch().delete(UNVOUCHED));
+    }
     lastForgottenEpoch = Long.MAX_VALUE;
     askedAbout = List.of();
   }

@@ -37,7 +37,7 @@ final class Wire {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
-        out.flag(m.restored()).flag(m.justStarted()).flag(m.holdsEnd());
+        out.flag(m.restored()).flag(m.justStarted()).flag(m.mayBeRolledBack()).flag(m.holdsEnd());
         out.flag(m.lacksLastCommit()).natural(m.start());
         m.lastCommit().ifPresent(commit -> commit.write(out));
       }
@@ -117,6 +117,7 @@ final class Wire {
               in.natural(),
               Claim.read(in),
               point(in),
+              in.flag(),
               in.flag(),
               in.flag(),
               in.flag(),

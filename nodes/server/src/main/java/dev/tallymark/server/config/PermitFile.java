@@ -36,24 +36,36 @@ public record PermitFile(Path file, String fleet) {
     return node.depot().isPresent() || Catalogs.voters(config.founding()).contains(node.name());
   }
 
-  /**
-   * For the nodes of a new fleet or depot. Those on other hosts get theirs at their first start.
-   */
+  /** For the nodes of a new fleet or depot. Those on other hosts get a {@link FoundingTicket}. */
   public static void grantAtFounding(FleetDir dir, FleetConfig config, List<Endpoint> nodes)
       throws IOException {
     if (isOnOneHost(config)) {
       grantOnce(dir, config, nodes);
+      return;
+    }
+    for (Endpoint node : nodes) {
+      if (isHeededBy(config, node)) {
+        FoundingTicket.issue(dir, config, node, System.currentTimeMillis());
+      }
     }
   }
 
   /**
-   * For the nodes that one host of several is about to run. A node that was moved here is not new.
+   * For the nodes that one host of several is about to run. The configuration alone permits
+   * nothing, since a host that is installed afresh has that too. A node that was moved here is not
+   * new.
+   *
+   * @param areNew whether the operator says so, in place of their tickets
    */
-  public static void grantAtFirstStart(FleetDir dir, FleetConfig config, List<Endpoint> nodes)
+  public static void grantAtFirstStart(
+      FleetDir dir, FleetConfig config, List<Endpoint> nodes, boolean areNew, long now)
       throws IOException {
     for (Endpoint node : nodes) {
       if (isGivenAtFirstStart(dir, config, node)) {
-        grantOnce(dir, config, List.of(node));
+        if (of(dir, config, node.name()).saved().isEmpty()
+            && (areNew || FoundingTicket.isHeldBy(dir, config, node, now))) {
+          of(dir, config, node.name()).write(Permit.FOUNDING);
+        }
       } else if (!isOnOneHost(config)
           && node.depot().isPresent()
           && of(dir, config, node.name()).saved().isEmpty()) {
@@ -93,9 +105,10 @@ public record PermitFile(Path file, String fleet) {
     }
   }
 
+  /** Also where it had none, so that none is granted later. */
   public void use() {
     try {
-      if (saved().orElse(Permit.NONE) != Permit.NONE) {
+      if (!saved().equals(Optional.of(Permit.NONE))) {
         write(Permit.NONE);
       }
     } catch (IOException e) {

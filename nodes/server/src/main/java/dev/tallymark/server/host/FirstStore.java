@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * A file, apart from the data, that names the first store which a node has claimed on this host.
  * The node's upgrade is then over. A store that names no holder is its own only if it is a state of
  * that one, of one that the operator has adopted, or of the one that it last ran on. Until then it
- * is its own unless the {@link StoreWitness} names another store.
+ * is its own only if the {@link StoreWitness} names it.
  */
 public record FirstStore(Path file, String fleet, StoreWitness witness) {
   void noteOnce(Path data) {
@@ -45,7 +45,7 @@ public record FirstStore(Path file, String fleet, StoreWitness witness) {
       }
       return noted.startsWith(fleet)
           ? noted.equals(nameOf(data)) || witness.names(store)
-          : mayHaveRunHere && !witness.namesAnotherThan(store);
+          : mayHaveRunHere && witness.names(store);
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
@@ -38,6 +39,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.LoggerFactory;
 
 /** One open RocksDB. A write reaches the operating system at once, and the disk with a sync. */
 final class RocksStore implements Store {
@@ -139,10 +141,17 @@ final class RocksStore implements Store {
   /** Once it {@linkplain #markSyncs marks its syncs}. */
   void showTo(StoreWitness witness, Path directory) {
     try {
-      witnessMarks = witness.examine(this, directory);
+      StoreAge age = witness.judge(directory, lastWrite());
+      if (age == StoreAge.PUT_BACK
+          && SiteBackup.puttingBack(this::get).orElse(null) instanceof Batch mark) {
+        LoggerFactory.getLogger(RocksStore.class)
+            .warn("{} is a copy, or is older than it was, so it counts as restored", directory);
+        write(mark);
+      }
+      sync(); // the witness must never name a write that a power cut can take
+      witnessMarks = witness.follow(directory, age, lastWrite());
       this.witness = Optional.of(witness);
-      knownToBeCurrent = isFullyWitnessed() && witness.vouchesForStore();
-
+      knownToBeCurrent = age == StoreAge.CURRENT && isFullyWitnessed();
     } catch (IOException e) {
       throw failure(e);
     }

@@ -1,7 +1,5 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.depot.pair.SiteBackup;
-import dev.tallymark.node.Batch;
 import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a depot's store that was put back by hand from one whose node has only restarted, and marks
- * it as {@code tallymark restore} would have.
+ * Tells a store that was put back by hand from one whose node has only restarted: its {@link
+ * StoreAge}.
  *
  * <p>A directory outside the data directory names the store and its last durable write. That shows
  * a data directory that has gone back in time, in whatever way. If the witness is missing, or is a
@@ -39,34 +37,37 @@ public record StoreWitness(Path directory) {
     return new StoreWitness(dir.run(node + ".witness"));
   }
 
-  boolean namesAnotherThan(Path store) {
-    return StoreOrigin.read(directory).isPresent() && !names(store);
-  }
-
   boolean names(Path store) {
     Optional<String> last = StoreOrigin.read(directory).map(StoreOrigin::lineage);
     return last.isPresent() && last.equals(StoreOrigin.read(store).map(StoreOrigin::lineage));
   }
 
-  /** Before the node writes to the store. Returns the marks that each sync is to raise. */
-  List<SyncMark> examine(RocksStore opened, Path store) throws IOException {
+  /** Weighs all the evidence, and changes nothing. */
+  StoreAge judge(Path store, long lastWrite) throws IOException {
     Optional<StoreOrigin> origin = StoreOrigin.read(store);
-    var memory = new MemoryWitness(directory);
-    Optional<MemoryWitness.Testimony> remembered = memory.testimony();
-    boolean putBack =
-        mayBePutBack(origin, store, opened.lastWrite())
-            || remembered.filter(said -> contradicts(said, origin, opened.lastWrite())).isPresent();
-    if (putBack && SiteBackup.puttingBack(opened::get).orElse(null) instanceof Batch mark) {
-      LOG.warn("{} is a copy, or is older than it was, so it counts as restored", store);
-      opened.write(mark);
+    Optional<MemoryWitness.Testimony> remembered = new MemoryWitness(directory).testimony();
+    if (mayBePutBack(origin, store, lastWrite)
+        || remembered.filter(said -> contradicts(said, origin, lastWrite)).isPresent()) {
+      return StoreAge.PUT_BACK;
     }
-    opened.sync(); // the witness must never name a write that a power cut can take
+    boolean isSure =
+        remembered.isPresent() && testimony().filter(Testimony::isOriginal).isPresent();
+    return isSure && vouchesForStore() ? StoreAge.CURRENT : StoreAge.UNKNOWN;
+  }
+
+  /**
+   * Once the store has durably taken note of its age. Returns the marks that each sync is to raise.
+   */
+  List<SyncMark> follow(Path store, StoreAge age, long lastWrite) throws IOException {
     String lineage =
-        origin.filter(_ -> !putBack).map(StoreOrigin::lineage).orElse(UUID.randomUUID().toString());
+        StoreOrigin.read(store)
+            .filter(_ -> age != StoreAge.PUT_BACK)
+            .map(StoreOrigin::lineage)
+            .orElse(UUID.randomUUID().toString());
     StoreOrigin.record(store, lineage);
-    Optional<SyncMark> mark = follow(lineage, opened.lastWrite(), remembered.isPresent());
-    return Stream.concat(mark.stream(), memory.follow(lineage, opened.lastWrite()).stream())
-        .toList();
+    Optional<SyncMark> onDisk = follow(lineage, lastWrite, age);
+    Optional<SyncMark> inMemory = new MemoryWitness(directory).follow(lineage, lastWrite);
+    return Stream.concat(onDisk.stream(), inMemory.stream()).toList();
   }
 
   private static boolean contradicts(
@@ -84,7 +85,7 @@ public record StoreWitness(Path directory) {
     }
   }
 
-  boolean vouchesForStore() {
+  private boolean vouchesForStore() {
     try {
       return Files.readString(directory.resolve(VOUCHED)).equals(storeAndBoot());
     } catch (IOException _) {
@@ -128,10 +129,10 @@ public record StoreWitness(Path directory) {
   }
 
   /** A node serves without a witness rather than not at all. */
-  private Optional<SyncMark> follow(String lineage, long lastWrite, boolean isRemembered) {
+  private Optional<SyncMark> follow(String lineage, long lastWrite, StoreAge age) {
     try {
       Files.createDirectories(directory);
-      if (!isRemembered || testimony().filter(Testimony::isOriginal).isEmpty()) {
+      if (age != StoreAge.CURRENT) {
         Files.deleteIfExists(directory.resolve(VOUCHED));
       }
       if (testimony().filter(said -> said.lineage.equals(lineage)).isEmpty()) {

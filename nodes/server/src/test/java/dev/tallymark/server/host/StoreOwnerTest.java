@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Batch;
-import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ class StoreOwnerTest {
     var upgraded = upgradedOn(host);
     Path store = data.resolve("store");
     Path snapshot = Files.createDirectory(host.resolve("snapshot"));
-    fill(place());
+    fill(witnessedOn(host));
     for (String name : RocksPlace.namesIn(store)) {
       Files.copy(store.resolve(name), snapshot.resolve(name));
     }
@@ -86,7 +85,6 @@ class StoreOwnerTest {
   }
 
   @Test
-  @KnownBug("Expecting code to raise a throwable")
   void norAnothersIfItHasLostTheRecordOfItsLastRun(@TempDir Path host, @TempDir Path other) {
     fill(witnessedOn(other));
 
@@ -106,7 +104,7 @@ class StoreOwnerTest {
   void alsoOneThatFormats8HaveUpgraded(@TempDir Path host, @TempDir Path other) {
     var t0 = upgradedOn(host, "t0");
     var t1 = upgradedOn(other, "t1");
-    fill(place().ownedBy(t0.wholeFleet()));
+    fill(witnessedOn(host).ownedBy(t0.wholeFleet()));
     fill(new RocksPlace(other.resolve("data"), RocksSettings.DEPOT).ownedBy(t1.wholeFleet()));
 
     for (StoreOwner stranger : List.of(t1, new StoreOwner("ours", "t3", false), OURS)) {
@@ -123,7 +121,7 @@ class StoreOwnerTest {
     var adopted = new RocksPlace(other, RocksSettings.DEPOT);
     fill(adopted);
     t0.adopt(other);
-    fill(place());
+    fill(witnessedOn(host));
 
     assertFilled(t0);
     fill(adopted.ownedBy(t0));

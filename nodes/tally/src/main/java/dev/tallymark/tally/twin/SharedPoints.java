@@ -82,7 +82,8 @@ public final class SharedPoints {
 
   private void tell(String node, Site site, long round) {
     LogPoint point = FurthestPoints.saved(host.disk(), site.depot());
-    send(node, SeenPoints.telling(round, Map.of(site.depot(), point)));
+    var told = SeenPoints.telling(round, Map.of(site.depot(), point));
+    send(node, round == SeenPoints.UNASKED ? told : told.among(catalog.current().tallies()));
   }
 
   private void send(String node, SeenPoints message) {

@@ -3,6 +3,7 @@ package dev.tallymark.node.link;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,10 +13,20 @@ import java.util.TreeMap;
  *
  * @param asks whether the sender wants those that the receiver knows
  * @param round names a question, and the reply to it
+ * @param tallies in a reply to a site, the tally nodes that the sender knows of
  */
-public record SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
+public record SeenPoints(
+    boolean asks, long round, SortedMap<String, LogPoint> points, List<String> tallies) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
+
+  public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
+    this(asks, round, points, List.of());
+  }
+
+  public SeenPoints among(List<String> nodes) {
+    return new SeenPoints(asks, round, points, nodes);
+  }
 
   public static SeenPoints question(long round) {
     return new SeenPoints(true, round, new TreeMap<>());
@@ -34,6 +45,7 @@ public record SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> p
         .flag(asks)
         .fixed(round)
         .list(points.entrySet(), (one, out) -> one.getValue().write(out.text(one.getKey())))
+        .list(tallies, (node, out) -> out.text(node))
         .toBytes();
   }
 
@@ -43,6 +55,6 @@ public record SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> p
     for (int left = in.index(); left > 0; left--) {
       seen.points.put(in.text(), LogPoint.read(in));
     }
-    return seen;
+    return seen.among(in.list(In::text));
   }
 }

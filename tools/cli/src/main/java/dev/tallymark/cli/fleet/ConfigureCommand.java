@@ -68,7 +68,7 @@ public final class ConfigureCommand extends FleetCommand {
     options.found(dir, blueprint, host -> port(taken.merge(host, 1, Integer::sum) - 1));
     ClusterFile.write(dir, dir.config(), Optional.empty());
     System.out.printf(
-        "Copy %s to DIR/config on each of the %s hosts, with its own DIR/keys/HOST, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
+        "Copy %s to DIR/config on each of the %s hosts, with its own DIR/keys/HOST, and within a day run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
         dir.fleetFile().getParent(), taken.size(), dir.clusterFile());
   }
 

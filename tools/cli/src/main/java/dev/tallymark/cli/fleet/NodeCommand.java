@@ -24,7 +24,7 @@ public final class NodeCommand extends FleetCommand {
     if (StartLines.role(config.process(name)).equals("proxy")) {
       throw new BadConfig("The proxy is no node. Run it with `tallymark proxy`.");
     }
-    Share.remembered(dir).admit(dir, config, List.of(config.process(name)));
+    Share.remembered(dir).admit(dir, config, List.of(config.process(name)), false);
     System.out.println(name + " logs to " + dir.log(name));
     NodeMain.run(dir, name, Share.remembered(dir).dataOf(dir, name));
   }

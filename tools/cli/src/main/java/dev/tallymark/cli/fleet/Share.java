@@ -132,7 +132,8 @@ record Share(
    * stamp, if an earlier build placed it, and the permit that it finds is the last sign of whose
    * that store is.
    */
-  void admit(FleetDir dir, FleetConfig config, List<Endpoint> nodes) throws IOException {
+  void admit(FleetDir dir, FleetConfig config, List<Endpoint> nodes, boolean areNew)
+      throws IOException {
     for (Endpoint node : nodes) {
       PermitFile permit = PermitFile.of(dir, config, node.name());
       Path store = Backup.storeIn(dataOf(dir, node.name()));
@@ -145,7 +146,7 @@ record Share(
                 .formatted(node.name(), dataOf(dir, node.name()), permit.file()));
       }
     }
-    PermitFile.grantAtFirstStart(dir, config, nodes);
+    PermitFile.grantAtFirstStart(dir, config, nodes, areNew, System.currentTimeMillis());
   }
 
   static Path file(FleetDir dir) {

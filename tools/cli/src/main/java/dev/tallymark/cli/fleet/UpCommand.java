@@ -44,6 +44,18 @@ public final class UpCommand extends FleetCommand {
       description = "Starts this host's share of a fleet that `configure` made.")
   private @Nullable String host;
 
+  // Lets a host's nodes begin empty logs when their tickets have lapsed. It is off because a host
+  // that is installed afresh would then pass a site that lost its disks off as a new one. Turn it
+  // on
+  // once, by hand, for a new host that first starts over a day after `configure` or `depot add`.
+  // The
+  // gain was not measured. See journal/bugs/d33-empty-and-old-sites-passed-for-whole.md.
+  @Option(
+      names = "--found",
+      description =
+          "Says that this host's nodes are of a new fleet or depot, which has never served. It is needed only from a day after `configure` or `depot add`.")
+  private boolean found;
+
   @Option(
       names = "--data",
       paramLabel = "DIR",
@@ -153,7 +165,7 @@ public final class UpCommand extends FleetCommand {
       }
       Share share = askedShare().remember(dir, config);
       List<Endpoint> processes = config.processes().stream().filter(share::has).toList();
-      share.admit(dir, config, processes);
+      share.admit(dir, config, processes, found);
       Image image = Image.install(dir);
       var lines = new StartLines(dir, share);
       lines.writeOptions(config, image);

@@ -46,6 +46,9 @@ class StoredFleetsIT {
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
     JsonNode record = Json.MAPPER.readTree(dir.resolve("record.json"));
+    if (name.charAt(0) < '8') {
+      adoptEveryStore(dir);
+    }
     try {
       Shell.succeed(Shell.tallymark("up", "--dir", dir, "--tally-heap", "1g"));
       var cluster = new Cluster(dir);
@@ -87,11 +90,30 @@ class StoredFleetsIT {
     Shell.succeed(Shell.tallymark("restore", "--dir", dir, "t2", "--adopt"));
     Files.move(data.resolve("t2"), data.resolve("t1"));
     Files.move(temp.resolve("t2"), data.resolve("t2"));
+    adoptEveryStore(dir);
     try {
       Shell.succeed(Shell.tallymark("up", "--dir", dir, "--tally-heap", "1g"));
       checkFacts(new Cluster(dir), Json.MAPPER.readTree(dir.resolve("record.json")));
     } finally {
       Shell.tallymark("down", "--dir", dir);
+    }
+  }
+
+  @Test
+  void aStoreWithNoStampIsRefusedWhereTheHostHasNoRecordOfIt() throws Exception {
+    Path dir = unpack("7/all-facts");
+    try {
+      assertThat(Shell.tallymark("up", "--dir", dir, "--tally-heap", "1g").status()).isNotZero();
+      assertThat(Shell.run("grep", "-r", "--", "--adopt", dir.resolve("logs")).status()).isZero();
+    } finally {
+      Shell.tallymark("down", "--dir", dir);
+    }
+  }
+
+  /** The archives lack {@code run/}, which would say that each node last ran on its store. */
+  private static void adoptEveryStore(Path dir) throws Exception {
+    for (String node : dir.resolve("data").toFile().list()) {
+      Shell.succeed(Shell.tallymark("restore", "--dir", dir, node, "--adopt"));
     }
   }
 

@@ -1,0 +1,48 @@
+# D33: empty and old sites passed for whole ones
+
+**Found by** a model-written reading of the known issues. Each of the three took the lack of evidence for evidence.
+
+## A site that was installed afresh began an empty log
+
+**Cause.** On several hosts, a host's first `up` gave its nodes the founding permit. A host that is installed afresh has a first `up` too. If the catalog was lost as well, or rolled back, nothing else spoke against a new log.
+
+**Fix.** `config/` permits nothing. `configure` and `depot add` issue a `FoundingTicket` for each new node, which travels in `keys/HOST` and is good for a day. After that it takes `up --found`. Either works once on a host.
+
+| option | why not |
+| --- | --- |
+| Always demand `up --found` | Every script that installs hosts would then have it, and use it for a reinstallation too. It also breaks each documented way to found a fleet |
+| A ticket that does not lapse | The runbook copies `keys/HOST` again for a new machine |
+| The founder's machine withdraws the ticket once the site has served | No command need ever run there again |
+
+**What is left.** Within that day, a reinstallation from the founder's keys is the founding again, byte for byte. `NewSiteTest.norIfTheCatalogWasRolledBackToBeforeTheyFirstServed` stays an expected failure for that reason: it hands the permits out a second time.
+
+**Test.** `PermitFileTest`: `norDoesThatOfAnyOtherWithoutTheTicketsOfThatFleet` and the one after it.
+
+## A site that was rolled back served while the tally node that knew was down
+
+**Cause.** A log with no mark passed on the word of the first twin. That twin may have been down during the part that was lost.
+
+**Fix.** If neither host vouches for its store, as after two reboots, the site waits for every tally node that it or any of them knows of. It gives that up only while it hears none of them.
+Our first plan asked the host at each start. But the host vouches again once the catalog has answered, so restarting the processes would have ended the wait. The doubt is therefore on disk.
+
+| option | why not |
+| --- | --- |
+| Wait for all after any restart of both processes | A host knows when its store cannot have gone back, and upgrades and crashes are far more common than reboots |
+| Demand a fresh catalog, to learn of every tally node (built) | Facts must go on without a quorum, and `ChangesAfterRestartTest` failed. The replies now carry the list |
+| Wait for a majority | One twin alone can have seen the lost part. `reboot.pml` shows it |
+| Wait only for the present twins | The silent twin is replaced after 20 s, and still is the one that knows |
+| Wait also while no tally node answers | That is a site which is cut off, and must take facts. `rolledBackMachinesAcknowledgeNothingWhileEveryTallyNodeIsDown` stays an expected failure |
+
+**Cost.** A site that has a power cut while a tally node is down takes no facts until that is mended. Its health names the node.
+`RowImportTest` relied on the opposite, by chance: its stored disks counted as rebooted, and it keeps one twin unplugged. Its site now counts as only restarted.
+
+**Tests.** Five in `RestoredSiteTest`, from `rolledBackMachinesWaitForTheOnlyTallyNodeThatKnowsBetter` on, with four mutants, and `RebootModelTest`, which breaks the model in five ways.
+The evidence on a store's age is now weighed in one place, `StoreWitness.judge`, which changes nothing and gives a `StoreAge`. Before, it was spread over the steps that also wrote the witness.
+
+## A store with no stamp was adopted
+
+**Cause.** At its upgrade a node took any such store, unless `run/` named another one.
+
+**Fix.** It takes one only if `run/` names that very store, or after `restore --adopt`. The archives of `StoredFleetsIT` have no `run/`, so it now takes that step for formats before 8.
+
+**Tests.** `StoreOwnerTest.norAnothersIfItHasLostTheRecordOfItsLastRun`, which had been an expected failure, and `StoredFleetsIT.aStoreWithNoStampIsRefusedWhereTheHostHasNoRecordOfIt`.

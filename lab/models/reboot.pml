@@ -1,0 +1,95 @@
+/*
+ * What a site does when both its members start (RestoreCheck). The pair is one log here, which is
+ * a length: pair.pml has its two copies.
+ *
+ * Tally nodes see the log at any time while they are up, and keep what they have seen. They go down
+ * and come back. The site's machines reboot, which may also roll them back, and its processes
+ * restart. Its hosts vouch for their stores again at any moment after a start.
+ *
+ * The property: a site that was not cut off as it decided serves only a log that has all that any
+ * tally node has seen. One that was cut off is outside it from then on, since no node can know.
+ * Each BROKEN_ define removes one rule, and must then break it.
+ */
+#ifndef STARTS
+#define STARTS 3
+#endif
+#define NODES 3
+#define WRITES 3
+
+byte length, writes, starts;
+byte seen[NODES];
+bool down[NODES];
+
+bool serving = true, lineDown, excused;
+bool vouched = true; /* by the hosts */
+bool doubt;          /* on the disks */
+bool checking;
+bool agreed[NODES];
+
+inline start() {
+  starts++;
+  serving = false;
+  checking = true;
+#ifdef BROKEN_FORGET_DOUBT
+  doubt = !vouched;
+#elif defined(BROKEN_TRUST_A_REBOOT)
+  doubt = false;
+#else
+  doubt = doubt || !vouched;
+#endif
+#ifndef BROKEN_KEEP_OLD_REPLIES
+  agreed[0] = false; agreed[1] = false; agreed[2] = false
+#endif
+}
+
+inline serve() {
+  checking = false;
+  doubt = false;
+  serving = true;
+  assert(excused || (length >= seen[0] && length >= seen[1] && length >= seen[2]))
+}
+
+#ifdef BROKEN_FIRST_NODE
+#define CONFIRMED (agreed[0] || agreed[1] || agreed[2])
+#elif defined(BROKEN_MAJORITY)
+#define CONFIRMED (agreed[0] + agreed[1] + agreed[2] >= 2)
+#else
+#define CONFIRMED (agreed[0] && agreed[1] && agreed[2])
+#endif
+#define CUT_OFF (lineDown || (down[0] && down[1] && down[2]))
+
+active [NODES] proctype tally() {
+end:
+  do
+  :: down[_pid] = !down[_pid]
+  :: atomic { serving && !down[_pid] && !lineDown && length > seen[_pid] -> seen[_pid] = length }
+  :: atomic {
+       checking && !down[_pid] && !lineDown ->
+       if
+       :: seen[_pid] > length -> checking = false /* an old copy */
+       :: else -> agreed[_pid] = true
+       fi
+     }
+  od
+}
+
+active proctype site() {
+end:
+  do
+  :: lineDown = !lineDown
+  :: vouched = true
+  :: atomic { serving && writes < WRITES -> writes++; length++ }
+  :: atomic { starts < STARTS -> start() }
+  :: atomic {
+       starts < STARTS ->
+       vouched = false;
+       do
+       :: length > 0 -> length--; doubt = false
+       :: break
+       od;
+       start()
+     }
+  :: atomic { checking && (!doubt || CONFIRMED) -> serve() }
+  :: atomic { checking && doubt && CUT_OFF -> excused = true; serve() }
+  od
+}

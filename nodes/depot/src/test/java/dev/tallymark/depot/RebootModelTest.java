@@ -1,0 +1,27 @@
+package dev.tallymark.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Spin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks {@code lab/models/reboot.pml}, and that it needs each of its rules. */
+class RebootModelTest {
+  @Test
+  void aSiteThatIsNotCutOffServesNoOldCopy() {
+    Spin.Verdict verdict = Spin.check("reboot.pml");
+
+    assertThat(verdict.holds()).as(verdict.report()).isTrue();
+    assertThat(verdict.states()).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"FIRST_NODE", "MAJORITY", "TRUST_A_REBOOT", "FORGET_DOUBT", "KEEP_OLD_REPLIES"})
+  void withoutAnyOneRuleItDoes(String rule) {
+    assertThat(Spin.check("reboot.pml", "BROKEN_" + rule).report())
+        .contains("assertion violated (", "errors: 1");
+  }
+}
