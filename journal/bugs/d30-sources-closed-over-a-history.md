@@ -8,6 +8,7 @@
 
 **Fix.** `--history` at the founding, or at `depot add`, lists the depot in `config/history-depots.txt`. Its log then begins with the claim and a manual clock, before any call is taken.
 Every load makes the claim too. Only a load without `--keep-open` that has sent everything withdraws it, at the depots that it had rows for. The server demands the admin's token for that, and `depot end-history` is the admin's own way.
+As the claim goes, each stream is closed as far as all its other claims have asked. Our first fix lacked that, and a source that did not ask again left its depot open.
 
 ## The default
 

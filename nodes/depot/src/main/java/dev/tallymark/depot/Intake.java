@@ -200,6 +200,11 @@ final class Intake {
     return new Decision(entries, close.reply());
   }
 
+  /** Makes the closes that a claim has held back, now that it is gone. */
+  Decision closeAsClaimed() {
+    return close(Time.FOR_EVER, Depot.ALL_STREAMS, sources::askedByAll);
+  }
+
   /** Sets notes and offsets, unless the call names a revision that is not the next. */
   Decision changeSources(SourceState asked) {
     long next = sources.state().revision() + 1;

@@ -114,6 +114,11 @@ final class LoggedSources {
             .orElse(Time.FOR_EVER);
   }
 
+  /** How far every claim on a stream has asked to close it, if there is one. */
+  long askedByAll(int stream) {
+    return claimsOn(stream).mapToLong(claim -> claim.getValue().through()).min().orElse(Time.NEVER);
+  }
+
   /** The step's own claims, where others hold its close back. Their closes can then go so far. */
   SourceState heldBack(SourceStep step, long through, List<Integer> streams) {
     var further = new TreeMap<String, SourceClaim>();

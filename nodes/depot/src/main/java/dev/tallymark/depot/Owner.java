@@ -346,6 +346,9 @@ final class Owner {
     Intake.Decision decision = intake.changeSources(change);
     if (!decision.entries().isEmpty()) {
       lead.append(decision.entries());
+      if (change.releasesHistory()) {
+        record(plain(intake.closeAsClaimed()));
+      }
     }
     lead.whenCommitted(() -> done.accept(new Response.Replied(decision.reply())));
   }

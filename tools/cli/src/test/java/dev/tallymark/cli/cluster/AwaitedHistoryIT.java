@@ -31,6 +31,8 @@ class AwaitedHistoryIT {
       succeed(tallymark("ingest", "--cluster", dir, "--history", archive(8)));
 
       assertThat(loaded.insist("GET", "/v1/facts/scan", "").text().lines()).hasSize(2);
+      // The close that was held back has been made.
+      loaded.insist("POST", "/v1/facts/scan", Cluster.scan("Q", "d000", now)).is(409);
       assertThat(closeAsSource(loaded)).isTrue();
       assertThat(closeAsSource(empty)).isFalse();
       succeed(tallymark("depot", "end-history", "d001", "--cluster", dir));
