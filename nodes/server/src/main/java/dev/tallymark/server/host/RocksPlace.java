@@ -132,6 +132,7 @@ public record RocksPlace(
             "the store ends at write %d, although it has had write %d"
                 .formatted(read.lastWrite(), expected));
       }
+      read.refuseIfObjected(objection); // the operator must hear this before adopting the store
       owner.ifPresent(it -> it.refuseUnstamped(read, data));
       if (everyBlock) {
         read.verify();

@@ -194,6 +194,16 @@ final class RocksStore implements Store {
     return scan(new byte[0], FORMAT, 1, 1).isEmpty();
   }
 
+  /** For a store of version 1, whose upgrade can cost programs their state. It only reads. */
+  void refuseIfObjected(Function<Disk, Optional<String>> objection) {
+    if (get(FORMAT) instanceof byte[] stamp
+        && new In(stamp).natural() == 1
+        && objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run)).orElse(null)
+            instanceof String reason) {
+      throw new Foreign(reason);
+    }
+  }
+
   /**
    * Refuses a store that this build cannot read. Any other is stamped with this build's format, so
    * that an older build will not misread what is written from now on.
@@ -208,13 +218,7 @@ final class RocksStore implements Store {
               .formatted(directory, version, Format.STORE));
     }
     if (version != Format.STORE.version()) {
-      Optional<String> reason =
-          empty || version > 1
-              ? Optional.empty()
-              : objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run));
-      if (reason.isPresent()) {
-        throw new Foreign(reason.get());
-      }
+      refuseIfObjected(objection);
       write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
     }
   }

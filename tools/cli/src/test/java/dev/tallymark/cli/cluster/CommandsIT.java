@@ -201,6 +201,11 @@ class CommandsIT {
         Path dir = Files.createDirectory(temp.resolve(host));
         succeed(Shell.run("cp", "-r", office.resolve("config"), dir));
         assertRefused("--host", tallymark("up", "--dir", dir));
+        // One host has its founding tickets, and the other the operator's word.
+        if (host.equals(hosts.getFirst())) {
+          Path keys = Files.createDirectory(dir.resolve("keys"));
+          succeed(Shell.run("cp", "-r", office.resolve("keys").resolve(host), keys));
+        }
         succeed(
             tallymark(
                 "up",
@@ -212,6 +217,9 @@ class CommandsIT {
                 temp.resolve("disk-" + host),
                 "--no-wait"));
       }
+      Path last = temp.resolve(hosts.getLast());
+      assertThat(last.resolve("permits/d000-b")).as("a permit from config/ alone").doesNotExist();
+      succeed(tallymark("up", "--dir", last, "--found", "--no-wait"));
       succeed(tallymark("up", "--dir", temp.resolve(hosts.getFirst())));
       var cluster = new Cluster(office);
       cluster.node("t1").insist("PUT", "/v1/programs/seen", SEEN);
