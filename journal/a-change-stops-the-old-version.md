@@ -1,6 +1,6 @@
 # A change stops the old version, and a short run catches up
 
-This entry is about the running half: the catalog, the runs and the answer logs. [The manual](../docs/programs.md#what-a-change-does) has the definition.
+This entry is about the running half: the catalog, the runs and the answer logs. [The manual](../docs/programs.md#what-a-change-does) has the definition, and [another entry](four-tests-of-one-row-or-fact-pick-the-catch-up.md) the compiler's half.
 
 **The problem.** Until formats 9 the old version went on deciding its facts by its own rules and tables. So a cancelled order still raised its alert ([W49](bugs/w49-a-replaced-table-went-on-alerting.md)), and three rounds of proofs about two texts had left [lost rows](bugs/w50-a-change-lost-rows-or-gave-two-totals.md), [a leak](bugs/x22-overlaps-sent-rows-that-were-no-answers.md) and many refusals.
 
@@ -54,4 +54,16 @@ The text is stored in place. The test is that the checked rules are the same, an
 
 Their plans go on, and `Handover.Overlap` keeps the two times that end them. The rest of a stored division is dropped when it is read. If every node loses their answers, those are derived again by today's definition, so they may differ from the ones that were delivered.
 
-MEASURE
+We upgraded real fleets of eae64049a and ef2f88da while five of their six programs overlapped: a shorter window, and a new table under a wait for `due`. One was left alone, and the others were edited, given a table or resumed.
+At both tally nodes each gave exactly the rows that a model-written script expects, also from a cursor of the old build. That run showed a wrong guess: an overlap need not have a divided plan, since an old run with exact stamps only had a later end. `Deployment.hasOverlaps` now looks at both.
+
+## What a daily table costs a wait for `due`
+
+Two depots, two tally nodes and a manual clock, on eight cores that other work kept busy. Each day has 20,000 pickups that are due in 48 h, and 99% are done. We timed from the call until the progress had passed the next close, and added up the CPU of all the fleet's processes.
+
+| kept facts | a close alone | with a new table, three times in turn |
+| --- | --- | --- |
+| 278,600 (7 days) | 0.2 s, 0.2 s of CPU | 2.0, 1.3 and 1.0 s; 4.4, 2.8 and 2.0 s of CPU |
+| 1,114,400 (28 days) | 0.1 s, 0.1 s of CPU | 2.0, 2.2 and 2.1 s; 3.8, 3.7 and 3.7 s of CPU |
+
+The first tables also warmed the compiler up. Between the warm runs, a million more facts cost about 2 s of CPU and 1 s of progress. We did not measure a larger fleet.

@@ -186,6 +186,7 @@ class PostgresSinkIT {
 
   @Test
   void anExistingTableGetsTheMarkOfRowsThatCatchUp() throws Exception {
+    deploy("changed", "?since=" + (second * 1_000 + 1));
     startAndStore("changed").close();
     database.query("alter table tallymark.changed drop column _catch_up");
     answer("other");
