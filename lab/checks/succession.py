@@ -31,7 +31,15 @@ class Version:
     is_waiting: Callable[[Way, float], bool] = lambda way, time: False  # if the model can tell that it has a wait open for what the way is about
 
 
+def span(way: Way) -> tuple[float, float]:
+    """The first and the last of its clocks. A range may have millions."""
+    ends = (way.clocks[0], way.clocks[-1]) if isinstance(way.clocks, range) else way.clocks
+    return min(ends, default=inf), max(ends, default=-inf)
+
+
 def share_a_clock(one: Way, other: Way) -> bool:
+    if isinstance(one.clocks, range):
+        return one.clocks[0] <= span(other)[1] and span(other)[0] <= one.clocks[-1]
     return any(clock in other.clocks for clock in one.clocks)
 
 
@@ -75,7 +83,7 @@ class Succession:
     def may_have_been_awaited(self, place: int, way: Way) -> bool:
         new = self.versions[place]
         at = max(self.start, new.stopped_at)
-        return any(way.stamp > at or old.is_waiting(way, at) or self.is_timeless_edit(old, new, way) or max(way.clocks, default=-inf) > at - old.longest_wait
+        return any(way.stamp > at or old.is_waiting(way, at) or self.is_timeless_edit(old, new, way) or span(way)[1] > at - old.longest_wait
                    for old in self.predecessors(place))
 
     def is_timeless_edit(self, old: Version, new: Version, way: Way) -> bool:
@@ -97,7 +105,7 @@ class Succession:
         still_open: dict[Row, list[Way]] = {}
         for row, ways in old.rows.items():
             if all(way.stamp is not None and way.stamp > at for way in ways):
-                still_open.setdefault(names_in(row) if new.key else row, []).extend(way for way in ways if way.clocks and min(way.clocks) <= at)
+                still_open.setdefault(names_in(row) if new.key else row, []).extend(way for way in ways if span(way)[0] <= at)
         for row in new.rows:
             awaited = still_open.get(names_in(row) if new.key else row)
             for way in self.past(place, row):

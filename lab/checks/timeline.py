@@ -3,7 +3,7 @@ import re
 from collections import defaultdict, namedtuple
 
 from model import FOREVER, HOUR, RELATION, Model, source, statics
-from succession import Succession, Version
+from succession import Succession, Version, span
 
 Way = namedtuple("Way", "stamp clocks last needs")
 
@@ -48,7 +48,7 @@ def version(start, stopped_at, program, derivations):
     rows, shape = defaultdict(list), program.split(".")[0]
     for row, last, needs, clocks in derivations:
         rows[row].append(Way(final_at((last, needs)), clocks, last, needs))
-    wait = 2 * max((way.stamp - min(way.clocks) for ways in rows.values() for way in ways), default=0)
+    wait = 2 * max((way.stamp - span(way)[0] for ways in rows.values() for way in ways), default=0)
     shows_a_time = re.search(rf"\.decl {RELATION.get(shape, shape)}\([^)]*: time", source(program, HOUR)) and shape != "daily"
     key = (lambda row: tuple(row[column] for column in KEYS[shape])) if shape in KEYS else None
     return Version(start, stopped_at, True, program, dict(rows), wait, bool(shows_a_time), key, shape != "daily")
