@@ -120,19 +120,26 @@ final class ChangeChecker {
     for (Step step : outcome.steps()) {
       var beginning = step.beginning();
       counts.merge("suspended", beginning.from() < beginning.orderedAt() ? 1 : 0, Integer::sum);
+      counts.merge("wide", beginning.isWide() ? 1 : 0, Integer::sum);
       counts.merge("told of expiry", beginning.keptFrom() == Event.NEVER ? 0 : 1, Integer::sum);
     }
   }
 
-  /** No retention is long enough for a wait that has no beginning. */
+  /** No retention is long enough for a wait that has no beginning. With no row, it may have one. */
   private static boolean readsAllHistory(Step step) {
-    List<Version> alone = List.of(Version.of(step.version(), step.beginning()));
-    return step.version().oracle().outputs().stream()
-        .map(output -> new Succession(alone, output))
-        .anyMatch(
-            one ->
-                one.rows(0).stream()
-                    .anyMatch(row -> one.mayReadBefore(0, row, WaitBounds.LONG_AGO)));
+    Version version = Version.of(step.version(), step.beginning());
+    for (String output : step.version().oracle().outputs()) {
+      var alone = new Succession(List.of(version), output);
+      WaitBounds waits = version.model().waitsOf(output);
+      boolean reachesBack =
+          alone.rows(0).isEmpty()
+              ? waits.mayReadBefore(List.of(), WaitBounds.LONG_AGO)
+              : alone.rows(0).stream().anyMatch(row -> alone.mayReadBefore(0, row, WaitBounds.LONG_AGO));
+      if (reachesBack) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static VersionChain plan(ChangeChain chain, long seed) {

@@ -20,6 +20,7 @@ class ChangesAgainstEachAloneTest {
 
     assertThat(counts.get("rows that caught up")).isPositive();
     assertThat(counts.get("suspended")).isPositive();
+    assertThat(counts.get("wide")).isZero();
   }
 
   @Test

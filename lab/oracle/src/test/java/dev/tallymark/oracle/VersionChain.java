@@ -154,12 +154,13 @@ final class VersionChain {
       handsOver = old.step.beginning().catchesUp();
     }
     long requestedStart = versions.getFirst().start.start();
-    Optional<Compiler.Compiled> catchUp =
-        earlier.isEmpty()
-            ? Optional.empty()
-            : Changes.catchUp(rules.rules(), start, earlier, requestedStart, this::answers, layout)
-                .orElseThrow();
-    return new Version(step, rules, start, catchUp);
+    if (earlier.isEmpty()) {
+      return new Version(step, rules, start, Optional.empty());
+    }
+    var planned = Changes.catchUp(rules.rules(), start, earlier, requestedStart, this::answers, layout);
+    boolean isWide = planned.diagnostics().stream().anyMatch(one -> one.code().equals("wide-catch-up"));
+    Step told = isWide ? new Step(step.version(), step.beginning().widely()) : step;
+    return new Version(told, rules, start, planned.orElseThrow());
   }
 
   private long firstFactOf(Version version) {
