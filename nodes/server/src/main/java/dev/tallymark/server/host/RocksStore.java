@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
@@ -38,6 +39,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.LoggerFactory;
 
 /** One open RocksDB. A write reaches the operating system at once, and the disk with a sync. */
 final class RocksStore implements Store {
@@ -139,10 +141,17 @@ final class RocksStore implements Store {
   /** Once it {@linkplain #markSyncs marks its syncs}. */
   void showTo(StoreWitness witness, Path directory) {
     try {
-      witnessMarks = witness.examine(this, directory);
+      StoreAge age = witness.judge(directory, lastWrite());
+      if (age == StoreAge.PUT_BACK
+          && SiteBackup.puttingBack(this::get).orElse(null) instanceof Batch mark) {
+        LoggerFactory.getLogger(RocksStore.class)
+            .warn("{} is a copy, or is older than it was, so it counts as restored", directory);
+        write(mark);
+      }
+      sync(); // the witness must never name a write that a power cut can take
+      witnessMarks = witness.follow(directory, age, lastWrite());
       this.witness = Optional.of(witness);
-      knownToBeCurrent = isFullyWitnessed() && witness.vouchesForStore();
-
+      knownToBeCurrent = age == StoreAge.CURRENT && isFullyWitnessed();
     } catch (IOException e) {
       throw failure(e);
     }
@@ -185,6 +194,16 @@ final class RocksStore implements Store {
     return scan(new byte[0], FORMAT, 1, 1).isEmpty();
   }
 
+  /** For a store of version 1, whose upgrade can cost programs their state. It only reads. */
+  void refuseIfObjected(Function<Disk, Optional<String>> objection) {
+    if (get(FORMAT) instanceof byte[] stamp
+        && new In(stamp).natural() == 1
+        && objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run)).orElse(null)
+            instanceof String reason) {
+      throw new Foreign(reason);
+    }
+  }
+
   /**
    * Refuses a store that this build cannot read. Any other is stamped with this build's format, so
    * that an older build will not misread what is written from now on.
@@ -199,13 +218,7 @@ final class RocksStore implements Store {
               .formatted(directory, version, Format.STORE));
     }
     if (version != Format.STORE.version()) {
-      Optional<String> reason =
-          empty || version > 1
-              ? Optional.empty()
-              : objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run));
-      if (reason.isPresent()) {
-        throw new Foreign(reason.get());
-      }
+      refuseIfObjected(objection);
       write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
     }
   }
