@@ -98,7 +98,7 @@ final class ChangeChecker {
           ChangeJudge.breaches(new Succession(versions, output), chain.reading(), given));
     }
     for (Step step : outcome.refused()) {
-      if (chain.retention().isEmpty() || !readsAllHistory(step)) {
+      if (chain.retention().stream().noneMatch(kept -> readsAllHistory(step) || listsALongerWait(step, kept))) {
         breaches.add(Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach("%s", step.beginning()));
       }
     }
@@ -140,6 +140,16 @@ final class ChangeChecker {
       }
     }
     return false;
+  }
+
+  /** With no fact at all, each listed deadline has a row. */
+  private static boolean listsALongerWait(Step step, long retention) {
+    Case version = step.version();
+    Case bare = version.withHistory(version.history().stream().filter(Event.Close.class::isInstance).toList());
+    var alone = new Succession(List.of(Version.of(bare, step.beginning())), "o");
+    long firstKept = step.beginning().from() - retention;
+    return alone.rows(0).stream()
+        .anyMatch(row -> alone.isFinalInForce(0, row) && alone.mayReadBefore(0, row, firstKept));
   }
 
   private static VersionChain plan(ChangeChain chain, long seed) {
