@@ -98,7 +98,8 @@ final class ChangeChecker {
           ChangeJudge.breaches(new Succession(versions, output), chain.reading(), given));
     }
     for (Step step : outcome.refused()) {
-      if (chain.retention().stream().noneMatch(kept -> readsAllHistory(step) || listsALongerWait(step, kept))) {
+      if (chain.retention().stream()
+          .noneMatch(kept -> readsAllHistory(step) || listsALongerWait(step, kept))) {
         breaches.add(Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach("%s", step.beginning()));
       }
     }
@@ -134,7 +135,8 @@ final class ChangeChecker {
       boolean reachesBack =
           alone.rows(0).isEmpty()
               ? waits.mayReadBefore(List.of(), WaitBounds.LONG_AGO)
-              : alone.rows(0).stream().anyMatch(row -> alone.mayReadBefore(0, row, WaitBounds.LONG_AGO));
+              : alone.rows(0).stream()
+                  .anyMatch(row -> alone.mayReadBefore(0, row, WaitBounds.LONG_AGO));
       if (reachesBack) {
         return true;
       }
@@ -145,7 +147,9 @@ final class ChangeChecker {
   /** With no fact at all, each listed deadline has a row. */
   private static boolean listsALongerWait(Step step, long retention) {
     Case version = step.version();
-    Case bare = version.withHistory(version.history().stream().filter(Event.Close.class::isInstance).toList());
+    Case bare =
+        version.withHistory(
+            version.history().stream().filter(Event.Close.class::isInstance).toList());
     var alone = new Succession(List.of(Version.of(bare, step.beginning())), "o");
     long firstKept = step.beginning().from() - retention;
     return alone.rows(0).stream()

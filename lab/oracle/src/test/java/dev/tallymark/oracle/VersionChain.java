@@ -157,8 +157,10 @@ final class VersionChain {
     if (earlier.isEmpty()) {
       return new Version(step, rules, start, Optional.empty());
     }
-    var planned = Changes.catchUp(rules.rules(), start, earlier, requestedStart, this::answers, layout);
-    boolean isWide = planned.diagnostics().stream().anyMatch(one -> one.code().equals("wide-catch-up"));
+    var planned =
+        Changes.catchUp(rules.rules(), start, earlier, requestedStart, this::answers, layout);
+    boolean isWide =
+        planned.diagnostics().stream().anyMatch(one -> one.code().equals("wide-catch-up"));
     Step told = isWide ? new Step(step.version(), step.beginning().widely()) : step;
     return new Version(told, rules, start, planned.orElseThrow());
   }

@@ -11,7 +11,8 @@ import dev.tallymark.oracle.Event;
  * @param keptFrom the change has said that it leaves out what needs a fact from before this clock
  * @param isWide it has warned that it could not test row by row, so that more rows catch up
  */
-public record Beginning(long from, long orderedAt, boolean catchesUp, long keptFrom, boolean isWide) {
+public record Beginning(
+    long from, long orderedAt, boolean catchesUp, long keptFrom, boolean isWide) {
   public Beginning(long from, long orderedAt, boolean catchesUp, long keptFrom) {
     this(from, orderedAt, catchesUp, keptFrom, false);
   }

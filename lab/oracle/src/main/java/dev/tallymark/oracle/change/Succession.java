@@ -66,7 +66,8 @@ public record Succession(List<Version> versions, String output) {
 
   /** Whether some earlier version could still have been waiting on it. */
   public boolean mayCatchUp(int place, List<Object> row) {
-    return beginning(place).isWide() || predecessors(place).anyMatch(old -> mayHaveAwaited(old, place, row));
+    return beginning(place).isWide()
+        || predecessors(place).anyMatch(old -> mayHaveAwaited(old, place, row));
   }
 
   /** The earlier versions, back to the last change that gave up what was open. */
