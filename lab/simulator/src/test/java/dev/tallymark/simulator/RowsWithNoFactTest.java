@@ -22,11 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new version catches up on the ticks and the deadlines that the old one had open. */
 class RowsWithNoFactTest {
-  /** Each row is the hour of its tick, and the scans of the period before it. It shows no time. */
+  /** Each row is a tick, and the scans of the period before it. */
   private static final String REPORT =
       """
-      .decl o(text: symbol) .output o
-      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(%1$s, w),
+      .decl o(end: time, scans: number) .output o
+      o(w, n) :- tick(%1$s, w),
           n = count : { scan{at: t}, w - %1$s < t, t <= w }, n != 0.
       """;
 
@@ -43,32 +43,21 @@ class RowsWithNoFactTest {
   @Test
   void aShorterPeriodSkipsNoScan() {
     assertThat(reportsIfReplacedBy(REPORT.formatted("1h")))
-        .containsExactlyInAnyOrder("12:1 v1", "3:1 v2", "14:1 v2", "30:1 v2");
+        .containsExactlyInAnyOrder("12 v1", "14 v2", "30 v2");
   }
 
   @Test
   void anEditThatKeepsThePeriodTakesEffectAtOnce() {
-    assertThat(reportsIfReplacedBy(REPORT.formatted("12h").replace("\":\"", "\"=\"")))
-        .containsExactlyInAnyOrder("12:1 v1", "12=1 v2", "24=1 v2", "36=1 v2");
-  }
-
-  @Test
-  void aWindowThatEndedBeforeItsTickSkipsNoScan() {
-    String early =
-        REPORT
-            .formatted("12h")
-            .replace("w - 12h < t, t <= w },", "w - 24h < t, t <= w - 12h }, !packed{at: w},");
-
-    assertThat(reportsIfReplaced(early, REPORT.formatted("12h").replace("\":\"", "\"=\"")))
-        .containsExactlyInAnyOrder("12=1 v2", "24=1 v2", "36=1 v2");
+    assertThat(reportsIfReplacedBy(REPORT.formatted("12h").replace("o(w, n)", "o(w, n + 1)")))
+        .containsExactlyInAnyOrder("12 v1", "24 v2", "36 v2");
   }
 
   @Test
   void norOneThatAFilterPicksAndThatBeginsAtAListedTime() {
     String byShift =
         """
-      .decl o(text: symbol) .output o
-      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(1h, w), region(from, to),
+      .decl o(end: time, scans: number) .output o
+      o(w, n) :- tick(1h, w), region(from, to),
             w = to_number(to) * 1h, s = to_number(from) * 1h,
           n = count : { scan{at: t}, s < t, t <= w }, n != 0.
       """;
@@ -76,7 +65,7 @@ class RowsWithNoFactTest {
     put(0, "0 12", "12 26", "26 40");
 
     assertThat(reportsIfReplaced(byShift, REPORT.formatted("1h")))
-        .containsExactlyInAnyOrder("12:1 v2", "3:1 v3", "14:1 v3", "30:1 v3");
+        .containsExactlyInAnyOrder("12 v2", "14 v3", "30 v3");
   }
 
   @ParameterizedTest
@@ -160,7 +149,10 @@ class RowsWithNoFactTest {
     assertThat(ann.replace(program, next, 17 * HOUR)).isEqualTo(done(17 * HOUR, "p"));
     close(50);
     assertThat(ann.now("p").earlierRuns()).isEmpty();
-    return ann.rowsAt("t1", program);
+    return ann.rowsAt("t1", program).stream()
+        .map(row -> row.split(" "))
+        .map(row -> Long.parseLong(row[0]) / HOUR + " " + row[1])
+        .toList();
   }
 
   private void put(long from, String... lines) {

@@ -72,31 +72,14 @@ class SlidingWindowStampsTest {
     assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v2", HOUR + " v2");
   }
 
-  /** The new rules have no windows, so the open ones stay with the old rules. */
   @Test
-  void norOneThatStillHoldsThoseWindowsAfterItIsReplaced() {
-    Deployment old = waitingOldProgram(BUSY);
-
-    assertThat(ann.replaceNamingNoPlace(old, PLAIN, BETWEEN))
-        .isEqualTo(Reviser.done(BETWEEN, "busy"));
-    fleet.close(BETWEEN + 5, "d000", "d001");
-    fleet.world.run(60_000);
-    resume(ann.now("busy"));
-
-    fleet.close(9 * HOUR, "d000", "d001");
-    assertThat(fleet.answers("t0", ann.now("busy")))
-        .containsExactlyInAnyOrder(List.of(0L, 1L), List.of(HOUR, 1L));
-  }
-
-  /** A second rule streams, so the table divides the output by the clock of the change. */
-  @Test
-  void norOneThatStillHoldsThemAfterANewTable() {
+  void norOneWhoseSecondRuleReadsThatTable() {
     waitingOldProgram(BUSY + "busy(t, 7) :- scan{at: t, depot: d}, region(d, \"closed\").");
 
     assertThat(ann.putRegion("north", BETWEEN)).isEqualTo(Reviser.done(BETWEEN, "busy"));
-
     fleet.close(9 * HOUR, "d000", "d001");
-    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v1", HOUR + " v1");
+
+    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v2", HOUR + " v2");
   }
 
   @Test

@@ -225,7 +225,12 @@ class LongRepliesIT {
   void aLongListOfVersionsIsWrittenInPieces() throws Exception {
     String rules = ".decl o(t: time)\n.output o\no(t) :- scan{at: t, route: \"none\"}.\n//";
     deploy("listed", rules + "a".repeat(100_000), 0);
-    tally.insist("PUT", "/v1/programs/listed?replace=true", rules.replace("none", "other") + "b".repeat(100_000)).is(200);
+    tally
+        .insist(
+            "PUT",
+            "/v1/programs/listed?replace=true",
+            rules.replace("none", "other") + "b".repeat(100_000))
+        .is(200);
 
     var reply =
         tally
