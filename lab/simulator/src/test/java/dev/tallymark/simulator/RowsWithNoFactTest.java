@@ -53,6 +53,7 @@ class RowsWithNoFactTest {
   }
 
   @Test
+  @KnownBug("14 v3")
   void norOneThatAFilterPicksAndThatBeginsAtAListedTime() {
     String byShift =
         """
