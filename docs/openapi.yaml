@@ -118,6 +118,7 @@ paths:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
         - {name: Idempotency-Key, in: header, description: 'Random, and the same for each try of these lines or of some of them. A retry is then told what the first try was, however often the scanner has guessed.', schema: {type: string, minLength: 16, maxLength: 128}}
+        - {name: Idempotency-Offset, in: header, description: 'For a reference''s lines with no clock: how many lines went under the same key before, if a body is sent in parts.', schema: {type: integer, minimum: 0}}
         - {name: confirm, in: query, description: 'With false, the catalog is not asked about an unknown column. Such lines are refused at once, as `unconfirmed`.', schema: {type: boolean}}
         - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:
@@ -128,8 +129,8 @@ paths:
           description: 'They are durable on both members.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Acked'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'That `line` is malformed.'}
-        '403': {$ref: '#/components/responses/Problem', description: 'That `line` is another depot''s.'}
-        '409': {$ref: '#/components/responses/Problem', description: 'The lines in `late` are late.'}
+        '403': {$ref: '#/components/responses/Problem', description: 'That `line` is another depot''s, or this kind of site does not hold the stream.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The lines in `late` are late, or a reference has other rows for the keys and times of those in `conflicts`.'}
         '412': {$ref: '#/components/responses/Problem', description: 'The depot lacks the offsets in `after`, or has one in `before`.'}
         '413': {$ref: '#/components/responses/Problem', description: 'The body is over 16 MiB.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -140,6 +141,7 @@ paths:
       description: Takes this depot's token.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: current, in: query, description: 'At the office: only each key''s row of a reference, as it is before the next line with no clock.', schema: {type: boolean}}
       responses:
         '200':
           description: 'Every fact that was acknowledged before the call and has not expired.'
@@ -1257,6 +1259,7 @@ components:
         stream: {type: string}
         refused: {type: object, additionalProperties: {type: array, items: {type: integer, format: int64}}, description: 'Lines that are malformed or another depot''s, by reason.'}
         unconfirmed: {type: array, items: {type: integer, format: int64}, description: 'Lines with a column that the node does not know, and has not asked the catalog about.'}
+        conflicts: {type: array, items: {type: integer, format: int64}, description: 'Lines whose keys have other rows at their times.'}
         far_ahead: {type: array, items: {type: integer, format: int64}, description: 'Lines whose facts are later than `latest`.'}
         latest: {$ref: '#/components/schemas/Time'}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
@@ -1484,6 +1487,7 @@ components:
         name: {type: string}
         type: {enum: [symbol, number, unsigned, float, time]}
         role: {enum: [plain, owner, clock, private, blinded]}
+        key: {type: boolean, description: 'Only in a reference.'}
         default: {type: [string, number], description: 'What a fact has if it leaves the column out.'}
     Relation:
       type: object
@@ -1524,6 +1528,7 @@ components:
         owner: {type: string}
         replica: {type: string}
         spares: {type: array, items: {type: string}}
+        office: {type: boolean, description: 'It holds the references, and is no depot.'}
         admitted: {type: boolean}
         joined_at: {$ref: '#/components/schemas/Time'}
         closes: {type: object, additionalProperties: {$ref: '#/components/schemas/StreamClose'}}
@@ -1726,6 +1731,7 @@ components:
         close_allowance_ms: {type: integer, format: int64}
         revision: {type: integer, description: 'How often it has been added to.'}
         streams: {type: array, items: {$ref: '#/components/schemas/Relation'}}
+        references: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         statics: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         types: {type: object, additionalProperties: {type: string}}
     Acked:
@@ -1902,6 +1908,7 @@ components:
       properties:
         nodes: {type: array, items: {type: string}}
         token_hash: {type: string}
+        office: {type: boolean, description: 'It is the office, whose name is `office`.'}
     NewToken:
       type: object
       required: [name, role]

@@ -310,3 +310,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
 - [What the fixes of formats 9 cost](what-the-fixes-of-formats-9-cost.md)
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
+- [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)

@@ -381,3 +381,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D30: sources closed over a history](d30-sources-closed-over-a-history.md): a depot is founded with the claim, and only success withdraws it.
 - [D33: empty and old sites passed for whole ones](d33-empty-and-old-sites-passed-for-whole.md): founding tickets, the wait after two reboots, and no adoption without a record.
 - [D27: a wrong close at most depots expired fresh facts](d27-a-wrong-close-at-most-depots-expired-fresh-facts.md)
+- [The last ticks were lost while the office lagged](ticks-were-lost-while-the-office-lagged.md)

@@ -115,7 +115,7 @@ class Answers(list):
 class Client:
     """A call that gets no reply goes to the next node, for `patience` seconds."""
 
-    def __init__(self, urls, token, authority=None, patience=120):
+    def __init__(self, urls: str | list[str], token: str, authority: str | None = None, patience: float = 120) -> None:
         """`authority` is the text of the fleet's authority.pem, if it has TLS of its own."""
         self._urls = collections.deque([urls] if isinstance(urls, str) else urls)
         self._token = token
@@ -311,7 +311,7 @@ class Client:
             if watchful or not rhythm.steady:
                 self._urls.rotate(-1)
 
-    def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS, tagged=None):
+    def _call(self, method: str, path: str, query=None, body=None, timeout=SILENCE_SECONDS, tagged=None):
         def read(reply):
             with reply:
                 return json.loads(reply.read() or "null")
@@ -329,7 +329,7 @@ class Client:
             tag = refusal.etag
         return {"If-Match": tag} if tag else {}
 
-    def _open(self, method, path, query=None, body=None, headers=lambda url: {},
+    def _open(self, method: str, path: str, query=None, body=None, headers=lambda url: {},
               timeout=SILENCE_SECONDS, then=lambda reply: reply, first_timeout=None):
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
@@ -530,7 +530,7 @@ def _time(moment: int | float | str | datetime.datetime | None) -> int | str | N
     return f"{millis}ms" if isinstance(moment, (str, datetime.datetime)) else millis
 
 
-def _millis(moment):
+def _millis(moment) -> int | None:
     """Takes milliseconds, such a number with "ms" after it, ISO 8601, or a datetime. The last two must have an offset."""
     if isinstance(moment, str) and moment.endswith("ms"):
         return int(moment[:-2])

@@ -3,7 +3,7 @@ import type { Fleet, Schema } from "../../main/web/api/types";
 import { holdersOf } from "../../main/web/why/lag";
 
 const HOUR = 3_600_000;
-const manual: Schema = { clock: "manual", streams: [], statics: [], types: {} };
+const manual: Schema = { clock: "manual", streams: [], statics: [], references: [], types: {} };
 const wall: Schema = { ...manual, clock: "wall", close_allowance_ms: 1_000 };
 const fleet: Fleet = {
   now: 30 * HOUR,

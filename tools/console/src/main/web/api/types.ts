@@ -4,12 +4,14 @@ export type Column = {
   name: string;
   type: string;
   role: "plain" | "owner" | "clock" | "private" | "blinded";
+  key?: boolean;
 };
 export type Relation = { name: string; columns: Column[] };
 export type Schema = {
   clock: "wall" | "manual";
   close_allowance_ms?: number;
   streams: (Relation & { late: boolean; late_ms?: number })[];
+  references: Relation[];
   statics: (Relation & { rows?: number })[];
   types: Record<string, string>;
 };

@@ -79,6 +79,13 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
             kind={stream.late_ms ? `stream, late ${duration(stream.late_ms)}` : "stream"}
           />
         ))}
+      {schema.references.map((one) => (
+        <Declared
+          key={one.name}
+          relation={one}
+          kind={`reference, by ${one.columns.flatMap(({ key, name }) => (key ? [name] : [])).join(" and ")}`}
+        />
+      ))}
       {schema.statics.map((one) => (
         <Declared
           key={one.name}

@@ -40,7 +40,7 @@ export const completionFrom =
     const offer = (options: Completion[]) => ({ from: word.from, options, validFor: /^\w*$/ });
 
     const [, inside, given] = /(\w+)\{((?:[^{}]*,)?)\s*$/.exec(before.slice(-500)) ?? [];
-    const relation = [...schema.streams, ...schema.statics, ...declared].find(
+    const relation = [...schema.streams, ...schema.references, ...schema.statics, ...declared].find(
       ({ name }) => name === inside,
     );
     if (relation) {
@@ -80,6 +80,15 @@ export const completionFrom =
           detail: "stream",
           info: signature(one),
           boost: one.late ? 0 : 2,
+        }),
+      ),
+      ...schema.references.map((one) =>
+        snippetCompletion(`${one.name}{\${}} @ \${t}`, {
+          label: one.name,
+          type: "class",
+          detail: "reference",
+          info: signature(one),
+          boost: 2,
         }),
       ),
       ...[...schema.statics, ...declared].map((one) =>

@@ -25,7 +25,9 @@ export function graphOf(analysis: Accepted, schema: Schema): Graph {
   const madeAt = (relation: string) =>
     rules.filter((rule) => rule.relation === relation).map((rule) => rule.runs.at(-1)!);
   const read = new Set(analysis.relations.flatMap((relation) => relation.reads));
-  place(AT_DEPOTS).streams.push(...schema.streams.filter((stream) => read.has(stream.name)));
+  place(AT_DEPOTS).streams.push(
+    ...[...schema.streams, ...schema.references].filter((stream) => read.has(stream.name)),
+  );
 
   for (const rule of rules) {
     rule.runs.forEach((where, i) => {

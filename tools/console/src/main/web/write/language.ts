@@ -53,7 +53,11 @@ export const rules = StreamLanguage.define<{ inComment: boolean }>({
     if (stream.eatSpace()) return null;
     if (stream.match(/^\/\/.*/)) return "comment";
     if (stream.match(/^"(?:[^"\\]|\\.)*"?/)) return "string";
-    if (stream.match(/^\.(?:decl|import|output|input|state|late|type|printsize|pragma|plan)\b/))
+    if (
+      stream.match(
+        /^\.(?:decl|import|output|input|state|late|reference|type|printsize|pragma|plan)\b/,
+      )
+    )
       return "keyword";
     if (stream.match(/^\d+(?:\.\d+)?\w*/)) return "number";
     if (stream.match(/^(?::-|!(?!=)|@)/)) return "keyword";

@@ -31,6 +31,7 @@ import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.RecentInsertsInPlace;
+import dev.tallymark.analyzer.rewrite.ReferenceReads;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
 import dev.tallymark.analyzer.rewrite.SplitLateUnions;
 import dev.tallymark.analyzer.rewrite.SplitMeans;
@@ -159,7 +160,7 @@ public final class Planner {
             : draft;
     Draft unfolded = UnfoldNegations.apply(recent, analysis.needs(), names);
     Draft monotone = StreamThresholds.apply(unfolded, analysis, names);
-    Draft linear = LinearizeClosures.apply(monotone, names);
+    Draft linear = ReferenceReads.apply(LinearizeClosures.apply(monotone, names), names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
     Draft searched =
         AnyInsertBefore.apply(LatestBefore.apply(demanded, analysis.needs(), layout, names), names);

@@ -77,7 +77,7 @@ public final class Oracle {
   private Map<String, List<List<Object>>> inputs(Collection<Fact> facts) {
     var inputs = new HashMap<>(statics);
     for (Fact fact : facts) {
-      if (fact.clock() >= since) {
+      if (fact.clock() >= since || evaluator.isReference(fact.stream())) {
         inputs.computeIfAbsent(fact.stream(), _ -> new ArrayList<>()).add(fact.values());
       }
     }

@@ -208,7 +208,9 @@ final class Judge {
   private long needed(Need need, String stream, String depot) {
     return need.parts().stream()
         .filter(part -> part.stream() == plan.schema().streamNumber(stream))
-        .filter(part -> cut.resolve(part.depots()).includes(Depots.named(List.of(depot))))
+        .filter(
+            part ->
+                cut.resolve(part.stream(), part.depots()).includes(Depots.named(List.of(depot))))
         .mapToLong(Need.Part::through)
         .max()
         .orElse(Time.NEVER);

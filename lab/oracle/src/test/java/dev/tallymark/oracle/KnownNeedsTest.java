@@ -72,7 +72,10 @@ class KnownNeedsTest {
   private static Need resolved(Need need, Cut fleet) {
     return Need.of(
         need.parts().stream()
-            .map(part -> new Need.Part(part.stream(), part.through(), fleet.resolve(part.depots())))
+            .map(
+                part ->
+                    new Need.Part(
+                        part.stream(), part.through(), fleet.resolve(part.stream(), part.depots())))
             .toList());
   }
 }

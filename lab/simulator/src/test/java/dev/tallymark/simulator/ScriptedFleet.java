@@ -165,6 +165,11 @@ final class ScriptedFleet {
         schema, 1, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
   }
 
+  static ScriptedFleet seeded(Schema schema, long seed, int depots, int tallyNodes, int shards) {
+    return new ScriptedFleet(
+        schema, seed, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
+  }
+
   /** Restarts a depot's node with another blinding key, or with none. */
   void restartWithKey(String node, Optional<TokenCipher> key) {
     keys.put(node, key);

@@ -128,7 +128,7 @@ final class Forms {
               .text(c.replica())
               .fixed(c.termId());
       case Change.AddSite c ->
-          out.octet(4)
+          out.octet(c.isOffice() ? 231 : 4)
               .text(c.depot())
               .list(c.nodes(), (node, o) -> o.text(node))
               .text(c.tokenHash());
@@ -225,6 +225,7 @@ final class Forms {
       case 2 -> new Change.CreateLog(in.text(), in.fixed());
       case 3 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text());
       case 4 -> new Change.AddSite(in.text(), readNames(in), in.text());
+      case 231 -> new Change.AddSite(in.text(), readNames(in), in.text(), true);
       case 5 -> new Change.Admit(in.text(), in.signed());
       case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());

@@ -43,6 +43,9 @@ public interface Depot {
    */
   record Expired(List<Integer> lines, long through) implements Reply {}
 
+  /** Nothing was stored, because a reference has other rows for these lines' keys and clocks. */
+  record Conflict(List<Integer> lines) implements Reply {}
+
   /** Nothing was stored, because the new facts at these positions are later than {@code latest}. */
   record FarAhead(List<Integer> lines, long latest) implements Reply {}
 
@@ -150,6 +153,11 @@ public interface Depot {
    * acknowledged before the first was asked for. Empty if the member cannot be sure of that.
    */
   void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done);
+
+  /** The same for each key's row of a reference, as it is before the next line with no clock. */
+  default void currentRows(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
+    done.accept(Optional.empty());
+  }
 
   /**
    * Counts a stream's facts up to a time from the log's entries, a bounded part at a time: start

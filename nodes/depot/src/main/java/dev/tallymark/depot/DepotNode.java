@@ -171,8 +171,17 @@ public final class DepotNode implements Depot {
 
   @Override
   public void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
+    page(new Request.Audit(stream, from.orElse(new byte[0])), done);
+  }
+
+  @Override
+  public void currentRows(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
+    page(new Request.CurrentRows(stream, from.orElse(new byte[0])), done);
+  }
+
+  private void page(Request request, Consumer<Optional<Page>> done) {
     submit(
-        new Request.Audit(stream, from.orElse(new byte[0])),
+        request,
         response ->
             done.accept(
                 response instanceof Response.Paged(Page page)

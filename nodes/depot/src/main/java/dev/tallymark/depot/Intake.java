@@ -28,7 +28,15 @@ final class Intake {
   private final RandomGenerator secrets;
   private final LoggedSources sources;
 
+  /** Present at the office. */
+  private final Optional<ReferenceIntake> references;
+
   Intake(Log log, RandomGenerator secrets) {
+    this(log, secrets, Optional.empty());
+  }
+
+  Intake(Log log, RandomGenerator secrets, Optional<ReferenceIntake> references) {
+    this.references = references;
     this.log = log;
     streams = log.streams();
     this.secrets = secrets;
@@ -41,6 +49,11 @@ final class Intake {
    */
   Decision append(Request.Append call, long now, long latest) {
     int stream = call.stream();
+    if (references.isPresent()) {
+      return references.get().append(call, latest, secrets.nextLong());
+    } else if (streams.isReference(stream)) {
+      return new Decision(List.of(), new Depot.Refused("only the office takes references"));
+    }
     long closed = Mark.of(log.marks(), stream).through();
     // Taken for a late one, the retry of an expired fact would be kept, and counted twice.
     long forgotten = log.base().forgotten(stream);
@@ -231,8 +244,19 @@ final class Intake {
     return close(through, named, _ -> Time.FOR_EVER);
   }
 
-  /** It runs cold once a second, and answers wait for it, so it uses no streams. */
   private Decision close(long through, List<Integer> named, IntToLongFunction latest) {
+    if (references.orElse(null) instanceof ReferenceIntake office) {
+      return closeStreams(
+          through,
+          office.closable(named, through),
+          stream ->
+              office.isHeld(stream, sources.state()) ? Time.NEVER : latest.applyAsLong(stream));
+    }
+    return closeStreams(through, named, latest);
+  }
+
+  /** It runs cold once a second, and answers wait for it, so it uses no streams. */
+  private Decision closeStreams(long through, List<Integer> named, IntToLongFunction latest) {
     boolean closesAll = named.equals(Depot.ALL_STREAMS);
     Mark[] marks = Mark.ofStreams(log.marks(), streams.count()).toArray(new Mark[0]);
     int count = closesAll ? streams.count() : named.size();

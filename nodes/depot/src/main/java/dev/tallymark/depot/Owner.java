@@ -57,6 +57,9 @@ final class Owner {
   private final Catalog catalog;
   private final String depot;
 
+  /** The office sponsors no newcomer, has no say in the fleet's time, and lets nothing expire. */
+  private final boolean isOffice;
+
   /** Only with a wall clock. */
   private @Nullable Closer closer;
 
@@ -82,7 +85,14 @@ final class Owner {
     this.lead = lead;
     streams = log.streams();
     recordedEarlier = log.recordedSchemaRevision();
-    intake = new Intake(log, host.random());
+    isOffice = site.isOffice();
+    intake =
+        new Intake(
+            log,
+            host.random(),
+            isOffice
+                ? Optional.of(new ReferenceIntake(log, () -> closer != null))
+                : Optional.empty());
     lateness = new LatenessMeter(host, streams);
     reporter =
         new SiteReporter(
@@ -131,7 +141,8 @@ final class Owner {
       adoptFleetsClock();
     }
     closeAll(joinedAt);
-    followClockSetting(ClosesReporter.leastFinite(log.marks()));
+    followClockSetting(
+        isOffice ? log.horizon(log.length()) : ClosesReporter.leastFinite(log.marks()));
     pause.start();
     reporter.report();
     lead.whenCommitted(clockReporter::report);
@@ -194,15 +205,19 @@ final class Owner {
     recordSchemaUnlessResting();
     closeAsAdmitted();
     endStreamsAsAdmitted();
-    reaper.catalogChanged();
-    sponsor.lookForNewcomers();
+    if (!isOffice) {
+      reaper.catalogChanged();
+      sponsor.lookForNewcomers();
+    }
     pause.report();
     tailReporter.report();
   }
 
   void logCommitted() {
     pause.report();
-    reaper.logCommitted();
+    if (!isOffice) {
+      reaper.logCommitted();
+    }
     tailReporter.report();
   }
 
@@ -215,8 +230,10 @@ final class Owner {
   }
 
   private void reportEnds() {
-    aheadCloses.recordDeparture();
-    closesReporter.reportEnds();
+    if (!isOffice) {
+      aheadCloses.recordDeparture();
+      closesReporter.reportEnds();
+    }
   }
 
   /** A depot that the catalog had lost already serves when it is admitted again, and later. */
@@ -293,6 +310,12 @@ final class Owner {
       case Request.ChangeSources(SourceState change) ->
           lead.whenConfirmed(() -> changeSources(change, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
+      case Request.CurrentRows rows ->
+          lead.whenConfirmed(
+              () -> {
+                Response page = CurrentRows.page(log, rows);
+                lead.whenCommitted(() -> done.accept(page));
+              });
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
@@ -319,6 +342,14 @@ final class Owner {
       return;
     }
     Intake.Decision decision = intake.close(close.through(), close.streams());
+    if (isOffice) {
+      // The fleet keeps no copy of its closes, so its readers would wait if it were switched off.
+      var closed = (Depot.Closed) decision.reply();
+      replyWhenCommitted(
+          new Intake.Decision(decision.entries(), new Depot.ClosedAheadReply(closed, true, false)),
+          done);
+      return;
+    }
     record(decision);
     boolean every =
         Mark.ofStreams(log.marks(), streams.count()).stream()
@@ -398,6 +429,9 @@ final class Owner {
       return intake.append(append, Time.NEVER, limits.latestFact());
     }
     Intake.Decision decision = intake.append(append, lead.now(), limits.latestFact());
+    if (isOffice) {
+      return decision;
+    }
     lateness.measure(append, decision, lead.now());
     if (!decision.entries().isEmpty()
         && decision.entries().getFirst() instanceof Entry.Facts(int stream, List<byte[]> rows)) {
@@ -409,7 +443,7 @@ final class Owner {
 
   private Intake.Decision plain(Intake.Decision close) {
     for (Entry entry : close.entries()) {
-      if (entry instanceof Entry.Close(List<Mark> marks)) {
+      if (!isOffice && entry instanceof Entry.Close(List<Mark> marks)) {
         closesReporter.notePlainClose(marks);
       }
     }

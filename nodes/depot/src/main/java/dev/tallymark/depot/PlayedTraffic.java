@@ -32,10 +32,10 @@ final class PlayedTraffic {
   boolean isAllItHasHad() {
     Fleet fleet = catalog.current();
     // Facts that have expired cannot be read, but an earlier report may have covered them.
-    if (fleet.sites().size() > 1
+    if (fleet.depots().size() > 1
         || log.index().newestClock() <= endOfThePresent()
         || (fleet.retention().expiredThrough() != Time.NEVER
-            && fleet.sites().firstEntry().getValue().status().closes().played() == Time.NEVER)) {
+            && fleet.depots().getFirst().status().closes().played() == Time.NEVER)) {
       return false;
     }
     if (!readsOn) {

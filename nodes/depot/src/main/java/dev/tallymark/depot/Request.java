@@ -29,6 +29,8 @@ sealed interface Request {
   /** {@code cursor} is empty for the first page. */
   record Audit(int stream, byte[] cursor) implements Request {}
 
+  record CurrentRows(int stream, byte[] cursor) implements Request {}
+
   record Count(int stream, long through, Optional<Recount> from) implements Request {}
 
   /** From a node that has heard of a schema which the owner may not have. */
@@ -85,6 +87,7 @@ sealed interface Request {
       case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
       case CloseAhead(long through, List<Integer> streams) ->
           out.octet(20).signed(through).list(streams, (stream, o) -> o.natural(stream));
+      case CurrentRows(int stream, byte[] cursor) -> out.octet(60).natural(stream).bytes(cursor);
       case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
       case Count(int stream, long through, Optional<Recount> from) -> {
         out.octet(3).natural(stream).signed(through).flag(from.isPresent());
@@ -105,6 +108,7 @@ sealed interface Request {
   private static Request read(int kind, In in) {
     return switch (kind) {
       case 20 -> new CloseAhead(in.signed(), in.list(In::index));
+      case 60 -> new CurrentRows(in.index(), in.bytes());
       case 2 -> new Audit(in.index(), in.bytes());
       case 3 ->
           new Count(

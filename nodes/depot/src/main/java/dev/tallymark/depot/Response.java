@@ -23,6 +23,8 @@ sealed interface Response {
               .list(tooLate, (line, o) -> o.natural(line));
       case Replied(Depot.Late(List<Integer> late)) ->
           out.octet(1).list(late, (line, o) -> o.natural(line));
+      case Replied(Depot.Conflict(List<Integer> lines)) ->
+          out.octet(60).list(lines, (line, o) -> o.natural(line));
       case Replied(Depot.Expired(List<Integer> lines, long through)) ->
           out.octet(7).list(lines, (line, o) -> o.natural(line)).signed(through);
       case Replied(Depot.FarAhead(List<Integer> lines, long latest)) ->
@@ -64,6 +66,7 @@ sealed interface Response {
           new Paged(
               new Depot.Page(
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
+      case 60 -> new Replied(new Depot.Conflict(in.list(In::index)));
       case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
       case 31 -> new Replied(new Depot.FarAhead(in.list(In::index), in.signed()));
       case 41 -> new Replied(new Depot.Sources(SourceState.read(in)));

@@ -132,7 +132,7 @@ final class Sponsor {
 
   private Stream<Site> others() {
     return catalog.current().sites().values().stream()
-        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff() && !site.isOffice())
         .filter(site -> !site.depot().equals(depot));
   }
 

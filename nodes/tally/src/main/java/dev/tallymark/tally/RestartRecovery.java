@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
@@ -12,11 +13,11 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.question.DepotLogs;
@@ -75,6 +76,9 @@ final class RestartRecovery {
   /** The first reply of each depot since then. */
   private SortedMap<String, LogEnd> ends = new TreeMap<>();
 
+  /** The office's first reply. Only the readers of references wait for it. */
+  private @Nullable LogEnd officeEnd;
+
   /** Those replies, once every open depot has given one. */
   private @Nullable DepotLogs logs;
 
@@ -129,6 +133,7 @@ final class RestartRecovery {
     intactLogs.follow(catalog.current());
     ends = new TreeMap<>();
     logs = null;
+    officeEnd = null;
     regained.clear();
     derivedAgainThrough.clear();
     lastWaits = new HashMap<>();
@@ -167,6 +172,7 @@ final class RestartRecovery {
   private void allowForNewcomer(Site site, Fleet fleet) {
     if (!(logs instanceof DepotLogs known)
         || site.joinedAt().isEmpty()
+        || site.isOffice()
         || known.closes().roster().indexOf(site.depot()) >= 0) {
       return;
     }
@@ -202,6 +208,14 @@ final class RestartRecovery {
       return OptionalLong.empty();
     }
     long newest = ends.values().stream().mapToLong(LogEnd::newest).max().orElse(Time.NEVER);
+    if (catalog.current().office().isPresent()
+        && program.runs().map(plans).anyMatch(run -> run.plan().readsAReference())) {
+      if (officeEnd == null) {
+        return OptionalLong.empty();
+      }
+      // A row that is not closed gives no answer.
+      newest = Math.max(newest, officeEnd.horizon());
+    }
     boolean suspended = answers.suspended(program).isPresent();
     if (hasPassed(program, newest) || (!suspended && isDrained(program, known))) {
       regained.add(program.origin());
@@ -392,7 +406,7 @@ final class RestartRecovery {
             polled -> {
               polled.ends().forEach(heard::putIfAbsent);
               List<Site> sites =
-                  catalog.current().sites().values().stream()
+                  catalog.current().depots().stream()
                       .filter(site -> site.joinedAt().isPresent())
                       .toList();
               sites.forEach(
@@ -401,6 +415,30 @@ final class RestartRecovery {
                 clock.after(ASK_AGAIN_MILLIS, () -> askDepots(heard));
               } else if (heard == ends) {
                 logs = logsOf(sites);
+                askOffice(heard);
+              }
+            });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // each beginning has its own replies
+  private void askOffice(SortedMap<String, LogEnd> heard) {
+    if (heard != ends || catalog.current().office().isEmpty()) {
+      return;
+    }
+    questions
+        .get()
+        .pollSites(
+            true,
+            polled -> {
+              if (!(polled.ends().get(Reference.OFFICE) instanceof LogEnd end)) {
+                clock.after(ASK_AGAIN_MILLIS, () -> askOffice(heard));
+              } else if (heard == ends && logs instanceof DepotLogs known) {
+                officeEnd = end;
+                logs =
+                    logsOf(
+                        known.closes().roster().names().stream()
+                            .map(depot -> requireNonNull(catalog.current().sites().get(depot)))
+                            .toList());
               }
             });
   }
@@ -426,8 +464,11 @@ final class RestartRecovery {
   }
 
   /** A depot that has left, or is written off, is closed for ever, and need not reply. */
-  private DepotLogs logsOf(List<Site> sites) {
-    var roster = new Roster(sites.stream().map(Site::depot).toList());
+  private DepotLogs logsOf(List<Site> depots) {
+    List<Site> sites =
+        Stream.concat(
+                depots.stream(), catalog.current().office().filter(_ -> officeEnd != null).stream())
+            .toList();
     var byName = new HashMap<String, Site>();
     sites.forEach(site -> byName.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
@@ -435,17 +476,23 @@ final class RestartRecovery {
         .filter(Site::isOpen)
         .forEach(
             site -> lengths.put(site.depot(), requireNonNull(ends.get(site.depot())).position()));
-    var closes =
-        new Cut(
-            roster,
-            genesis.schema().streams().size(),
-            ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER),
-            (stream, depot) ->
-                closeOf(requireNonNull(byName.get(roster.names().get(depot))), stream));
+    if (officeEnd != null && byName.containsKey(Reference.OFFICE)) {
+      lengths.put(Reference.OFFICE, officeEnd.position());
+    }
+    long horizon = ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER);
+    Cut closes =
+        SiteRoster.of(sites, genesis.schema())
+            .cutByName(
+                genesis.schema().streams().size(),
+                _ -> horizon,
+                site -> stream -> closeOf(requireNonNull(byName.get(site)), stream));
     return new DepotLogs(closes, lengths, List.of(), ends);
   }
 
   private long closeOf(Site site, int stream) {
+    if (site.isOffice()) {
+      return requireNonNull(officeEnd).closeOf(stream);
+    }
     if (!site.isOpen()) {
       return Time.FOR_EVER;
     }

@@ -92,7 +92,8 @@ final class TrimmedPartsProof {
   private void pollDepots() {
     if (!polling) {
       polling = true;
-      questions.pollDepots(
+      questions.pollSites(
+          true,
           polled -> {
             polling = false;
             logs = polled.silent().isEmpty() ? polled : null;

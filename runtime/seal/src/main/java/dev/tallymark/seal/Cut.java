@@ -2,6 +2,7 @@ package dev.tallymark.seal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * How far each depot has closed each stream. Immutable.
@@ -11,6 +12,9 @@ import java.util.Arrays;
  * closes of the depot that carries the news (I7).
  *
  * <p>A stream beyond those that it has was added to the schema, and counts as not closed at all.
+ *
+ * <p>The office is no depot. Each depot stands at the office's close of a {@linkplain
+ * Roster#references reference}, and that close brings no tick.
  *
  * <p>Laws: {@link #includes} is a partial order with {@link #meet} as its greatest lower bound, and
  * a meet covers a need exactly when both cuts do. There is no join, on purpose: two senders that
@@ -52,6 +56,7 @@ public final class Cut {
         rows[stream] = rows[stream - 1];
         slowest[stream] = slowest[stream - 1];
         furthest[stream] = furthest[stream - 1];
+        allClosed &= slowest[stream] == Time.FOR_EVER || roster.isReference(stream);
         continue;
       }
       long least = Time.FOR_EVER;
@@ -60,7 +65,8 @@ public final class Cut {
         least = Math.min(least, time);
         most = Math.max(most, time);
       }
-      allClosed &= least == Time.FOR_EVER;
+
+      allClosed &= least == Time.FOR_EVER || roster.isReference(stream);
       slowest[stream] = least;
       furthest[stream] = most;
     }
@@ -93,6 +99,15 @@ public final class Cut {
     long reach = time == Time.FOR_EVER ? horizon : Math.max(horizon, time);
     return new Cut(
         roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d]);
+  }
+
+  /** This cut after the office has closed a reference, which brings no tick. */
+  public Cut afterOffice(int reference, long time) {
+    return new Cut(
+        roster,
+        streams(),
+        horizon,
+        (s, d) -> s == reference ? Math.max(time, through[s][d]) : through[s][d]);
   }
 
   /** The same closes, with ticks only up to an earlier time. */
@@ -176,11 +191,19 @@ public final class Cut {
   }
 
   /** Whom a need really waits for here: every depot, if it names one that the roster lacks. */
-  public Depots resolve(Depots depots) {
+  public Depots resolve(int stream, Depots depots) {
+    if (roster.isReference(stream)) {
+      return Depots.OFFICE;
+    }
     boolean known =
         depots instanceof Depots.Named(var names)
             && names.stream().allMatch(name -> roster.indexOf(name) >= 0);
     return known ? depots : Depots.ALL;
+  }
+
+  /** The same, by name. */
+  public List<String> awaited(int stream, Depots depots) {
+    return resolve(stream, depots) instanceof Depots.Named(var names) ? names : roster.names();
   }
 
   public boolean covers(Need need) {

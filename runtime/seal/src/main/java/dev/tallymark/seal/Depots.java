@@ -9,6 +9,9 @@ import java.util.TreeSet;
 public sealed interface Depots {
   Depots ALL = new All();
 
+  /** Whom a reference waits for. */
+  Depots OFFICE = named(List.of("office"));
+
   record All() implements Depots {}
 
   /** Sorted, and without repeats. */

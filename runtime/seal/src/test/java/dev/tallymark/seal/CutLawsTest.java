@@ -77,7 +77,7 @@ class CutLawsTest {
   void aDepotThatACutHasNotHeardOfIsAsFarAsTheSlowest() {
     Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
     assertThat(cut.through(0, "new")).isEqualTo(5);
-    assertThat(cut.resolve(Depots.named(List.of("a", "new")))).isEqualTo(Depots.ALL);
+    assertThat(cut.resolve(0, Depots.named(List.of("a", "new")))).isEqualTo(Depots.ALL);
   }
 
   @Test

@@ -27,6 +27,7 @@ final class Help {
               "ingest",
               "schema",
               "static",
+              "reference",
               "depot",
               "token",
               "grant",

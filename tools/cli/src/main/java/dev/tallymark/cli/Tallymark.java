@@ -31,6 +31,7 @@ import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ModuleCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
+import dev.tallymark.cli.remote.ReferenceCommand;
 import dev.tallymark.cli.remote.ResidencyCommand;
 import dev.tallymark.cli.remote.RestrictionCommands;
 import dev.tallymark.cli.remote.SchemaCommand;
@@ -83,6 +84,7 @@ import picocli.CommandLine.Model.CommandSpec;
       IngestCommand.class,
       SchemaCommand.class,
       StaticCommand.class,
+      ReferenceCommand.class,
       ModuleCommand.class,
       DepotCommand.class,
       TokenCommand.class,

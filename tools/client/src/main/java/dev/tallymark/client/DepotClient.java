@@ -201,10 +201,19 @@ public final class DepotClient {
   /** Hands over the depot's facts of one stream. If it throws, some may have been left out. */
   public void audit(String stream, Consumer<JsonNode> each)
       throws IOException, InterruptedException {
-    try (Lines lines =
-        nodes.insist(node -> nodes.open(node, "/v1/facts/" + stream, Optional.empty()))) {
+    forEachLine("/v1/facts/" + stream, line -> each.accept(JsonMapper.shared().readTree(line)));
+  }
+
+  /** For the office's client: one of its references. */
+  public ReferenceClient reference(String name) {
+    return new ReferenceClient(this, name);
+  }
+
+  void forEachLine(String path, ReferenceClient.Sink each)
+      throws IOException, InterruptedException {
+    try (Lines lines = nodes.insist(node -> nodes.open(node, path, Optional.empty()))) {
       for (String line = lines.next(); line != null; line = lines.next()) {
-        each.accept(JsonMapper.shared().readTree(line));
+        each.take(line);
       }
     }
   }

@@ -9,9 +9,13 @@ import java.util.UUID;
 public final class IdempotencyKeys {
   static final String HEADER = "Idempotency-Key";
 
-  record Try(String key, int lines) {}
+  /** How many lines went under the same key before, so that the office tells equal lines apart. */
+  static final String OFFSET_HEADER = "Idempotency-Offset";
+
+  record Try(String key, int lines, int earlierLines) {}
 
   private String key = "";
+  private int earlierLines;
 
   /** How many of the next lines have been sent under the key. */
   private int inDoubt;
@@ -24,12 +28,14 @@ public final class IdempotencyKeys {
   synchronized Try next(int most) {
     if (inDoubt == 0) {
       key = fresh();
+      earlierLines = 0;
       inDoubt = most;
     }
-    return new Try(key, Math.min(most, inDoubt));
+    return new Try(key, Math.min(most, inDoubt), earlierLines);
   }
 
   synchronized void acknowledged(int lines) {
     inDoubt = Math.max(0, inDoubt - lines);
+    earlierLines += lines;
   }
 }

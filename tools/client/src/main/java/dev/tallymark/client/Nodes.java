@@ -174,6 +174,7 @@ final class Nodes {
           send(
               request(node, path)
                   .header(IdempotencyKeys.HEADER, next.key())
+                  .header(IdempotencyKeys.OFFSET_HEADER, Integer.toString(next.earlierLines()))
                   .timeout(limit)
                   .POST(publisher(body)));
       if (count < lines.size() && System.nanoTime() - began < patience.attempt().toNanos() / 4) {

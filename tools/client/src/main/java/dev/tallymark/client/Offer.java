@@ -137,6 +137,9 @@ final class Offer {
     problem
         .path("far_ahead")
         .forEach(line -> reasons.put(line.intValue(), "Its time is too far ahead."));
+    problem
+        .path("conflicts")
+        .forEach(line -> reasons.put(line.intValue(), "Its key has another row at that time."));
     if (reasons.isEmpty()) {
       throw refusal;
     }

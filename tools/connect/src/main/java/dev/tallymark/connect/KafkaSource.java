@@ -1,6 +1,7 @@
 package dev.tallymark.connect;
 
 import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.ReferenceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,7 +43,8 @@ final class KafkaSource {
       Closes closes,
       List<String> closing,
       Duration allowance,
-      Duration grace) {}
+      Duration grace,
+      List<String> references) {}
 
   /**
    * All that was in Kafka at this time lies before these ends.
@@ -84,6 +86,7 @@ final class KafkaSource {
   private @Nullable Survey survey;
   private boolean assigned;
   private boolean hasWithdrawn;
+  private boolean hasLoaded;
   private boolean hasBegun;
 
   /** Records that have come back with an earlier leader may be older than the last mark. */
@@ -126,6 +129,7 @@ final class KafkaSource {
           DepotRetries.run(claim::make);
         }
         hasWithdrawn = false;
+        hasLoaded = false;
         progress.forget();
         assigned = false;
         survey = null;
@@ -195,6 +199,19 @@ final class KafkaSource {
       if (terms.closes == Closes.NONE && !hasWithdrawn) {
         DepotRetries.run(() -> claim.withdraw(terms.streams.keySet()));
         hasWithdrawn = true;
+      }
+      if (!hasLoaded && terms.closes == Closes.NONE && !terms.references.isEmpty()) {
+        // The topic as it was at the start is the first snapshot, before which the clock closes
+        // nothing.
+        DepotRetries.run(
+            () ->
+                depot
+                    .source()
+                    .closeThrough(
+                        ReferenceClient.BEGINNING,
+                        terms.references,
+                        progress.reliedOn(progress.partitions())));
+        hasLoaded = true;
       }
       close(survey);
       survey = null;

@@ -166,6 +166,13 @@ final class KafkaSourceCommand implements Callable<Integer> {
             rejects == null ? Optional.empty() : Optional.of(outletOfRejects(rejects)));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
+    List<String> references =
+        schema
+            .path("references")
+            .valueStream()
+            .map(one -> one.path("name").asString())
+            .filter(streams::containsValue)
+            .toList();
     new KafkaSource(
             partitions,
             progress,
@@ -173,7 +180,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             delivery,
             client,
             claim,
-            new KafkaSource.Terms(streams, closes, closing, allowance, grace))
+            new KafkaSource.Terms(streams, closes, closing, allowance, grace, references))
         .run();
     return 0;
   }
@@ -185,15 +192,22 @@ final class KafkaSourceCommand implements Callable<Integer> {
   }
 
   private void check(JsonNode schema, List<String> named) {
+    boolean isOffice = depot.equals("office") && !schema.path("references").isEmpty();
     List<String> known =
         schema
-            .path("streams")
+            .path(isOffice ? "references" : "streams")
             .valueStream()
             .filter(one -> !one.path("late").asBoolean(false))
             .map(one -> one.path("name").asString())
             .toList();
     if (!known.containsAll(named)) {
-      throw new Stop("Not all of " + named + " are streams. The schema has " + known + ".");
+      throw new Stop(
+          "Not all of "
+              + named
+              + (isOffice ? " are references, and the office takes nothing else." : " are streams.")
+              + " The schema has "
+              + known
+              + ".");
     }
     if (rejects != null && streams.containsKey(rejects)) {
       throw new Stop("--rejects must be another topic than those that are read.");
@@ -229,6 +243,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
       throw new Stop("Not every URL is that of a node of " + depot + ".");
     }
     if (closes != KafkaSource.Closes.NONE && schema.path("clock").asString().equals("wall")) {
+      if (depot.equals("office") && !schema.path("references").isEmpty()) {
+        throw new Stop(
+            "The office closes by its own clock. Give `--closes none`: it then stamps each record that has no clock.");
+      }
       throw new Stop(
           "A node of %s closes by its own clock, which would overtake unread records. List the depot in config/manual-depots.txt on each of its hosts, and restart its nodes. If its clock was ever set, also run `tallymark depot clock manual %s`."
               .formatted(depot, depot));

@@ -14,9 +14,12 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -53,6 +56,9 @@ final class RecordReader {
   private final int clock;
   private final TimeRule times;
 
+  /** Present if the stream is a reference. */
+  private final Optional<Tombstones> tombstones;
+
   // These two are of the batch that is being read.
   private boolean askedForColumns;
   private boolean askedForTime;
@@ -67,7 +73,10 @@ final class RecordReader {
     this.stream = stream;
     depotName = schema.path("depot").asString();
     JsonNode columns = columnsIn(schema);
-    fields = new Fields(Field.listOf(columns), ignored, this::newColumns);
+    boolean isReference = schema.path("references").valueStream().anyMatch(this::isOwn);
+    tombstones =
+        isReference ? Optional.of(new Tombstones(columns, ignored, times)) : Optional.empty();
+    fields = new Fields(fieldsOf(columns), ignored, this::newColumns);
     List<String> roles = columns.valueStream().map(it -> it.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
@@ -83,6 +92,8 @@ final class RecordReader {
       boolean isEmpty = record.value() == null || record.value().length == 0;
       if (mark != null) {
         all.add(new Read(record, isEmpty ? mark(mark) : new Bad("A mark has no value.")));
+      } else if (record.value() == null && tombstones.isPresent()) {
+        all.add(new Read(record, deletion(tombstones.get(), record.key())));
       } else {
         all.add(new Read(record, isEmpty ? new Bad("It is empty.") : fact(record.value())));
       }
@@ -90,10 +101,33 @@ final class RecordReader {
     return all;
   }
 
+  private static Content deletion(Tombstones tombstones, byte @Nullable [] key) throws IOException {
+    try {
+      return new Fact(tombstones.deletionOf(key));
+    } catch (BadInput e) {
+      return new Bad("As a deletion, it " + e.reason() + ".");
+    }
+  }
+
+  /** A reference's row may leave its clock to the office. */
+  private List<Field> fieldsOf(JsonNode columns) {
+    var all = new ArrayList<>(Field.listOf(columns));
+    for (int column = 0; tombstones.isPresent() && column < all.size(); column++) {
+      if (columns.path(column).path("role").asString("").equals("clock")) {
+        all.set(column, new Field(all.get(column).name(), Field.Type.TIME, true));
+      }
+    }
+    return all;
+  }
+
+  private boolean isOwn(JsonNode relation) {
+    return relation.path("name").asString().equals(stream);
+  }
+
   private Content fact(byte[] value) throws IOException {
     try {
       Row row = JsonRecord.read(value, fields, times);
-      if (row.value(owner) instanceof String name && !name.equals(depotName)) {
+      if (owner >= 0 && row.value(owner) instanceof String name && !name.equals(depotName)) {
         return new Bad("It is another depot's fact, and this is " + depotName + ".");
       }
       if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
@@ -152,7 +186,7 @@ final class RecordReader {
         "the catalog, by way of the depot, since a record has a column that `%s` may have gained (--ignore-column leaves one out)"
             .formatted(stream);
     try {
-      return Field.listOf(columnsIn(DepotRetries.get(awaited, depot.source()::confirmedSchema)));
+      return fieldsOf(columnsIn(DepotRetries.get(awaited, depot.source()::confirmedSchema)));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -160,10 +194,9 @@ final class RecordReader {
   }
 
   private JsonNode columnsIn(JsonNode schema) {
-    return schema
-        .path("streams")
-        .valueStream()
-        .filter(one -> one.path("name").asString().equals(stream))
+    return Stream.of("streams", "references")
+        .flatMap(kind -> schema.path(kind).valueStream())
+        .filter(this::isOwn)
         .findFirst()
         .orElseThrow(() -> new Stop("The depot's schema has no stream `" + stream + "`."))
         .path("columns");

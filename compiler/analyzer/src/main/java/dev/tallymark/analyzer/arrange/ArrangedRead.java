@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.arrange;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
@@ -92,7 +93,10 @@ public record ArrangedRead(
    * straight to answers all keep the program's time: a join skips its history only if both of its
    * sides are backfilled together.
    */
-  public long since(long programSince) {
+  public long since(Schema schema, long programSince) {
+    if (schema.isReference(spec.stream())) {
+      return Time.NEVER;
+    }
     return onlyAnswers() ? programSince : Math.max(programSince, leastClock);
   }
 

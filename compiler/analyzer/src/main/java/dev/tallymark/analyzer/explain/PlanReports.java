@@ -136,6 +136,15 @@ final class PlanReports {
             waits = Stream.concat(waits, delayOf(table, reads));
             where += ", in an arrangement that programs share";
           }
+          if (table
+              .arranged()
+              .filter(spec -> plan.schema().isReference(spec.stream()))
+              .isPresent()) {
+            state.add(
+                new Kept(
+                    name, columns(table), where, "as long as the reference has the row", false));
+            continue;
+          }
           state.add(
               compacted(table, where, plan.stages().get(stage))
                   .orElse(kept(table, where, waits.toList())));

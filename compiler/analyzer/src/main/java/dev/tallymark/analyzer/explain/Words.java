@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -30,6 +31,9 @@ final class Words {
     return switch (wait) {
       case Wait.Ticks _ -> "any depot";
       case Wait.Close(_, Wait.Every _, _) -> "every depot";
+      case Wait.Close(_, Wait.One(Term.Symbol(String site)), _)
+          when site.equals(Reference.OFFICE) ->
+          "the office";
       case Wait.Close(_, Wait.One(var depot), _) ->
           term(depot).equals("depot") ? "its depot" : "depot " + term(depot);
       case Wait.Close(_, Wait.Group group, _) -> group(group);

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
+import static java.util.function.Predicate.not;
+
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.language.core.Literal;
@@ -116,9 +118,11 @@ public record RestrictedProgram(Program program, LookBack lookBack) {
         program.directives());
   }
 
+  /** A reference is read whole, since a row of any age may still hold. */
   private static List<String> streams(Analysis analysis) {
     Set<String> used = beneathOutputs(analysis);
     return analysis.program().schema().streams().stream()
+        .filter(not(Relation::isReference))
         .map(Relation::name)
         .filter(used::contains)
         .toList();

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.lookup;
 
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
@@ -58,7 +59,8 @@ public final class LookupPlanner {
   public Optional<LookupPlan> plan(
       Program program, Object settings, BiFunction<Program, Layout, Result<QuestionPlan>> planner) {
     List<FactSelector> selectors = RelevantFacts.of(program).orElse(List.of());
-    if (selectors.isEmpty()) {
+    // The office has no index of old rows by symbol, and the shards have a copy that readers share.
+    if (selectors.isEmpty() || readsAReference(program)) {
       return Optional.empty();
     }
     Map<String, String> placeholders = placeholdersFor(selectors, ExaminedSymbols.in(program));
@@ -83,6 +85,12 @@ public final class LookupPlanner {
                     made.covered,
                     made.mayWaitLonger))
         .filter(LookupPlanner::selectsFromEveryStream);
+  }
+
+  private static boolean readsAReference(Program program) {
+    return program.rules().stream()
+        .flatMap(rule -> Literals.atoms(rule.body()).stream())
+        .anyMatch(atom -> program.relation(atom.relation()).isReference());
   }
 
   private static boolean isSmall(Program program) {

@@ -14,6 +14,7 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -205,7 +206,10 @@ public final class Needs {
           List.of(
               new Demand(
                   Optional.of(relation.name()),
-                  Owner.of(arguments.get(relation.indexOf(Column.Role.OWNER))),
+                  Owner.of(
+                      relation.isReference()
+                          ? new Term.Symbol(Reference.OFFICE)
+                          : arguments.get(relation.indexOf(Column.Role.OWNER))),
                   List.of(Linear.of(arguments.get(relation.indexOf(Column.Role.CLOCK)))),
                   atom));
       case Relation.Tick _ ->

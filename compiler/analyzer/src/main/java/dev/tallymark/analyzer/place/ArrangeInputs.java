@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes shards read a stream from an arrangement, which all programs share, wherever they search it
@@ -98,9 +99,18 @@ final class ArrangeInputs {
         pass.input(byKey).ifPresent(inputs::add);
       }
     }
+    List<Input> references =
+        inputs.stream()
+            .filter(input -> input.selection.stream().isReference() && pass.isSearched(input))
+            .toList();
+    inputs.removeAll(references);
     List<Input> chosen =
-        (layout.localWork().offloads() ? pass.searched(inputs) : pass.worthwhile(inputs))
-            .stream().limit(Math.max(0, MAX_TABLES - arranged.size())).toList();
+        Stream.concat(
+                references.stream(),
+                (layout.localWork().offloads() ? pass.searched(inputs) : pass.worthwhile(inputs))
+                    .stream())
+            .limit(Math.max(0, MAX_TABLES - arranged.size()))
+            .toList();
     Optional<Integer> home =
         chosen.stream()
             .filter(input -> layout.shards() > 1 && input.isGathered())

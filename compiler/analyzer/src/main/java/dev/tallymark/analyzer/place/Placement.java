@@ -206,11 +206,13 @@ public final class Placement {
       List<Stage> stages = build(copy(copies), division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {
-        if (stages.stream()
-            .skip(1)
-            .anyMatch(
-                stage ->
-                    keepsForEver(one.table(), stage) && !sparesARecursionItsPast(one, stage))) {
+        // All readers share one copy of a reference, however well each could compact its own.
+        if (!names.schema().isReference(one.spec().stream())
+            && stages.stream()
+                .skip(1)
+                .anyMatch(
+                    stage ->
+                        keepsForEver(one.table(), stage) && !sparesARecursionItsPast(one, stage))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
           if (plain.stream()
                   .anyMatch(

@@ -403,7 +403,11 @@ record StreamSelection(
         .toList();
   }
 
+  /** A reference has none, so that all its readers share one copy. */
   private List<Guard> guards() {
+    if (stream.isReference()) {
+      return List.of();
+    }
     var guards = new ArrayList<Guard>();
     for (int column = 0; column < fact.arguments().size(); column++) {
       if (isExactConstant(fact.arguments().get(column))) {

@@ -41,6 +41,11 @@ public record Plan(
     this(schema, stages, outputs, streams, ticks, false, false, false, false);
   }
 
+  /** Whether it waits for the office. */
+  public boolean readsAReference() {
+    return streams.stream().map(schema::streamNumber).anyMatch(schema::isReference);
+  }
+
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
     return new Plan(

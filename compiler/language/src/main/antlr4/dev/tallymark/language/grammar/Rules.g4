@@ -25,7 +25,7 @@ private boolean isHint() {
 file : statement* EOF ;
 
 statement
-  : kind=(DECL | STATE | STREAM | STATIC) IDENT (',' IDENT)*
+  : kind=(DECL | STATE | STREAM | STATIC | REFERENCE) IDENT (',' IDENT)*
     '(' (column (',' column)*)? ')' hint*                                       # declaration
   | TYPE IDENT ('<:' parent=IDENT | '=' members+=IDENT ('|' members+=IDENT)*)?  # type
   | kind=(NUMBER_TYPE | SYMBOL_TYPE) IDENT                                      # oldType
@@ -84,6 +84,7 @@ DECL : '.decl' {wordEnds()}? ;
 STATE : '.state' {wordEnds()}? ;
 STREAM : '.stream' {wordEnds()}? ;
 STATIC : '.static' {wordEnds()}? ;
+REFERENCE : '.reference' {wordEnds() && _input.LA(1) != '{'}? ;
 TYPE : '.type' {wordEnds()}? ;
 NUMBER_TYPE : '.number_type' {wordEnds()}? ;
 SYMBOL_TYPE : '.symbol_type' {wordEnds()}? ;

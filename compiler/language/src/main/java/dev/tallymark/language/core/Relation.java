@@ -25,14 +25,19 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
    *
    * @param offsite for how many milliseconds rows for single facts may be kept away from their
    *     depot. If it is empty there is no limit.
+   * @param key the names of the key's columns if it holds the changes of a {@link Reference}
    */
-  public record Stream(OptionalLong offsite) implements Kind {
+  public record Stream(OptionalLong offsite, List<String> key) implements Kind {
+    public Stream(OptionalLong offsite) {
+      this(offsite, List.of());
+    }
+
     public Stream() {
       this(OptionalLong.empty());
     }
   }
 
-  /** The schema's reference data. */
+  /** A table of the schema, which is complete from the start. */
   public record Static() implements Kind {}
 
   /** Read from a file before evaluation starts. */
@@ -49,6 +54,11 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
     public Tick(long period) {
       this(period, OptionalLong.empty());
     }
+  }
+
+  /** Whether it is the stream of a {@link Reference}, or that stream's companion. */
+  public boolean isReference() {
+    return kind instanceof Stream stream && !stream.key().isEmpty();
   }
 
   public List<String> columnNames() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +67,21 @@ public record Schema(
       }
     }
     return -1;
+  }
+
+  /** Whether the office closes the stream with this number, and no depot does. */
+  public boolean isReference(int stream) {
+    return stream < streams.size() && streams.get(stream).isReference();
+  }
+
+  /** The numbers of all such streams. */
+  public List<Integer> referenceStreams() {
+    return IntStream.range(0, streams.size()).filter(this::isReference).boxed().toList();
+  }
+
+  /** The references that it declares, without their companions. */
+  public List<Relation> references() {
+    return referenceStreams().stream().filter(stream -> stream % 2 == 0).map(streams::get).toList();
   }
 
   public Stream<Relation> relations() {

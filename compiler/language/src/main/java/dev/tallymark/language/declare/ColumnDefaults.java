@@ -3,6 +3,7 @@ package dev.tallymark.language.declare;
 import dev.tallymark.input.IsoTime;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -32,7 +33,8 @@ final class ColumnDefaults {
         continue;
       }
       Optional<Term> constant = constant(written, column.type());
-      if (column.role() == Column.Role.OWNER || column.role() == Column.Role.CLOCK) {
+      if ((column.role() == Column.Role.OWNER && Reference.isDeclared(relation, at))
+          || column.role() == Column.Role.CLOCK) {
         findings.add(
             Diagnostic.error(
                     "schema",

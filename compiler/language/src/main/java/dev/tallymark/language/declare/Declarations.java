@@ -64,12 +64,14 @@ public final class Declarations {
         case DECL, STATE ->
             declarations.add(
                 declaration, inputs.contains(name) ? new Relation.Input() : new Relation.Derived());
-        case STREAM, STATIC -> {
+        case STREAM, STATIC, REFERENCE -> {
           declarations.broken.add(name);
           findings.add(
               Diagnostic.error(
                       "misplaced",
-                      "a program cannot declare streams or static relations",
+                      declaration.keyword() == Statement.Keyword.REFERENCE
+                          ? "a program cannot declare a reference"
+                          : "a program cannot declare streams or static relations",
                       declaration.name().span(),
                       "this belongs in the schema")
                   .note("there is one schema for the fleet, and it is the operator's")
@@ -170,6 +172,15 @@ public final class Declarations {
               attribute.defaultValue().get().span(),
               "remove this"));
     }
+    if (attribute.isKey() && !(kind instanceof Relation.Stream stream && !stream.key().isEmpty())) {
+      findings.add(
+          Diagnostic.error(
+                  "misplaced",
+                  "only a reference's columns can be `key`",
+                  name.span(),
+                  "not in a reference")
+              .help("remove `key`"));
+    }
     if (attribute.role() != Column.Role.PLAIN && !(kind instanceof Relation.Stream)) {
       String role = attribute.role().name().toLowerCase(Locale.ROOT);
       findings.add(
@@ -184,6 +195,11 @@ public final class Declarations {
 
   public ColumnLayout layout(Signature signature) {
     return schema.layout(signature.relation());
+  }
+
+  /** False of a reference's companion. */
+  public boolean isDeclaredReference(Signature signature) {
+    return schema.references().contains(signature.relation());
   }
 
   public Sorts sorts() {

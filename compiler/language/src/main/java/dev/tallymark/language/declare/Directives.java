@@ -28,7 +28,9 @@ public final class Directives {
           .ifPresent(
               signature -> {
                 boolean input = io.kind() == Directive.Kind.INPUT;
-                if (signature.isState() || (signature.isFromSchema() && input)) {
+                if (signature.isState()
+                    || (signature.relation().isReference() && !input)
+                    || (signature.isFromSchema() && input)) {
                   findings.add(misplaced(io, signature));
                 } else {
                   directives.add(new Directive(io.kind(), signature.name(), options, io.span()));
@@ -42,6 +44,17 @@ public final class Directives {
     String name = "`" + signature.name() + "`";
     Span span = io.relation().span();
     boolean input = io.kind() == Directive.Kind.INPUT;
+    if (signature.relation().isReference() && !input) {
+      return Diagnostic.error(
+              "misplaced",
+              "reference " + name + " cannot be an output",
+              span,
+              "this changes over time")
+          .help(
+              "output a relation that reads it at given times, with `"
+                  + signature.name()
+                  + "{...} @ t`");
+    }
     if (signature.isState()) {
       return Diagnostic.error(
               "misplaced",

@@ -35,7 +35,11 @@ public final class Lateness {
     for (Statement.Late late : tree.all(Statement.Late.class)) {
       String stream = late.stream().text();
       checkLength(late.millis(), late.span(), findings);
-      if (schema.streamNumber(stream) < 0 || schema.sourceOf(stream).isPresent()) {
+      if (schema.find(stream).filter(Relation::isReference).isPresent()) {
+        findings.add(
+            Diagnostic.error(
+                "misplaced", "a reference has no late rows", late.span(), "remove this"));
+      } else if (schema.streamNumber(stream) < 0 || schema.sourceOf(stream).isPresent()) {
         findings.add(notAStream(late.stream(), schema));
       } else if (stated.putIfAbsent(stream, late.span()) instanceof Span first
           && !Long.valueOf(late.millis()).equals(lateness.get(stream))) {

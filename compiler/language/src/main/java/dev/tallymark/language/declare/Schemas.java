@@ -48,6 +48,14 @@ public final class Schemas {
             lateness.put(d.name().text(), d.late().getAsLong());
           }
         }
+        case Statement.Declaration written when written.keyword() == Statement.Keyword.REFERENCE ->
+            ReferenceDeclarations.asStream(written, findings)
+                .flatMap(
+                    d ->
+                        declarations
+                            .add(d, ReferenceDeclarations.kindOf(d))
+                            .map(s -> checked(withDefaults(s.relation(), d), d)))
+                .ifPresent(streams::add);
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STATIC ->
             declarations
                 .add(d, new Relation.Static())
@@ -57,7 +65,7 @@ public final class Schemas {
             findings.add(
                 Diagnostic.error(
                     "misplaced",
-                    "a schema holds only `.stream`, `.static` and `.type`",
+                    "a schema holds only `.stream`, `.reference`, `.static` and `.type`",
                     statement.span(),
                     "this belongs in a program"));
       }
@@ -128,6 +136,16 @@ public final class Schemas {
       }
     }
     for (var column : declaration.columns()) {
+      if (column.isKey()
+          && stream.columns().get(stream.columnNames().indexOf(column.name().text())).type()
+              == Type.FLOAT) {
+        findings.add(
+            Diagnostic.error(
+                "schema",
+                "a `key` column cannot be a `float`",
+                column.type().span(),
+                "wrong type"));
+      }
       if (column.name().text().equals(RECORDED)) {
         findings.add(
             Diagnostic.error(

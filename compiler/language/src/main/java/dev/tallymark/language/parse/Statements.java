@@ -35,7 +35,8 @@ final class Statements {
           "btree",
           "btree_delete",
           "overridable");
-  private static final List<String> ROLES = List.of("owner", "clock", "private", "blinded");
+  private static final String KEY = "key";
+  private static final List<String> ROLES = List.of("owner", "clock", "private", "blinded", KEY);
 
   private static final String OFFSITE = "offsite";
   private static final String LATE = "late";
@@ -148,9 +149,14 @@ final class Statements {
 
   private Statement.Attribute column(RulesParser.ColumnContext node) {
     var role = Column.Role.PLAIN;
+    boolean isKey = false;
     for (Token token : node.roles) {
       Name word = places.name(token);
       expect(word, "role", ROLES);
+      if (word.text().equals(KEY)) {
+        isKey = true;
+        continue;
+      }
       if (role != Column.Role.PLAIN) {
         throw new Refusal(
             Diagnostic.error("schema", "a column has at most one role", word.span(), "its second")
@@ -163,6 +169,7 @@ final class Statements {
         places.name(node.word().getStart()),
         places.name(node.type),
         role,
+        isKey,
         Optional.ofNullable(node.constant()).map(this::constant));
   }
 

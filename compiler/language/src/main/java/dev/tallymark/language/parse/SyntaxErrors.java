@@ -18,8 +18,16 @@ import org.antlr.v4.runtime.TokenStream;
 record SyntaxErrors(Places places, TokenStream tokens, int statementStart) {
   private static final List<String> DIRECTIVES =
       List.of(
-          ".decl", ".import", ".output", ".input", ".type", ".state", ".late", ".stream",
-          ".static");
+          ".decl",
+          ".import",
+          ".output",
+          ".input",
+          ".type",
+          ".state",
+          ".late",
+          ".stream",
+          ".static",
+          ".reference");
   private static final String DURATIONS =
       "a duration is a whole number and one of ms, s, m, h and d";
 

@@ -1,6 +1,7 @@
 package dev.tallymark.language.rules;
 
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.declare.Declarations;
 import dev.tallymark.language.declare.Signature;
@@ -36,11 +37,21 @@ record Atoms(Declarations declarations, Findings findings) {
 
   private Item.Read read(Goal.Atom atom, Signature signature) {
     String name = "`" + signature.name() + "`";
-    if (signature.isState() && atom.time().isEmpty()) {
+    boolean isReference = signature.relation().isReference();
+    if (isReference && !declarations.isDeclaredReference(signature)) {
+      findings.add(
+          Diagnostic.error(
+              "unknown-relation", "a reference has no late rows", atom.span(), "not declared"));
+    } else if (isReference && atom.time().isEmpty()) {
+      findings.add(
+          Diagnostic.error(
+                  "state", name + " is a reference, and needs a time", atom.span(), "when?")
+              .help("write `" + atom.span().text() + " @ t`"));
+    } else if (signature.isState() && atom.time().isEmpty()) {
       findings.add(
           Diagnostic.error("state", name + " is a state, and needs a time", atom.span(), "when?")
               .help("write `" + atom.span().text() + " @ t`"));
-    } else if (!signature.isState() && atom.time().isPresent()) {
+    } else if (!signature.isState() && !isReference && atom.time().isPresent()) {
       findings.add(
           Diagnostic.error(
                   "state",
@@ -56,8 +67,9 @@ record Atoms(Declarations declarations, Findings findings) {
         atom.columns()
             .map(c -> byName(atom, c, signature))
             .orElseGet(() -> byPosition(atom, signature));
-    int wanted = signature.sorts().size();
-    if (arguments.size() != wanted) {
+    int wanted = declared(signature).size();
+    if (arguments.size() != signature.sorts().size()
+        || (isReference && atom.columns().isEmpty() && atom.arguments().size() > wanted)) {
       findings.add(
           Diagnostic.error(
                   "arity",
@@ -66,7 +78,7 @@ record Atoms(Declarations declarations, Findings findings) {
                       + wanted
                       + (wanted == 1 ? " column" : " columns")
                       + ", not "
-                      + arguments.size(),
+                      + atom.arguments().size(),
                   atom.span(),
                   "wrong number of arguments")
               .help(
@@ -99,9 +111,16 @@ record Atoms(Declarations declarations, Findings findings) {
   }
 
   private String outline(Signature signature) {
-    return declarations.layout(signature).written().stream()
-        .map(signature.columnNames()::get)
+    return declared(signature).stream()
         .collect(Collectors.joining(", ", signature.name() + "(", ")"));
+  }
+
+  /** The names of the columns that a rule may name, in the order in which they are written. */
+  private List<String> declared(Signature signature) {
+    return declarations.layout(signature).written().stream()
+        .filter(column -> Reference.isDeclared(signature.relation(), column))
+        .map(signature.columnNames()::get)
+        .toList();
   }
 
   private List<Expr> byName(Goal.Atom atom, List<Name> given, Signature signature) {
@@ -113,7 +132,7 @@ record Atoms(Declarations declarations, Findings findings) {
       Name column = given.get(i);
       int position = columns.indexOf(column.text());
       Name first = seen.putIfAbsent(column.text(), column);
-      if (position < 0) {
+      if (position < 0 || !Reference.isDeclared(signature.relation(), position)) {
         var error =
             Diagnostic.error(
                 "unknown-column",
@@ -121,7 +140,8 @@ record Atoms(Declarations declarations, Findings findings) {
                 column.span(),
                 "unknown column");
         findings.add(
-            Spelling.suggest(error, column.text(), columns, "it is `" + outline(signature) + "`"));
+            Spelling.suggest(
+                error, column.text(), declared(signature), "it is `" + outline(signature) + "`"));
       } else if (first != null) {
         findings.add(
             Diagnostic.error(

@@ -3,6 +3,7 @@ package dev.tallymark.language.rules;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
@@ -160,6 +161,13 @@ record Lowering(
       literals.addAll(
           states.lower(
               signature, arguments, simple(time(read), read.span(), literals), read.span()));
+    } else if (signature.relation().isReference()) {
+      literals.addAll(
+          states.lower(
+              Reference.of(signature.relation()),
+              arguments,
+              simple(time(read), read.span(), literals),
+              read.span()));
     } else {
       relations.putIfAbsent(signature.name(), signature.relation());
       literals.add(new Literal.Atom(signature.name(), arguments, read.span()));

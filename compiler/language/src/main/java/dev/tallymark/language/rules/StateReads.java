@@ -1,7 +1,9 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
@@ -31,9 +33,59 @@ record StateReads(Set<String> withDeletes, Names names) {
     return literals;
   }
 
+  /** The last change of the key before the time is this row, and so no deletion. */
+  List<Literal> lower(Reference reference, List<Term> arguments, Term time, Span span) {
+    List<Column> columns = reference.relation().columns();
+    Term asked = arguments.get(reference.clock());
+    Term.Variable changed =
+        asked instanceof Term.Variable any && Names.isWildcard(any.name())
+            ? any
+            : new Term.Variable(names.like("changed"), Type.TIME);
+    var again = new Term.Variable(names.like("again"), Type.TIME);
+    var row = new ArrayList<>(arguments);
+
+    row.set(reference.clock(), changed);
+    var later = new ArrayList<Term>();
+    for (int column = 0; column < columns.size(); column++) {
+      later.add(
+          reference.key().contains(column)
+              ? row.get(column)
+              : column == reference.clock()
+                  ? again
+                  : new Term.Variable(names.like("_"), columns.get(column).type()));
+    }
+    String name = reference.relation().name();
+    var literals =
+        new ArrayList<Literal>(
+            List.of(
+                new Literal.Atom(name, List.copyOf(row), span),
+                new Literal.Comparison(
+                    Operator.EQUAL,
+                    row.get(reference.deleted()),
+                    new Term.Numeric(0, Type.NUMBER),
+                    span),
+                before(changed, time, span),
+                noneBetween(
+                    new Literal.Atom(name, List.copyOf(later), span),
+                    reference.key().stream().map(row::get).toList(),
+                    changed,
+                    again,
+                    time)));
+    if (!asked.equals(changed)) {
+      literals.add(new Literal.Comparison(Operator.EQUAL, asked, changed, span));
+    }
+    return literals;
+  }
+
   private Literal noneBetween(
       Relation changes, String name, List<Term> key, Term from, Term to, Span span) {
     var at = new Term.Variable(names.like(name), Type.TIME);
+    return noneBetween(change(changes, key, at, span), key, from, at, to);
+  }
+
+  private static Literal noneBetween(
+      Literal.Atom change, List<Term> key, Term from, Term at, Term to) {
+    Span span = change.span();
     List<Term.Variable> outer =
         Stream.concat(key.stream(), Stream.of(from, to))
             .filter(Term.Variable.class::isInstance)
@@ -41,9 +93,7 @@ record StateReads(Set<String> withDeletes, Names names) {
             .distinct()
             .toList();
     return new Literal.Negation(
-        outer,
-        List.of(change(changes, key, at, span), before(from, at, span), before(at, to, span)),
-        span);
+        outer, List.of(change, before(from, at, span), before(at, to, span)), span);
   }
 
   static Literal.Atom change(Relation changes, List<Term> key, Term time, Span span) {

@@ -25,12 +25,16 @@ final class SumRows {
   private final Aggregate sum;
   private final Predicate<Atom> isStream;
   private final Predicate<Atom> isTable;
+  private final Predicate<Atom> isOneRow;
   private final List<Atom> atoms = new ArrayList<>();
 
   /** The local variables that the value is computed from. */
   private final Set<Variable> value = new HashSet<>();
 
-  SumRows(Aggregate sum, Predicate<Atom> isStream, Predicate<Atom> isTable) {
+  /** {@code isOneRow} holds for an atom whose named columns decide all the others. */
+  SumRows(
+      Aggregate sum, Predicate<Atom> isStream, Predicate<Atom> isTable, Predicate<Atom> isOneRow) {
+    this.isOneRow = isOneRow;
     this.sum = sum;
     this.isStream = isStream;
     this.isTable = isTable;
@@ -71,6 +75,7 @@ final class SumRows {
     boolean looksTablesUp = !atoms.stream().allMatch(isTable);
     boolean hasGiver = atoms.stream().anyMatch(this::givesValue);
     return atoms.stream()
+        .filter(isOneRow.negate())
         .filter(atom -> leftOut(atom).findAny().isPresent() && !counted.contains(atom))
         .filter(
             atom ->

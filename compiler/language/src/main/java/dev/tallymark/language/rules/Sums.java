@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
@@ -101,12 +102,31 @@ public final class Sums {
 
   private SumRows rowsOf(Aggregate sum) {
     CompileBudget.spend(sum.body().size() * (1 + sum.over().size()));
-    return new SumRows(sum, this::isStream, atom -> !changing.contains(atom.relation()));
+    return new SumRows(
+        sum,
+        this::isStream,
+        atom -> !changing.contains(atom.relation()) || isLookup(atom),
+        this::isLookup);
   }
 
   private boolean isStream(Atom atom) {
-    return program.relation(LateUnions.writtenName(atom.relation())).kind()
-        instanceof Relation.Stream;
+    return relationOf(atom).kind() instanceof Relation.Stream && !isLookup(atom);
+  }
+
+  /** A reference is a table where its whole key is named. Otherwise each of its keys counts. */
+  private boolean isLookup(Atom atom) {
+    return relationOf(atom).isReference()
+        && Reference.of(relationOf(atom)).key().stream()
+            .map(atom.arguments()::get)
+            .noneMatch(
+                term ->
+                    term instanceof Variable one
+                        && Names.isWildcard(one.name())
+                        && !Names.isCopy(one.name()));
+  }
+
+  private Relation relationOf(Atom atom) {
+    return program.relation(LateUnions.writtenName(atom.relation()));
   }
 
   private interface Severity {
@@ -164,6 +184,7 @@ public final class Sums {
     return rowsOf(sum)
         .leftOut(atom)
         .map(variable -> columns.get(atom.arguments().indexOf(variable)))
+        .filter(column -> !relationOf(atom).isReference() || !Reference.ADDED.contains(column))
         .map(column -> column + ": _" + column + (taken.contains("_" + column) ? "2" : ""))
         .collect(Collectors.joining(", ", LateUnions.writtenName(atom.relation()) + "{..., ", "}"));
   }

@@ -25,10 +25,12 @@ public sealed interface Statement {
     DECL,
     STATE,
     STREAM,
-    STATIC
+    STATIC,
+    REFERENCE
   }
 
-  record Attribute(Name name, Name type, Column.Role role, Optional<Expr> defaultValue) {}
+  record Attribute(
+      Name name, Name type, Column.Role role, boolean isKey, Optional<Expr> defaultValue) {}
 
   /** {@code .type name <: parent} */
   record Subtype(Name name, Name parent, Span span) implements Statement {}

@@ -141,6 +141,7 @@ final class RealFleet implements Script.Audience {
         }
         case Depot.Overloaded _, Depot.Unavailable _ -> callAfter(RETRY_MILLIS);
         case Depot.Late _,
+            Depot.Conflict _,
             Depot.Expired _,
             Depot.FarAhead _,
             Depot.Refused _,

@@ -40,9 +40,15 @@ public final class Evaluator {
     for (Tree tree : List.of(schema, program)) {
       tree.all(Statement.Declaration.class).forEach(d -> declarations.put(d.name().text(), d));
     }
-    var flattener = new Flattener(this::columns, this::isTime);
+    var flattener =
+        new Flattener(
+            this::columns, this::isTime, name -> ReferenceTable.of(declarations.get(name)));
     program.all(Statement.Clause.class).forEach(c -> clauses.addAll(flattener.clauses(c)));
     components = components();
+  }
+
+  public boolean isReference(String relation) {
+    return ReferenceTable.of(declarations.get(relation)).isPresent();
   }
 
   /** Gives the rows of any relation. Ticks hold from {@code since} to {@code horizon}. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -24,11 +25,16 @@ final class Flattener {
 
   private final Function<String, List<String>> columns;
   private final BiPredicate<String, String> isTime;
+  private final Function<String, Optional<ReferenceTable>> references;
   private Set<String> times = Set.of();
   private Map<String, String> shadowed = new HashMap<>();
   private int names;
 
-  Flattener(Function<String, List<String>> columns, BiPredicate<String, String> isTime) {
+  Flattener(
+      Function<String, List<String>> columns,
+      BiPredicate<String, String> isTime,
+      Function<String, Optional<ReferenceTable>> references) {
+    this.references = references;
     this.columns = columns;
     this.isTime = isTime;
   }
@@ -108,7 +114,8 @@ final class Flattener {
     }
     List<String> arguments = arguments(atom, body);
     return atom.time().isPresent()
-        ? new Subgoal.Read(relation, arguments, name(atom.time().get(), body))
+        ? new Subgoal.Read(
+            relation, arguments, name(atom.time().get(), body), references.apply(relation))
         : new Subgoal.Match(relation, arguments);
   }
 

@@ -92,6 +92,12 @@ final class Solver {
   private void read(
       Subgoal.Read read, Map<String, Object> bindings, List<Map<String, Object>> out) {
     long t = (Long) requireNonNull(bindings.get(read.time()));
+    if (read.reference().orElse(null) instanceof ReferenceTable table) {
+      table
+          .rowsAt(derived.apply(read.state()).all(), t)
+          .forEach(row -> bind(read.arguments(), row, bindings, out));
+      return;
+    }
     Rows inserts = derived.apply(Clause.inserts(read.state()));
     Rows deletes = assumed.apply(Clause.deletes(read.state()));
     List<Integer> columns = IntStream.range(0, read.arguments().size()).boxed().toList();

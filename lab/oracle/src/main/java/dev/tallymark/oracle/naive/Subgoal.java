@@ -4,6 +4,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A part of a conjunction. Atoms have only variables, and expressions have one value or none. */
@@ -18,7 +19,8 @@ sealed interface Subgoal {
     }
   }
 
-  record Read(String state, List<String> arguments, String time) implements Subgoal {
+  record Read(String state, List<String> arguments, String time, Optional<ReferenceTable> reference)
+      implements Subgoal {
     @Override
     public Set<String> variables() {
       var variables = new LinkedHashSet<>(arguments);

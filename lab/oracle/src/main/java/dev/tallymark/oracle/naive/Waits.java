@@ -72,6 +72,9 @@ final class Waits {
 
   private FinalTime ofChanges(String changes, Subgoal.Read read, UpperBounds bounds) {
     long time = bounds.greatest(read.time());
+    if (read.reference().isPresent()) {
+      return time == UpperBounds.NONE ? FinalTime.UNKNOWN : FinalTime.at(time - 1);
+    }
     var arguments = new ArrayList<>(read.arguments());
     arguments.add("@");
     return time == UpperBounds.NONE

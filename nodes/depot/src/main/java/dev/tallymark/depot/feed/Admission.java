@@ -30,7 +30,8 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
     Reach usualNow = usual.position() < start ? first : usual;
     var exceptions = new TreeMap<Long, Reach>();
     var expired = new ArrayList<Long>();
-    RowFeed.expired(log, order.rows()).forEach(id -> expired.add(RowOrder.asReader(id)));
+    RowFeed.expired(log, parts.works().siteStreams(), order.rows())
+        .forEach(id -> expired.add(RowOrder.asReader(id)));
     var unknown = new ArrayList<Long>();
     boolean servable = parts.isReady();
     for (long id : order.programs()) {

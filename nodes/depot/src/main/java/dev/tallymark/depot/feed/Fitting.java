@@ -15,6 +15,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.node.fleet.SiteStreams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ final class Fitting {
   private final Schema schema;
   private final Statics statics;
   private final long[] depot;
+  private final SiteStreams siteStreams;
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Step>> byHead = new HashMap<>();
   private final List<Guard.Alternative> alternatives = new ArrayList<>();
@@ -63,6 +65,7 @@ final class Fitting {
     this.schema = schema;
     this.statics = statics;
     this.depot = Guard.hashOf(depot);
+    siteStreams = new SiteStreams(schema, depot);
     for (Table table : stage.tables()) {
       relations.put(table.relation().name(), table.relation());
       wholeStatics.addAll(Steps.groupRelations(table.complete()));
@@ -212,7 +215,8 @@ final class Fitting {
     Relation relation = requireNonNull(relations.get(atom.relation()));
     List<Term> arguments = atom.arguments();
     if (relation.kind() instanceof Relation.Stream) {
-      return confine(arguments.get(relation.indexOf(Column.Role.OWNER)), depot, known);
+      return siteStreams.include(schema.streamNumber(relation.name()))
+          && confine(arguments.get(relation.indexOf(Column.Role.OWNER)), depot, known);
     }
     IntFunction<long @Nullable []> column;
     List<Guard.Among> conditions = conditions(atom, known);

@@ -3,6 +3,7 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,8 @@ final class Program implements PartContext {
 
   @Override
   public long since() {
-    return deployment.since();
+    // A reference's row of any age may still hold.
+    return works.siteStreams().areReferences() ? Time.NEVER : deployment.since();
   }
 
   String author() {

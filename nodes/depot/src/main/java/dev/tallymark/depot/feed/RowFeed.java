@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.fleet.SiteStreams;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
@@ -154,8 +155,9 @@ final class RowFeed {
   }
 
   /** The arrangements that lack facts which this log no longer has (I8). */
-  static List<Long> expired(CommittedLog log, RowOrder order) {
+  static List<Long> expired(CommittedLog log, SiteStreams siteStreams, RowOrder order) {
     return order.arrangements().stream()
+        .filter(wanted -> siteStreams.include(wanted.spec().stream()))
         .filter(wanted -> order.have().of(wanted.id()).position() < log.start())
         .filter(wanted -> !log.hasAllSince(wanted.since()))
         .map(RowOrder.Wanted::id)

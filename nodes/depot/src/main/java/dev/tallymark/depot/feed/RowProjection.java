@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.SiteStreams;
 import dev.tallymark.node.link.FlagTest;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.node.link.RowOrder;
@@ -44,10 +45,11 @@ final class RowProjection implements Selector {
       Invariant.check(wanted.isAllowedBy(schema), "no arrangement has a private column");
       int owner = schema.streams().get(wanted.spec().stream()).indexOf(Column.Role.OWNER);
       var filters = new HashSet<Filter>();
+      boolean isHeld = new SiteStreams(schema, depot).include(wanted.spec().stream());
       for (Filter filter : wanted.selection().filters()) {
         var tests = new ArrayList<>(filter.equalities());
         tests.removeIf(new Equality(owner, depot)::equals);
-        if (tests.stream().noneMatch(test -> test.column() == owner)) {
+        if (isHeld && tests.stream().noneMatch(test -> test.column() == owner)) {
           long since = filter.since() <= wanted.since() ? Time.NEVER : filter.since();
           filters.add(new Filter(List.copyOf(tests), since, filter.unread()));
         }

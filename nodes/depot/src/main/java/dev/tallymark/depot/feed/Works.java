@@ -12,6 +12,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.SiteStreams;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -116,6 +117,10 @@ record Works(
         streams(),
         Time.NEVER,
         (stream, _) -> Mark.of(marks, stream).through());
+  }
+
+  SiteStreams siteStreams() {
+    return new SiteStreams(genesis.schema(), depot);
   }
 
   int shards() {

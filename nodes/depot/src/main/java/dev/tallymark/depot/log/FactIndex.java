@@ -43,6 +43,7 @@ public final class FactIndex {
   private final IndexLimits limits;
   private final KeptLateFacts keptLate;
   private final ScannerGuesses guesses;
+  private final ReferenceIndex references;
   private PageTree[] trees = {};
 
   // For each stream, how many facts it has ever had, and a time that none of them is after. These
@@ -67,6 +68,7 @@ public final class FactIndex {
     this.limits = limits;
     keptLate = new KeptLateFacts(disk, streams, log::name);
     guesses = new ScannerGuesses(disk, streams, log::name);
+    references = new ReferenceIndex(disk, streams);
     makeRoomFor(streams.count());
   }
 
@@ -90,7 +92,7 @@ public final class FactIndex {
     }
     while (position < log.length()) {
       Entry entry = log.read(position);
-      if (factsIn(entry) instanceof Entry.Facts facts) {
+      if (factsIn(entry) instanceof Entry.Facts facts && !streams.isReference(facts.stream())) {
         addRows(keys(facts.stream(), facts.rows()), entry instanceof Entry.Carried);
       }
       lastKeys = null;
@@ -155,6 +157,10 @@ public final class FactIndex {
     return find(keys, log.start());
   }
 
+  public ReferenceIndex references() {
+    return references;
+  }
+
   public ScannerGuesses guesses() {
     return guesses;
   }
@@ -173,6 +179,9 @@ public final class FactIndex {
     makeRoomFor(streams.count());
     if (through >= newest[stream] || last.count() == totals[stream]) {
       return new Mark(through, totals[stream]);
+    }
+    if (streams.isReference(stream)) {
+      return new Mark(through, last.count() + references.count(stream, last.through(), through));
     }
     catchUp();
     keepWithinHeap();
@@ -202,6 +211,9 @@ public final class FactIndex {
   /** Counts the facts of an entry that is being written, and returns their latest clock. */
   long count(Entry.Facts facts, Batch batch) {
     FactKeys keys = keys(facts.stream(), facts.rows());
+    if (streams.isReference(keys.stream)) {
+      references.add(keys.stream, keys.rows, totals[keys.stream], batch);
+    }
     totals[keys.stream] += keys.rows.size();
     newest[keys.stream] = Math.max(newest[keys.stream], keys.newest());
     keptLate.add(keys.stream, keys.rows, batch);
@@ -218,7 +230,11 @@ public final class FactIndex {
   void removeLast(Batch batch) {
     catchUp();
     Entry entry = log.read(--position);
-    if (factsIn(entry) instanceof Entry.Facts facts) {
+    if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)
+        && streams.isReference(stream)) {
+      totals[stream] -= rows.size();
+      references.remove(stream, rows, totals[stream], batch);
+    } else if (factsIn(entry) instanceof Entry.Facts facts) {
       FactKeys keys = keys(facts.stream(), facts.rows());
       for (rowsDone = keys.rows.size(); rowsDone > 0; ) {
         keepWithinHeap();

@@ -7,6 +7,9 @@ import dev.tallymark.seal.Out;
 /** The kinds of key in the index of facts. A kind's number is the second byte of its keys. */
 enum IndexKeys {
   KEPT_LATE(1),
+  REFERENCE_ROWS(16),
+  REFERENCE_REQUESTS(17),
+  REFERENCE_COUNTS(18),
   CHECKPOINT(5),
   PAGE(6),
   GUESSES(8),

@@ -1,13 +1,18 @@
 package dev.tallymark.depot.log;
 
 import dev.tallymark.engine.AddedColumns;
+import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +57,18 @@ public final class Streams {
   /** Empty unless the stream is declared {@code late}. */
   public OptionalLong lateness(int stream) {
     return known.newest().latenessOf(stream);
+  }
+
+  public boolean isReference(int stream) {
+    return known.newest().isReference(stream);
+  }
+
+  /** Reads the rows of a reference's stream. */
+  public Function<byte[], ReferenceRow> referenceRows(int stream) {
+    Relation relation = known.newest().streams().get(stream);
+    Reference reference = Reference.of(relation);
+    ColumnLayout layout = known.newest().layout(relation);
+    return row -> ReferenceRow.decode(reference, layout, row);
   }
 
   public List<Integer> all() {

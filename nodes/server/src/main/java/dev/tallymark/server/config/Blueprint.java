@@ -1,5 +1,6 @@
 package dev.tallymark.server.config;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.server.wire.Address;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  *
  * @param spares for each depot
  * @param hosts a depot's nodes take the next ones in turn
+ * @param officeHosts one for each of the office's nodes. None if there is no office
  */
 public record Blueprint(
     int depots,
@@ -28,7 +30,8 @@ public record Blueprint(
     OptionalLong closeAllowanceMillis,
     boolean proxy,
     List<String> hosts,
-    List<String> tallyHosts) {
+    List<String> tallyHosts,
+    List<String> officeHosts) {
 
   /** Each twin has a link to every other, so a node's links grow with the square of the shards. */
   private static final int MOST_SHARDS_A_TALLY = 16;
@@ -44,6 +47,28 @@ public record Blueprint(
     require(
         0 <= spares && spares <= Site.MAX_SPARES,
         "A depot can have 0 to " + Site.MAX_SPARES + " spares.");
+    require(
+        officeHosts.size() <= 2 + Site.MAX_SPARES,
+        "The office can have 0 to " + Site.MAX_SPARES + " spares.");
+  }
+
+  /** With no office. */
+  public Blueprint(
+      int depots,
+      int spares,
+      int tallies,
+      int shards,
+      OptionalLong closeAllowanceMillis,
+      boolean proxy,
+      List<String> hosts,
+      List<String> tallyHosts) {
+    this(
+        depots, spares, tallies, shards, closeAllowanceMillis, proxy, hosts, tallyHosts, List.of());
+  }
+
+  public Blueprint withOffice(List<String> onHosts) {
+    return new Blueprint(
+        depots, spares, tallies, shards, closeAllowanceMillis, proxy, hosts, tallyHosts, onHosts);
   }
 
   private static void require(boolean holds, String otherwise) {
@@ -64,9 +89,16 @@ public record Blueprint(
     return IntStream.range(0, depots).mapToObj(Blueprint::depotName).toList();
   }
 
+  /** The depots, and the office if there is one. */
+  public List<String> siteNames() {
+    return Stream.concat(
+            depotNames().stream(), Stream.of(Reference.OFFICE).filter(_ -> !officeHosts.isEmpty()))
+        .toList();
+  }
+
   /** Each process takes two ports. */
   public int ports() {
-    return 2 * (depots * (2 + spares) + tallies + (proxy ? 1 : 0));
+    return 2 * (depots * (2 + spares) + officeHosts.size() + tallies + (proxy ? 1 : 0));
   }
 
   /** {@code nextPort} gives a port of a host that it has not given before. */
@@ -82,6 +114,14 @@ public record Blueprint(
         String host = hosts.get(nodes.size() % hosts.size());
         nodes.add(Endpoint.on(host, memberName(depot, member), Optional.of(depot), nextPort));
       }
+    }
+    for (int member = 0; member < officeHosts.size(); member++) {
+      nodes.add(
+          Endpoint.on(
+              officeHosts.get(member),
+              memberName(Reference.OFFICE, member),
+              Optional.of(Reference.OFFICE),
+              nextPort));
     }
     nodes.addAll(tallyNodes);
     return new FleetConfig(

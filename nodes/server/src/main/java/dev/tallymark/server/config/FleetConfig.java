@@ -3,12 +3,14 @@ package dev.tallymark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -236,6 +238,8 @@ public record FleetConfig(
         names.get(1),
         spares,
         OptionalLong.empty(),
-        OptionalLong.of(Time.NEVER));
+        OptionalLong.of(Time.NEVER),
+        // Founding depots are numbered, so none has this name.
+        depot.equals(Reference.OFFICE) ? SiteStatus.OFFICE : SiteStatus.ORDINARY);
   }
 }

@@ -96,6 +96,7 @@ final class DepotCalls {
 
   private void append(Exchange exchange, int stream) {
     Schema schema = schemas.get();
+    ReferenceCalls.requireHeld(schema, depot, stream);
     // Each stream is followed by its companion.
     if (stream % 2 == 1) {
       String source = schema.streams().get(stream - 1).name();
@@ -124,7 +125,7 @@ final class DepotCalls {
                 exchange,
                 stream,
                 facts,
-                facts.finish(),
+                ReferenceCalls.marked(exchange, schemas.get(), stream, facts.finish()),
                 late.map("keep"::equals),
                 offsets.map(OffsetsLine::step));
     var watch = new UploadWatch(exchange, supervisor);
@@ -228,6 +229,12 @@ final class DepotCalls {
             },
             reply -> {
               traffic.appended(reply, isDeclaredLate(stream), System.nanoTime() - start);
+              if (reply instanceof Depot.Conflict(var lines)) {
+                throw ReferenceCalls.conflict(facts.linesOf(lines));
+              }
+              if (reply instanceof Depot.Late(var late) && schemas.get().isReference(stream)) {
+                throw ReferenceCalls.late(facts.linesOf(late));
+              }
               if (reply instanceof Depot.Late(var late)) {
                 Problem refusal = late(facts.linesOf(late));
                 if (keepLate || asksToKeepLate.isPresent()) {
@@ -461,8 +468,16 @@ final class DepotCalls {
   }
 
   private void read(Session<Depot> session, int stream, Optional<byte[]> from) {
+    boolean current =
+        ReferenceCalls.asksForCurrentRows(session.exchange(), schemas.get(), depot, stream);
     session.<Optional<Depot.Page>>await(
-        (machines, done) -> machines.role().facts(stream, from, done),
+        (machines, done) -> {
+          if (current) {
+            machines.role().currentRows(stream, from, done);
+          } else {
+            machines.role().facts(stream, from, done);
+          }
+        },
         page -> {
           pageTurns.end(session.exchange());
           if (page.isEmpty()) {
@@ -523,6 +538,7 @@ final class DepotCalls {
                   + ". Send it again, to either member.");
       case Depot.Acked _,
           Depot.Late _,
+          Depot.Conflict _,
           Depot.Expired _,
           Depot.FarAhead _,
           Depot.Closed _,

@@ -83,7 +83,10 @@ final class FactLines {
     while (isParsing()) {
       // Most lines are plain and within one piece. Those are read in one pass.
       int limit = Math.min(piece.length, start + MAX_LINE_BYTES);
-      int end = partial.size() == 0 ? plain.parse(piece, start, limit) : PlainFactParser.NOT_PLAIN;
+      int end =
+          partial.size() == 0 && !stream.isReference()
+              ? plain.parse(piece, start, limit)
+              : PlainFactParser.NOT_PLAIN;
       if (end != PlainFactParser.NOT_PLAIN && end < limit && piece[end] == '\n') {
         if (bad.isEmpty()) {
           plain.addTo(rows, piece);
@@ -217,7 +220,8 @@ final class FactLines {
         if (isPartialTooLong || bytes.remaining() > MAX_LINE_BYTES) {
           throw tooLong();
         }
-        if (plain.parse(bytes.array(), bytes.position(), bytes.limit()) == bytes.limit()) {
+        if (!stream.isReference()
+            && plain.parse(bytes.array(), bytes.position(), bytes.limit()) == bytes.limit()) {
           plain.addTo(rows, bytes.array());
         } else {
           rows.add(parser().parse(decode(bytes), line));

@@ -2,10 +2,12 @@ package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
 import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
@@ -16,9 +18,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -42,6 +46,7 @@ final class FactParser {
   private final ColumnLayout layout;
   private final String depot;
   private final TimeRule times;
+  private final @Nullable Reference reference;
   private final List<Column> columns;
   private final Map<String, Integer> positions = new HashMap<>();
   private final boolean[] seen;
@@ -61,7 +66,13 @@ final class FactParser {
     this.stream = stream;
     this.depot = depot;
     columns = stream.columns();
-    columns.forEach(column -> positions.put(column.name(), positions.size()));
+    reference = stream.isReference() ? Reference.of(stream) : null;
+    for (int column = 0; column < columns.size(); column++) {
+      if (Reference.isDeclared(stream, column)
+          || (reference != null && column == reference.deleted())) {
+        positions.put(columns.get(column).name(), column);
+      }
+    }
     seen = new boolean[columns.size()];
     numbers = new long[columns.size()];
     symbols = new String[columns.size()];
@@ -113,7 +124,11 @@ final class FactParser {
   private int position(String name, int line) {
     Integer position = positions.get(name);
     if (position == null) {
-      String known = columns.stream().map(Column::name).collect(Collectors.joining(", "));
+      String known =
+          columns.stream()
+              .map(Column::name)
+              .filter(positions::containsKey)
+              .collect(Collectors.joining(", "));
       String which = NAME.matcher(name).matches() ? " `" + name + "`" : "";
       lineWithUnknownColumn = line;
       throw malformed(
@@ -129,6 +144,14 @@ final class FactParser {
   private void read(JsonParser json, int position, int line) {
     Column column = columns.get(position);
     JsonToken token = json.nextToken();
+    if (reference != null && position == reference.deleted()) {
+      if (!token.isBoolean()) {
+        throw malformed(
+            line, "has the wrong kind of value for `_deleted`, which takes true or false");
+      }
+      numbers[position] = token == JsonToken.VALUE_TRUE ? 1 : 0;
+      return;
+    }
     if (column.type() == Type.SYMBOL) {
       if (token != JsonToken.VALUE_STRING || hasLoneSurrogate(json.getString())) {
         throw illTyped(column, line);
@@ -215,10 +238,23 @@ final class FactParser {
     return symbol;
   }
 
+  /**
+   * The office stamps a line with no clock, and a deletion keeps none of the values that it has.
+   */
+  private Optional<Object> impliedIn(Reference of, int column) {
+    if (column == of.clock() && !seen[column]) {
+      return Optional.of(ReferenceRow.UNSTAMPED);
+    }
+    boolean isDeletion = seen[of.deleted()] && numbers[of.deleted()] != 0;
+    return isDeletion && of.isValue(column) ? Optional.of(of.blank(column)) : Optional.empty();
+  }
+
   private byte[] encode(int line) {
     row.clear();
     for (int i = 0; i < columns.size(); i++) {
-      if (!seen[i]) {
+      if (reference != null && impliedIn(reference, i).orElse(null) instanceof Object implied) {
+        row.raw(Values.encode(List.of(implied)));
+      } else if (!seen[i]) {
         String name = columns.get(i).name();
         Object value =
             layout
@@ -231,7 +267,7 @@ final class FactParser {
         Values.writeNumber(row, numbers[i]);
       }
     }
-    if (!depot.equals(symbols[stream.indexOf(Column.Role.OWNER)])) {
+    if (reference == null && !depot.equals(symbols[stream.indexOf(Column.Role.OWNER)])) {
       throw refused(403, line, "is another depot's fact, and this is " + depot);
     }
     return row.toBytes();

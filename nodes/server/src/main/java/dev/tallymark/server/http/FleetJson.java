@@ -66,12 +66,21 @@ final class FleetJson {
         .collect(Collectors.toMap(TwinView.Depot::name, TwinView.Depot::silentMillis, Math::min));
   }
 
+  /** A site's close of any other stream means nothing. */
+  private boolean holds(String site, int stream) {
+    boolean isOffice = view.fleet().sites().get(site) instanceof Site listed && listed.isOffice();
+    return streams.get(stream).isReference() ? isOffice && !SchemaJson.isLate(stream) : !isOffice;
+  }
+
   private void hear(TwinView.Depot depot) {
     heard.computeIfAbsent(depot.name(), _ -> new ArrayList<>()).add(depot);
     boolean closedAhead =
         view.fleet().sites().get(depot.name()) instanceof Site site
             && site.status().closedAhead().isPresent();
     for (int stream = 0; stream < leading.length; stream++) {
+      if (!holds(depot.name(), stream)) {
+        continue;
+      }
       long through = depot.close(stream).mark().through();
       boolean sets = through != Time.FOR_EVER && !(closedAhead && through > now);
       leading[stream] = Math.max(leading[stream], sets ? through : Time.NEVER);
@@ -82,7 +91,9 @@ final class FleetJson {
     ObjectNode json = Json.object().put("now", now);
     ObjectNode leads = json.putObject("leading");
     for (int stream = 0; stream < leading.length; stream++) {
-      leads.put(streams.get(stream).name(), time(leading[stream]));
+      if (!streams.get(stream).isReference() || !SchemaJson.isLate(stream)) {
+        leads.put(streams.get(stream).name(), time(leading[stream]));
+      }
     }
     ArrayNode depots = json.putArray("depots");
     view.fleet().sites().values().forEach(site -> depots.add(depot(site)));
@@ -144,6 +155,9 @@ final class FleetJson {
     long late = 0;
     @Nullable Long behind = 0L;
     for (int stream = 0; stream < streams.size(); stream++) {
+      if (!holds(site.depot(), stream)) {
+        continue;
+      }
       TwinView.Close close = newest(all, stream);
       long through = close.mark().through();
       ObjectNode shown = closes.putObject(streams.get(stream).name()).put("through", time(through));

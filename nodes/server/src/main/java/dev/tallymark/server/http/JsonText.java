@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.server.Json;
@@ -54,6 +55,9 @@ final class JsonText {
     List<Object> decoded = Values.decode(values);
     json.writeStartObject();
     for (int i = 0; i < decoded.size(); i++) {
+      if (relation.isReference() && !showsColumn(Reference.of(relation), decoded, i)) {
+        continue;
+      }
       Column column = relation.columns().get(i);
       json.writeName(column.name());
       if (decoded.get(i) instanceof Long bits) {
@@ -62,8 +66,21 @@ final class JsonText {
         json.writeString((String) decoded.get(i));
       }
     }
+    if (relation.isReference() && isDeletion(Reference.of(relation), decoded)) {
+      json.writeBooleanProperty(Reference.DELETED, true);
+    }
     json.writeEndObject();
     return this;
+  }
+
+  /** A reference's row is shown as the line that would store it. */
+  private static boolean showsColumn(Reference reference, List<Object> row, int column) {
+    return Reference.isDeclared(reference.relation(), column)
+        && !(reference.isValue(column) && isDeletion(reference, row));
+  }
+
+  private static boolean isDeletion(Reference reference, List<Object> row) {
+    return !row.get(reference.deleted()).equals(0L);
   }
 
   private void number(Type type, long bits) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
@@ -51,7 +52,16 @@ final class RosterCalls {
   private void add(Exchange exchange, Change.AddSite change) {
     var session = new Session<>(exchange, supervisor);
     var listed = session.ask(machines -> machines.catalog().current().sites());
-    if (!listed.containsKey(change.depot()) && listed.values().stream().noneMatch(Site::isOpen)) {
+    if (change.depot().equals(Reference.OFFICE)
+        && !change.isOffice()
+        && !listed.containsKey(change.depot())) {
+      throw new Problem(
+          409,
+          "The name `office` is kept for the site that holds the references. Give --office, or choose another name.");
+    }
+    if (!change.isOffice()
+        && !listed.containsKey(change.depot())
+        && listed.values().stream().noneMatch(Site::isOpen)) {
       throw new Problem(
           409,
           "No depot can join, since every other has left or is written off. Answers are final for all time, and a new fact could refute them. Found a new fleet.");
@@ -90,7 +100,11 @@ final class RosterCalls {
           400,
           "A depot needs `nodes`, two names or more, and `token_hash`. `tallymark add-depot` makes this call for you.");
     }
-    return new Change.AddSite(depot, nodes, hash);
+    boolean isOffice = body.path("office").asBoolean(false);
+    if (isOffice && !depot.equals(Reference.OFFICE)) {
+      throw new Problem(400, "The office's name is `office`.");
+    }
+    return new Change.AddSite(depot, nodes, hash, isOffice);
   }
 
   static ObjectNode json(Site site) {
@@ -101,6 +115,9 @@ final class RosterCalls {
             .put("owner", site.owner())
             .put("replica", site.replica());
     site.spares().forEach(json.putArray("spares")::add);
+    if (site.isOffice()) {
+      json.put("office", true);
+    }
     json.put("admitted", site.joinedAt().isPresent());
     site.joinedAt().stream()
         .filter(time -> time != Time.NEVER)

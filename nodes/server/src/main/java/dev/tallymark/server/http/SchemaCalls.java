@@ -5,6 +5,7 @@ import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -69,6 +70,13 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                 "Nothing was changed. This fleet has no blinding key yet: make one with `tallymark blinding-key`.");
           }
           requireRoomForDefaults(fleet, Language.schema(source).orElseThrow());
+          if (fleet.sites().containsKey(Reference.OFFICE)
+              && fleet.office().isEmpty()
+              && !Language.schema(source).orElseThrow().references().isEmpty()) {
+            throw new Problem(
+                422,
+                "Nothing was changed. References need the name `office` for their site, and a depot of this fleet has it.");
+          }
           if (next.equals(before)) {
             reply(session);
           } else {

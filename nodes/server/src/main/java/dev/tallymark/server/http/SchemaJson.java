@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
@@ -31,8 +32,12 @@ final class SchemaJson {
     json.put("revision", schema.revision());
     ArrayNode streams = json.putArray("streams");
     for (int stream = 0; stream < schema.streams().size(); stream++) {
-      streams.add(relation(schema.streams().get(stream), schema).put("late", isLate(stream)));
+      if (!schema.isReference(stream)) {
+        streams.add(relation(schema.streams().get(stream), schema).put("late", isLate(stream)));
+      }
     }
+    ArrayNode references = json.putArray("references");
+    schema.references().forEach(one -> references.add(relation(one, schema)));
     ArrayNode statics = json.putArray("statics");
     for (Relation one : schema.statics()) {
       ObjectNode table = relation(one, schema);
@@ -69,6 +74,9 @@ final class SchemaJson {
     }
     ArrayNode columns = json.putArray("columns");
     for (int number : layout.written()) {
+      if (!Reference.isDeclared(relation, number)) {
+        continue;
+      }
       Column column = relation.columns().get(number);
       ObjectNode one =
           columns
@@ -76,6 +84,9 @@ final class SchemaJson {
               .put("name", column.name())
               .put("type", word(column.type()))
               .put("role", word(column.role()));
+      if (relation.isReference()) {
+        one.put("key", Reference.of(relation).key().contains(number));
+      }
       layout.defaultOf(number).ifPresent(value -> one.set("default", value(column.type(), value)));
     }
     return json;

@@ -47,6 +47,11 @@ record WriteOffCall(Supervisor<Tally> supervisor, Bodies bodies, HealthProbe pro
       throw Problem.noQuorum();
     }
     Site site = site(session, change.depot());
+    if (site.isOffice()) {
+      throw new Problem(
+          409,
+          "The office cannot be written off, since no reference could ever change again. Restore it from a backup.");
+    }
     if (site.isWrittenOff()) {
       awaitTwins(session, change.depot(), LOOKS_FOR_THE_TWINS);
       return;

@@ -129,7 +129,7 @@ final class EvidenceStore {
   private static List<String> depotsOf(Need.Part part, Fleet fleet) {
     return part.depots() instanceof Depots.Named(var names)
         ? names
-        : fleet.sites().values().stream()
+        : fleet.depots().stream()
             .filter(site -> site.joinedAt().orElse(Time.FOR_EVER) < part.through())
             .map(Site::depot)
             .toList();

@@ -156,6 +156,10 @@ final class ArrangementStore {
     return place.files().room();
   }
 
+  boolean isOfAReference(SharedArrangement one) {
+    return schema.get().isReference(one.spec().stream());
+  }
+
   boolean hasOffsiteLimit(SharedArrangement one) {
     var stream = (Relation.Stream) schema.get().streams().get(one.spec().stream()).kind();
     return stream.offsite().isPresent();

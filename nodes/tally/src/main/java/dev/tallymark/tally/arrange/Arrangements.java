@@ -500,7 +500,10 @@ public final class Arrangements {
       }
     }
     return choice.choose(
-        read, new Demand(own, read.since(planned.program().since())), siblings, earliestKept);
+        read,
+        new Demand(own, read.since(schema, planned.program().since())),
+        siblings,
+        earliestKept);
   }
 
   private void chooseSuccessors() {

@@ -24,8 +24,7 @@ public final class ExtractRouter {
       if (send.reaches(stage)) {
         byExtract
             .computeIfAbsent(extract.id(), _ -> new ArrayList<>())
-            .add(
-                new Route(planned.id(), planned.program().since(), send.relation(), engine, owner));
+            .add(new Route(planned.id(), planned.sinceOf(extract), send.relation(), engine, owner));
       }
     }
   }

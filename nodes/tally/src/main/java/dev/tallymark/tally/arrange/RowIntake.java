@@ -350,8 +350,8 @@ public final class RowIntake {
     } else if (room != RowRoom.AMPLE) {
       long allRows = store.all().stream().mapToLong(one -> one.rows.rows()).sum();
       for (SharedArrangement one : store.all()) {
-        if (one.keepsForEver()) {
-          continue; // No close lets its rows go.
+        if (one.keepsForEver() || store.isOfAReference(one)) {
+          continue; // No close of a depot lets its rows go.
         }
         long slowest = slowestOf(one, depots.stream());
         if (isFull && one.rows.rows() * store.all().size() * NEGLIGIBLE_PART >= allRows) {

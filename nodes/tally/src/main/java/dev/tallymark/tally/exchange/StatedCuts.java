@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Reads the cuts of one twin's statements. Each program that is behind has its own, which seldom
@@ -43,11 +44,19 @@ public final class StatedCuts {
         cut.roster().size() == founders.size()
             ? List.of()
             : cut.roster().names().stream().filter(depot -> founders.indexOf(depot) < 0).toList();
-    cut.writeCloses(out.list(newcomers, (depot, o) -> o.text(depot)));
+    out.list(newcomers, (depot, o) -> o.text(depot));
+    cut.writeCloses(out.list(cut.roster().references(), (stream, o) -> o.natural(stream)));
   }
 
   private static Cut readCut(In in, Roster founders) {
     List<String> newcomers = in.list(In::text);
-    return Cut.readCloses(newcomers.isEmpty() ? founders : founders.and(new Roster(newcomers)), in);
+    List<Integer> references = in.list(In::index);
+    if (!newcomers.isEmpty() || !references.equals(founders.references())) {
+      return Cut.readCloses(
+          new Roster(
+              Stream.concat(founders.names().stream(), newcomers.stream()).toList(), references),
+          in);
+    }
+    return Cut.readCloses(founders, in);
   }
 }

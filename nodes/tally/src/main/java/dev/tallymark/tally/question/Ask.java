@@ -464,14 +464,28 @@ public final class Ask {
         analysis.needs().dependencies().beneath(analysis.program().outputs(), _ -> false);
     var schema = analysis.program().schema();
     List<String> all = schema.streams().stream().map(Relation::name).toList();
-    List<String> read = all.stream().filter(used::contains).toList();
-    return (read.isEmpty() ? all : read).stream().map(schema::streamNumber).toList();
+    return all.stream()
+        .map(schema::streamNumber)
+        .filter(
+            stream ->
+                all.stream().anyMatch(used::contains)
+                    ? used.contains(all.get(stream))
+                    : !schema.isReference(stream))
+        .toList();
   }
 
   private long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
+    boolean readsAReference = streams.stream().anyMatch(analysis.program().schema()::isReference);
+    if (readsAReference && caller.fleet().office().isEmpty()) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "This reads a reference, and the fleet has no office. Add one with `tallymark depot add office --office`.");
+    }
     for (int poll = 1; ; poll++) {
       DepotLogs logs =
-          poll == 1 && ahead.isPresent() ? ahead.get().replies.logs() : caller.pollDepots();
+          poll == 1 && ahead.isPresent()
+              ? ahead.get().replies.logs()
+              : caller.pollSites(readsAReference);
       Fleet fleet = caller.fleet();
       long least = Time.FOR_EVER;
       for (String depot : logs.closes().roster().names()) {

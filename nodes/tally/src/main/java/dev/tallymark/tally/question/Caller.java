@@ -88,6 +88,10 @@ public interface Caller {
     return await((node, done) -> done.accept(node.catalog().current()));
   }
 
+  default DepotLogs pollSites(boolean withOffice) {
+    return await((node, done) -> node.tally().questions().pollSites(withOffice, done));
+  }
+
   default DepotLogs pollDepots() {
     return await((node, done) -> node.tally().questions().pollDepots(done));
   }

@@ -2,6 +2,7 @@ package dev.tallymark.tally.question;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -9,9 +10,9 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +47,11 @@ final class DepotPoll<Q, R> {
       return 0;
     }
 
+    /** If not, the asker hears nothing of the office, and has no reference closed. */
+    default boolean asksOffice(Q request) {
+      return false;
+    }
+
     byte[] encode(long round, Fleet fleet, List<Q> requests);
 
     R decode(byte[] body);
@@ -63,7 +69,8 @@ final class DepotPoll<Q, R> {
   /** Asks for nothing but the ends. */
   enum Ends implements Protocol<Ends, LogEnd> {
     ALONE,
-    WITH_OLDEST;
+    WITH_OLDEST,
+    WITH_OFFICE;
 
     private static final long SPACING_MILLIS = 25;
 
@@ -75,6 +82,11 @@ final class DepotPoll<Q, R> {
     @Override
     public byte[] encode(long round, Fleet fleet, List<Ends> requests) {
       return new LogEnd.Request(round, requests.contains(WITH_OLDEST)).encode();
+    }
+
+    @Override
+    public boolean asksOffice(Ends request) {
+      return request == WITH_OFFICE;
     }
 
     @Override
@@ -140,9 +152,12 @@ final class DepotPoll<Q, R> {
   private void start() {
     Fleet fleet = catalog.current();
     nextStart = now() + protocol.spacingMillis(fleet.sites().size());
-    List<Site> sites =
-        fleet.sites().values().stream().filter(site -> site.joinedAt().isPresent()).toList();
     List<Q> waiting = queued.stream().map(Asker::request).toList();
+    boolean asksOffice = waiting.stream().anyMatch(protocol::asksOffice);
+    List<Site> sites =
+        fleet.sites().values().stream()
+            .filter(site -> site.joinedAt().isPresent() && (asksOffice || !site.isOffice()))
+            .toList();
     List<Asker<Q, R>> taken = queued.subList(0, protocol.roundSize(waiting, sites.size()));
     var round =
         new Round<Q, R>(now(), fleet, new TreeMap<>(), new TreeMap<>(), sites, List.copyOf(taken));
@@ -197,26 +212,36 @@ final class DepotPoll<Q, R> {
   private void finish(long name, Round<Q, R> round) {
     rounds.remove(name);
     silentBefore.addAll(round.missing.keySet());
-    var roster = new Roster(round.sites.stream().map(Site::depot).toList());
+    var views = new HashMap<Boolean, DepotLogs>();
+    List<R> replies = List.copyOf(round.replies.values());
+    for (int place = 0; place < round.askers.size(); place++) {
+      Asker<Q, R> asker = round.askers.get(place);
+      DepotLogs logs =
+          views.computeIfAbsent(
+              protocol.asksOffice(asker.request), office -> logsOf(round, office));
+      asker.done.accept(new Polled<>(round.fleet, logs, replies, place));
+    }
+  }
+
+  private DepotLogs logsOf(Round<Q, R> round, boolean withOffice) {
     var sites = new HashMap<String, Site>();
-    round.sites.forEach(site -> sites.put(site.depot(), site));
+    round.sites.stream()
+        .filter(site -> withOffice || !site.isOffice())
+        .forEach(site -> sites.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
     var ends = new TreeMap<String, LogEnd>();
     round.replies.forEach((depot, reply) -> ends.put(depot, protocol.endOf(reply)));
+    ends.keySet().retainAll(sites.keySet());
     ends.forEach((depot, end) -> lengths.put(depot, end.position()));
-    long horizon = ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER);
-    var closes =
-        new Cut(
-            roster,
-            genesis.schema().streams().size(),
-            horizon,
-            (stream, depot) ->
-                closeOf(round, requireNonNull(sites.get(roster.names().get(depot))), stream));
-    var logs = new DepotLogs(closes, lengths, List.copyOf(round.missing.keySet()), ends);
-    List<R> replies = List.copyOf(round.replies.values());
-    for (int place = 0; place < round.askers.size(); place++) {
-      round.askers.get(place).done.accept(new Polled<>(round.fleet, logs, replies, place));
-    }
+    Schema schema = genesis.schema();
+    Cut closes =
+        SiteRoster.of(sites.values(), schema)
+            .cutByName(
+                schema.streams().size(),
+                site -> ends.get(site) instanceof LogEnd end ? end.horizon() : Time.NEVER,
+                site -> stream -> closeOf(round, requireNonNull(sites.get(site)), stream));
+    return new DepotLogs(
+        closes, lengths, round.missing.keySet().stream().filter(sites::containsKey).toList(), ends);
   }
 
   private long closeOf(Round<Q, R> round, Site site, int stream) {

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LogEnd;
@@ -75,6 +76,7 @@ public final class Questions {
 
   private final Host host;
   private final Catalog catalog;
+  private final Genesis genesis;
   private final Answers answers;
   private final Twins twins;
   private final DepotPoll<DepotPoll.Ends, LogEnd> depots;
@@ -102,6 +104,7 @@ public final class Questions {
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
+    this.genesis = genesis;
     this.twins = twins;
     depots = new DepotPoll<>(host, genesis, catalog, Topic.LOG_END, DepotPoll.Ends.ALONE);
     lookups = new Lookups(host, genesis, catalog, disclosures);
@@ -114,6 +117,13 @@ public final class Questions {
   /** Calls back once, within a few seconds. */
   public void pollDepots(Consumer<DepotLogs> done) {
     depots.ask(DepotPoll.Ends.ALONE, polled -> done.accept(polled.logs()));
+  }
+
+  /** The same, and the office is asked too if it is to be. */
+  public void pollSites(boolean withOffice, Consumer<DepotLogs> done) {
+    depots.ask(
+        withOffice ? DepotPoll.Ends.WITH_OFFICE : DepotPoll.Ends.ALONE,
+        polled -> done.accept(polled.logs()));
   }
 
   /** The same, with each depot's oldest fact. */
@@ -254,10 +264,13 @@ public final class Questions {
     question.started(program, answers.subscribe(program, Optional.empty(), question::wake));
     requireSameRun(question, catalog.current());
     if (question.mustBeDrained()) {
+      boolean readsAReference =
+          !genesis.schema().references().isEmpty()
+              && Planned.of(program, genesis).plan().readsAReference();
       question.drainBy(
           new Drain(
               host.clock(),
-              new Draining(Lane.BACKGROUND, this::pollDepots, false),
+              new Draining(Lane.BACKGROUND, polled -> pollSites(readsAReference, polled), false),
               program.id(),
               stages - 1,
               catalog.current().shards().size(),

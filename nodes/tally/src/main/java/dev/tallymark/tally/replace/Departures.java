@@ -78,7 +78,7 @@ final class Departures {
   private static long countIn(Fleet fleet) {
     return fleet.membership().removed().size()
         + fleet.sites().values().stream()
-            .filter(site -> site.joinedAt().isPresent() && !site.isOpen())
+            .filter(site -> site.joinedAt().isPresent() && !site.takesFacts())
             .count();
   }
 }

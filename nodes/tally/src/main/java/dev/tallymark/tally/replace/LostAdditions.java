@@ -98,7 +98,8 @@ public final class LostAdditions {
         ahead.keySet().stream().sorted().toList(),
         sites.stream()
             .filter(
-                site -> wasLost && site.isOpen() && !Witnesses.includeAMember(heard.keySet(), site))
+                site ->
+                    wasLost && site.takesFacts() && !Witnesses.includeAMember(heard.keySet(), site))
             .map(Site::depot)
             .toList());
   }

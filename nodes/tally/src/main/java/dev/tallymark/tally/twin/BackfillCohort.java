@@ -352,7 +352,9 @@ final class BackfillCohort implements BackfillFlow.Owner {
         if (has(program.id())) {
           readers
               .computeIfAbsent(extract.id(), _ -> new ArrayList<>())
-              .add(new Reader(program.id(), extract.send(), program.since()));
+              .add(
+                  new Reader(
+                      program.id(), extract.send(), context.plans.apply(program).sinceOf(extract)));
         } else {
           readElsewhere.add(extract.id());
         }

@@ -1,9 +1,9 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CloseTable {
   private @Nullable Coverage[] known = {};
   private BitSet writtenOff = new BitSet();
+  private int knownStreams;
 
   // A place's slot is its depot's position, plus the number of depots for each group before it.
   private @Nullable Reach[] reaches = {};
@@ -35,6 +36,7 @@ final class CloseTable {
 
   /** The coverages are in the order of the roster, and {@code lost} has positions in it. */
   void update(List<Coverage> coverages, BitSet lost, int knownStreams) {
+    this.knownStreams = knownStreams;
     boolean hasOtherDepots = known.length != coverages.size() || !lost.equals(writtenOff);
     if (hasOtherDepots) {
       known = new Coverage[coverages.size()];
@@ -60,11 +62,7 @@ final class CloseTable {
   }
 
   /** {@code groups} has for each depot 0 for the usual place, or one more than a group. */
-  Cut cutOf(Roster roster, int[] groups) {
-    long horizon = Time.NEVER;
-    for (int depot = 0; depot < groups.length; depot++) {
-      horizon = Math.max(horizon, horizons[slotOf(depot, groups[depot])]);
-    }
+  Cut cutOf(SiteRoster roster, int[] groups) {
     long[][] rows = new long[through.length][];
     for (int stream = 0; stream < rows.length; stream++) {
       rows[stream] =
@@ -72,7 +70,21 @@ final class CloseTable {
               ? rows[stream - 1]
               : rowOf(through[stream], groups);
     }
-    return new Cut(roster, horizon, rows);
+    return roster.cut(
+        rows.length,
+        site -> horizons[slotOf(site, groups[site])],
+        stream -> stream < knownStreams ? rows[stream] : ofUnknown(rows[stream]));
+  }
+
+  /** A stream that the twin has not heard of may be a reference, which no depot's close closes. */
+  private static long[] ofUnknown(long[] closes) {
+    long[] row = new long[closes.length];
+    Arrays.fill(
+        row,
+        Arrays.stream(closes).allMatch(close -> close == Time.FOR_EVER)
+            ? Time.FOR_EVER
+            : Time.NEVER);
+    return row;
   }
 
   private int slotOf(int depot, int group) {

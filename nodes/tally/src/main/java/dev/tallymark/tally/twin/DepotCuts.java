@@ -1,10 +1,10 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Grouping;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.PerProgram;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class DepotCuts {
   }
 
   /** The coverages are in the order of the roster, and {@code writtenOff} has positions in it. */
-  PerProgram<Cut> of(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
+  PerProgram<Cut> of(SiteRoster roster, List<Coverage> coverages, BitSet writtenOff) {
     regroup(coverages);
     closes.update(coverages, writtenOff, knownStreams.getAsInt());
     Cut usual = closes.cutOf(roster, new int[coverages.size()]);

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
@@ -101,7 +102,10 @@ final class DepotSource implements Inlink.Receiver {
 
     Reigns reigns();
 
+    /** All sites, the office too. */
     Roster roster();
+
+    SiteRoster sites();
 
     OptionalLong keyFingerprint();
 
@@ -111,7 +115,7 @@ final class DepotSource implements Inlink.Receiver {
     void closed(long through);
 
     /** A live seal has moved the depot's usual place past some close. */
-    void marked(Reach before, Reach after);
+    void marked(boolean isOffice, Reach before, Reach after);
 
     /**
      * A seal has taken effect. {@code onlyHistory} if it is one of many that no live answer awaits.
@@ -292,6 +296,10 @@ final class DepotSource implements Inlink.Receiver {
   /** Also if it speaks but does not seem to hear. Pacing still waits for such a depot. */
   boolean isUnresponsive() {
     return isOutOfReach() || link().unamendedMillis() > UNSERVED_PATIENCE_MILLIS;
+  }
+
+  boolean isOffice() {
+    return context.owner.sites().isOffice(depot);
   }
 
   boolean hasLeft() {
@@ -477,7 +485,7 @@ final class DepotSource implements Inlink.Receiver {
       context.owner.closed(claim.coverage().usual().horizon());
     }
     if (!claim.coverage().usual().marks().equals(coverage().usual().marks())) {
-      context.owner.marked(coverage().usual(), claim.coverage().usual());
+      context.owner.marked(isOffice(), coverage().usual(), claim.coverage().usual());
       context.furthest.heardClose();
     }
     progress.claimed(claim, context.owner.ordered().size(), now());

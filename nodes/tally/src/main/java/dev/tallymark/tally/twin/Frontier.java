@@ -2,11 +2,15 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -65,6 +69,9 @@ final class Frontier implements DepotSource.Owner {
     boolean mayVouch();
   }
 
+  /** The office's name in a checkpoint. A depot may have its real one. */
+  private static final String SAVED_OFFICE = "";
+
   private static final ProgramSet STORE_READERS = ProgramSet.of(List.of(Order.STORE_READERS));
 
   private final Host host;
@@ -92,7 +99,13 @@ final class Frontier implements DepotSource.Owner {
   private ProgramSet ordered = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
   private Fleet fleet;
-  private @Nullable Roster roster;
+  private final KnownSchema schemas;
+  private @Nullable SiteRoster roster;
+  private Schema rosterSchema = Schema.EMPTY;
+
+  /** A checkpoint says so too, since this node's catalog may be behind the twin that it copied. */
+  private boolean hasOffice;
+
   private long rowsOrdered;
   private boolean isRestored;
   private Subscriptions subscriptions = Subscriptions.NONE;
@@ -117,13 +130,17 @@ final class Frontier implements DepotSource.Owner {
     this.place = place;
 
     fleet = genesis.fleet();
+    schemas = genesis.schemas();
     furthest = new FurthestPoints(host, () -> fleet.tallies());
     pacer =
         new RowPacer(
             host.clock(),
             rows,
             terms,
-            () -> sources.keySet().stream().filter(depot -> !cuts().isWrittenOff(depot)).toList(),
+            () ->
+                sites().depots().names().stream()
+                    .filter(depot -> !cuts().isWrittenOff(depot))
+                    .toList(),
             depot ->
                 !isDormant()
                     && sources.get(depot) instanceof DepotSource source
@@ -175,6 +192,7 @@ final class Frontier implements DepotSource.Owner {
       sources.values().forEach(source -> source.reorder(added));
     }
     switchedOff.follow(fleet);
+    fleet.office().ifPresent(_ -> enrolOffice());
     switchedOff.joined().forEach(this::enrol);
     byNode.clear();
     for (Site site : fleet.sites().values()) {
@@ -255,8 +273,8 @@ final class Frontier implements DepotSource.Owner {
   }
 
   @Override
-  public void marked(Reach before, Reach after) {
-    cuts.marked(before, after);
+  public void marked(boolean isOffice, Reach before, Reach after) {
+    cuts.marked(isOffice, before, after);
   }
 
   @Override
@@ -415,8 +433,15 @@ final class Frontier implements DepotSource.Owner {
 
   @Override
   public Roster roster() {
-    if (roster == null) {
-      roster = new Roster(sources.keySet());
+    return sites().sites();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // each revision is made once
+  public SiteRoster sites() {
+    if (roster == null || rosterSchema != schemas.newest()) {
+      rosterSchema = schemas.newest();
+      roster = new SiteRoster(sources.keySet(), hasOffice, rosterSchema);
     }
     return roster;
   }
@@ -519,6 +544,7 @@ final class Frontier implements DepotSource.Owner {
     long heard =
         sources.values().stream()
             .filter(among)
+            .filter(source -> sites().holds(source.depot(), stream))
             .filter(source -> !cuts().isWrittenOff(source.depot()))
             .mapToLong(source -> source.coverage().of(orderedAs(program)).mark(stream).through())
             .min()
@@ -535,7 +561,10 @@ final class Frontier implements DepotSource.Owner {
 
   void write(Out out) {
     programs.write(out);
-    out.list(sources.values(), (source, o) -> source.coverage().write(o.text(source.depot())));
+    out.list(
+        sources.values(),
+        (source, o) ->
+            source.coverage().write(o.text(source.isOffice() ? SAVED_OFFICE : source.depot())));
   }
 
   /**
@@ -562,12 +591,21 @@ final class Frontier implements DepotSource.Owner {
     ordered = programs.union(STORE_READERS);
     isRestored = true;
     for (int left = in.index(); left > 0; left--) {
-      enrol(in.text()).progress().restore(Coverage.read(in));
+      String site = in.text();
+      (site.equals(SAVED_OFFICE) ? enrolOffice() : enrol(site))
+          .progress()
+          .restore(Coverage.read(in));
     }
   }
 
   private DepotSource source(String depot) {
     return byName.computeIfAbsent(depot, _ -> requireNonNull(sources.get(depot)));
+  }
+
+  private DepotSource enrolOffice() {
+    roster = hasOffice ? roster : null;
+    hasOffice = true;
+    return enrol(Reference.OFFICE);
   }
 
   private DepotSource enrol(String depot) {

@@ -41,6 +41,7 @@ public record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
   /** A program of tables needs no close, but a progress of "for ever" would bar its next table. */
   private static long furthestOpenStream(Cut cut) {
     return IntStream.range(0, cut.streams())
+        .filter(stream -> !cut.roster().isReference(stream))
         .mapToLong(cut::through)
         .filter(through -> through != Time.FOR_EVER)
         .max()

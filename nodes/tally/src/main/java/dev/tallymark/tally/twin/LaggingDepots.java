@@ -38,8 +38,7 @@ final class LaggingDepots {
   }
 
   private List<Close> closesOf(Group group) {
-    List<String> depots =
-        cut.resolve(group.depots) instanceof Depots.Named(var names) ? names : cut.roster().names();
+    List<String> depots = cut.awaited(group.stream, group.depots);
     return depots.stream()
         .map(depot -> new Close(depot, cut.through(group.stream, depot)))
         .sorted(Comparator.comparingLong(Close::through))

@@ -194,7 +194,9 @@ final class Notary {
     shown.clear();
     for (String depot : frontier.roster().names()) {
       for (int stream = 0; stream < streams; stream++) {
-        show(depot, stream, frontier.markOf(depot, stream).through());
+        if (frontier.sites().holds(depot, stream)) {
+          show(depot, stream, frontier.markOf(depot, stream).through());
+        }
       }
     }
   }
@@ -294,7 +296,7 @@ final class Notary {
     }
     if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
       long least = Time.FOR_EVER;
-      for (String depot : frontier.roster().names()) {
+      for (String depot : frontier.sites().depots().names()) {
         long shownThrough = show(depot, part.stream(), part.through());
         // A depot that is written off has no later close to show.
         least =

@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
@@ -74,7 +75,7 @@ final class ProgramCuts {
             context::streams,
             () ->
                 sources.stream()
-                    .filter(source -> !isWrittenOff(source.depot()))
+                    .filter(source -> !isWrittenOff(source.depot()) && !source.isOffice())
                     .map(source -> source.coverage().usual()));
     ofPrograms = new DepotCuts(context::streams);
     ofRows = new DepotCuts(context::streams);
@@ -83,7 +84,8 @@ final class ProgramCuts {
 
   PerProgram<Cut> current() {
     if (cuts == null || old) {
-      Roster depots = context.owner().roster();
+      SiteRoster sites = context.owner().sites();
+      Roster depots = sites.sites();
       RowIntake rows = context.rows();
       // Only now, since any row that a pass appended in between would hold the cut back again.
       if (releasedHistory) {
@@ -92,15 +94,14 @@ final class ProgramCuts {
       var lost = new BitSet();
       writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
       PerProgram<Cut> made =
-          ofPrograms.of(depots, sources.stream().map(this::coverageOf).toList(), lost);
+          ofPrograms.of(sites, sources.stream().map(this::coverageOf).toList(), lost);
       Cut ofStoreReaders = made.of(Order.STORE_READERS);
       held.forEach(program -> heldAt.putIfAbsent(program, ofStoreReaders));
       made = withStoreReaders(made).with(heldAt);
       if (!rows.isEmpty()) {
         made =
             rows.restrict(
-                made,
-                ofRows.of(depots, depots.names().stream().map(rows::coverage).toList(), lost));
+                made, ofRows.of(sites, depots.names().stream().map(rows::coverage).toList(), lost));
       }
       made = context.switchedOff().raise(made);
       cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made, silentDepots());
@@ -155,7 +156,11 @@ final class ProgramCuts {
   }
 
   private List<String> silentDepots() {
-    return sources.stream().filter(DepotSource::isOutOfReach).map(DepotSource::depot).toList();
+    return sources.stream()
+        .filter(DepotSource::isOutOfReach)
+        .filter(source -> !source.isOffice())
+        .map(DepotSource::depot)
+        .toList();
   }
 
   /** Levelled to a silent depot, the engines would free nothing, and might never catch up (I5). */
@@ -198,8 +203,8 @@ final class ProgramCuts {
   }
 
   /** A seal is about to move a depot's usual place past some close. */
-  void marked(Reach before, Reach after) {
-    hasLastClose |= slowest.areMovedBy(before, after);
+  void marked(boolean isOffice, Reach before, Reach after) {
+    hasLastClose |= isOffice || slowest.areMovedBy(before, after);
   }
 
   /** A seal has taken effect. {@code onlyHistory} if no live answer awaits it. */

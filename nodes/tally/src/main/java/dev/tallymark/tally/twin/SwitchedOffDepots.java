@@ -125,6 +125,7 @@ public final class SwitchedOffDepots {
   /** The part of a log with only earlier facts owes the program nothing. */
   public static long owedFrom(Planned planned) {
     return sendsOnlyForFacts(planned.plan().stages().getFirst())
+            && !planned.plan().readsAReference()
         ? planned.program().since()
         : Time.NEVER;
   }
@@ -151,7 +152,8 @@ public final class SwitchedOffDepots {
         (stream, position) -> {
           String depot = cut.roster().names().get(position);
           long ahead =
-              owingNothing.get(depot) instanceof ClosedAhead log
+              !cut.roster().isReference(stream)
+                      && owingNothing.get(depot) instanceof ClosedAhead log
                   ? Mark.of(log.marks(), stream).through()
                   : Time.NEVER;
           return Math.max(ahead, cut.through(stream, depot));

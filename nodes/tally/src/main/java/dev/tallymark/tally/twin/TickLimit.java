@@ -107,7 +107,9 @@ final class TickLimit {
    * @param reached the horizon that the engine has had
    */
   Cut apply(Cut cut, long reached, Engine engine, int stage) {
-    if (closes.isEmpty()) {
+    // Once every depot has left, a cut says that its ticks are the last, even if the office is
+    // behind.
+    if (closes.isEmpty() || cut.ticksKnownThrough() == Time.FOR_EVER) {
       return cut;
     }
     long limit = lastOfUse(cut);
@@ -249,9 +251,10 @@ final class TickLimit {
     return holdups;
   }
 
-  private static List<String> alwaysAwaited(Wait.Close close, Cut cut) {
+  private List<String> alwaysAwaited(Wait.Close close, Cut cut) {
     if (close.owners() instanceof Wait.One(Term.Symbol(String depot))
-        && cut.roster().indexOf(depot) >= 0) {
+        && (cut.roster().indexOf(depot) >= 0
+            || cut.roster().isReference(plan.schema().streamNumber(close.stream())))) {
       return List.of(depot);
     }
     return variesByRow(close) ? List.of() : cut.roster().names();

@@ -16,6 +16,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
@@ -27,7 +28,6 @@ import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
@@ -168,7 +168,8 @@ public final class Twin {
     lane = place.lane();
     this.genesis = genesis;
     setFleet(fleet);
-    var founders = new Roster(genesis.fleet().sites().keySet());
+    var founders =
+        SiteRoster.of(genesis.fleet().sites().values(), genesis.schemas().founding()).depots();
     neighbours = new Neighbours(fleet.shards().size(), founders);
     statements = new Statements(founders);
     turn = new Alarm(host.clock(), this::turn);

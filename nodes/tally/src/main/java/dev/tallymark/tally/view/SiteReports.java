@@ -69,7 +69,8 @@ public final class SiteReports {
 
   /** Whether no site has been heard, though some are open. */
   public boolean mayYetTellTime() {
-    return heard.isEmpty() && catalog.current().sites().values().stream().anyMatch(Site::isOpen);
+    return heard.isEmpty()
+        && catalog.current().sites().values().stream().anyMatch(Site::takesFacts);
   }
 
   /** The last report of each depot that this node has heard from since it started. */

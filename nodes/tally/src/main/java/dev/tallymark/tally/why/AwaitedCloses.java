@@ -139,7 +139,7 @@ final class AwaitedCloses {
   }
 
   private List<String> depots(Map<Variable, Term> key, Cut closes) {
-    List<String> everyDepot = closes.roster().names();
+    List<String> everyDepot = closes.awaited(stream, Depots.ALL);
     if (wait.owners() instanceof Wait.Every) {
       return everyDepot;
     }
@@ -157,6 +157,6 @@ final class AwaitedCloses {
       return everyDepot;
     }
     List<String> names = named.stream().map(name -> ((Term.Symbol) name).value()).toList();
-    return closes.resolve(Depots.named(names)) instanceof Depots.Named ? names : everyDepot;
+    return closes.awaited(stream, Depots.named(names));
   }
 }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
@@ -283,7 +284,17 @@ final class ProofTree {
           case Relation.Derived _ -> Reason.Kind.RULE;
           default -> Reason.Kind.STATIC;
         };
-    return new Reason(kind, Optional.of(relation), counted(rowOf(atom, values)));
+    Map<String, Term> row = new LinkedHashMap<>(rowOf(atom, values));
+    if (subject.relation(relation).isReference()) {
+      boolean isDeletion =
+          row.get(Reference.DELETED) instanceof Term.Numeric flag && flag.bits() != 0;
+      row.keySet()
+          .removeIf(
+              name ->
+                  Reference.ADDED.contains(name)
+                      && !(isDeletion && name.equals(Reference.DELETED)));
+    }
+    return new Reason(kind, Optional.of(relation), counted(row));
   }
 
   private Map<String, Term> counted(Map<String, Term> row) {

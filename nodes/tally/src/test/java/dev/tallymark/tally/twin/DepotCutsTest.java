@@ -2,6 +2,8 @@ package dev.tallymark.tally.twin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
@@ -22,6 +24,7 @@ class DepotCutsTest {
   private static final ProgramSet PROGRAMS =
       ProgramSet.of(LongStream.range(0, 12).boxed().toList());
 
+  private static final SiteRoster SITES = new SiteRoster(ROSTER.names(), false, Schema.EMPTY);
   private final DepotCuts cuts = new DepotCuts(() -> 2);
   private final List<Coverage> coverages =
       new ArrayList<>(Collections.nCopies(3, Coverage.level(at(9))));
@@ -44,7 +47,7 @@ class DepotCutsTest {
               default -> old.retain(some);
             });
       }
-      PerProgram<Cut> made = cuts.of(ROSTER, coverages, new BitSet());
+      PerProgram<Cut> made = cuts.of(SITES, coverages, new BitSet());
       for (long program : PROGRAMS) {
         List<Reach> own = coverages.stream().map(coverage -> coverage.of(program)).toList();
         long horizon = own.stream().mapToLong(Reach::horizon).max().orElseThrow();
@@ -59,10 +62,10 @@ class DepotCutsTest {
   @Test
   void programsThatMoveTogetherShareOneCut() {
     coverages.replaceAll(coverage -> coverage.with(PROGRAMS, at(1)));
-    assertThat(cuts.of(ROSTER, coverages, new BitSet()).values()).hasSize(2);
+    assertThat(cuts.of(SITES, coverages, new BitSet()).values()).hasSize(2);
 
     coverages.replaceAll(coverage -> coverage.retain(ProgramSet.NONE));
-    assertThat(cuts.of(ROSTER, coverages, new BitSet()).listed()).isEmpty();
+    assertThat(cuts.of(SITES, coverages, new BitSet()).listed()).isEmpty();
   }
 
   private static Reach at(long position) {

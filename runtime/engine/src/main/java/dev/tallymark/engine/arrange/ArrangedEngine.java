@@ -56,7 +56,10 @@ public final class ArrangedEngine implements Engine {
       for (ArrangedRead read : reads) {
         var table =
             new ArrangedTable(
-                plain.schema(), read.spec(), read.since(plain.since()), choice.apply(read));
+                plain.schema(),
+                read.spec(),
+                read.since(plain.schema(), plain.since()),
+                choice.apply(read));
         if (UnusedKeys.isUnused(read, plain.stage())) {
           table.leaveKeysOut();
         }

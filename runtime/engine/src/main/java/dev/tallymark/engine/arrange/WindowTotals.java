@@ -76,10 +76,7 @@ final class WindowTotals {
       var first = new LinkedHashMap<String, Engine.Holdup>();
       for (CountedWindow window : counter.windowsEndingFrom(from)) {
         for (Partition partition : pendingIn(window).toList()) {
-          List<String> depots =
-              cut.resolve(partition.owners) instanceof Depots.Named named
-                  ? named.names()
-                  : cut.roster().names();
+          List<String> depots = cut.awaited(stream, partition.owners);
           depots.stream()
               .filter(depot -> cut.through(stream, depot) < window.end)
               .forEach(

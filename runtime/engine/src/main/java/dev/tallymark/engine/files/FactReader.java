@@ -112,7 +112,8 @@ public final class FactReader implements Closeable {
       from = to + delimiter.length;
     }
     if (from < lines.end() && types.length > 0) {
-      throw lines.problem(from, "column " + (types.length + 1) + " is one too many: " + shape());
+      throw lines.problem(
+          from, "column " + (layout.written().size() + 1) + " is one too many: " + shape());
     }
     return layout.defaults().isEmpty() ? out.toBytes() : withDefaults(out.toBytes());
   }
@@ -247,6 +248,8 @@ public final class FactReader implements Closeable {
     String separator = new String(delimiter, UTF_8);
     return "%s has %d, separated by %s"
         .formatted(
-            relation.name(), types.length, separator.equals("\t") ? "tabs" : '"' + separator + '"');
+            relation.name(),
+            layout.written().size(),
+            separator.equals("\t") ? "tabs" : '"' + separator + '"');
   }
 }

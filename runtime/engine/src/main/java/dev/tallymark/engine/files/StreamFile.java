@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's facts in a file, given out in blocks. A first pass over the clocks tells how far the
@@ -21,6 +22,7 @@ final class StreamFile implements Closeable {
 
   private final int number;
   private final FactReader reader;
+  private final @Nullable ReferenceFile reference;
 
   // For each block, the earliest clock in it or after it. Empty without a first pass.
   private final long[] earliest;
@@ -31,8 +33,10 @@ final class StreamFile implements Closeable {
   StreamFile(Path file, Relation stream, ColumnLayout layout, int number, boolean survey)
       throws IOException {
     this.number = number;
-    earliest = survey && Files.isRegularFile(file) ? survey(file, stream, layout) : new long[0];
-    reader = new FactReader(file, stream, layout, "\t");
+    ColumnLayout written = ReferenceFile.asWritten(stream, layout);
+    earliest = survey && Files.isRegularFile(file) ? survey(file, stream, written) : new long[0];
+    reader = new FactReader(file, stream, written, "\t");
+    reference = stream.isReference() ? new ReferenceFile(stream, layout) : null;
   }
 
   int number() {
@@ -60,7 +64,11 @@ final class StreamFile implements Closeable {
         ended = true;
         return;
       }
-      engine.fact(number, reader.values());
+      byte[] values = reader.values();
+      if (reference != null) {
+        reference.check(values, reader);
+      }
+      engine.fact(number, values);
       if (reader.clock() <= closed && closed != Time.NEVER) {
         throw reader.problem("the file changed while it was being read");
       }

@@ -18,6 +18,10 @@ final class Port {
   private final int symbolsEnd;
   private final int owner;
   private final int clock;
+
+  /** No {@code since} hides a reference's rows, since one of any age may still hold. */
+  private final boolean isReference;
+
   private final long[] tuple;
 
   /** Null unless it takes the facts of a stream that has gained columns. */
@@ -30,6 +34,7 @@ final class Port {
     symbolic = Codec.symbolic(table.store().types());
     owner = table.table().relation().indexOf(Column.Role.OWNER);
     clock = table.table().relation().indexOf(Column.Role.CLOCK);
+    isReference = table.table().relation().isReference();
     tuple = new long[used.length];
     symbolsEnd =
         IntStream.range(0, used.length).filter(c -> used[c] && symbolic[c]).max().orElse(-1) + 1;
@@ -55,7 +60,8 @@ final class Port {
   /** A fact that a finished cut has closed over can only be a repeat, and is turned away. */
   void fact(int stream, byte[] values, long since, @Nullable Cut finished) {
     codec.decode(values, symbolic, used, tuple);
-    if (tuple[clock] >= since && (finished == null || !isClosed(stream, finished))) {
+    if ((tuple[clock] >= since || isReference)
+        && (finished == null || !isClosed(stream, finished))) {
       table.add(tuple, tuple[clock], Need.NOTHING);
     }
   }

@@ -38,8 +38,7 @@ public final class Holdups {
     if (stream == Gate.TICKS) {
       return;
     }
-    List<String> depots =
-        cut.resolve(closers) instanceof Depots.Named(var names) ? names : cut.roster().names();
+    List<String> depots = cut.awaited(stream, closers);
     // Most depots have closed through the same time.
     var byClose = new HashMap<Long, OptionalLong>();
     for (String depot : depots) {

@@ -61,7 +61,7 @@ public final class KeptRows {
     return plan.stages().stream()
         .flatMap(stage -> ArrangedReads.of(plan.schema(), stage).stream())
         .filter(read -> tables.test(read.relation()))
-        .map(read -> new Kept(read.spec(), read.since(since), read.windowMillis()))
+        .map(read -> new Kept(read.spec(), read.since(plan.schema(), since), read.windowMillis()))
         .toList();
   }
 

@@ -198,7 +198,12 @@ public sealed interface Change {
   record OfferJoin(String depot, JoinOffer offer) implements Change {}
 
   /** A new depot, which takes no facts until it is admitted. */
-  record AddSite(String depot, List<String> nodes, String tokenHash) implements Change {}
+  record AddSite(String depot, List<String> nodes, String tokenHash, boolean isOffice)
+      implements Change {
+    public AddSite(String depot, List<String> nodes, String tokenHash) {
+      this(depot, nodes, tokenHash, false);
+    }
+  }
 
   /**
    * The news of the depot is committed in another's log. Refused if it was admitted before, or if

@@ -44,7 +44,7 @@ public record ClosingClock(long revision, OptionalLong allowanceMillis) {
   }
 
   private static OptionalLong allowanceAmong(Stream<Site> voters, Genesis genesis) {
-    List<Site> sites = voters.filter(site -> !site.isWrittenOff()).toList();
+    List<Site> sites = voters.filter(site -> !site.isWrittenOff() && !site.isOffice()).toList();
     long[] byWall =
         sites.stream()
             .flatMapToLong(site -> allowanceAt(site, genesis).stream())

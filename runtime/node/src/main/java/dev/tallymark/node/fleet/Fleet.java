@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.language.core.Reference;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,6 +187,15 @@ public record Fleet(
         blinding,
         revisions,
         membership);
+  }
+
+  /** All sites but the office. */
+  public List<Site> depots() {
+    return sites.values().stream().filter(site -> !site.isOffice()).toList();
+  }
+
+  public Optional<Site> office() {
+    return Optional.ofNullable(sites.get(Reference.OFFICE)).filter(Site::isOffice);
   }
 
   public boolean hasRunsIn(Lane lane) {

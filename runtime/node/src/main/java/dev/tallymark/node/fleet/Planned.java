@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -98,6 +99,15 @@ public record Planned(
   public Engine.Setup setup(int stage) {
     return new Engine.Setup(
         genesis.schema(), plan.stages().get(stage), genesis.statics(), program.since());
+  }
+
+  /** The least stamp of the extract's tuples that it takes. A reference's rows have any age. */
+  public long sinceOf(Extract extract) {
+    boolean ofReference =
+        plan.readsAReference()
+            && extract.form().stage(plan.schema()).tables().stream()
+                .anyMatch(table -> table.relation().isReference());
+    return ofReference ? Time.NEVER : program.since();
   }
 
   public Send send(int stage, int send) {

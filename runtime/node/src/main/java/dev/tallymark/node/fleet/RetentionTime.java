@@ -76,12 +76,12 @@ public final class RetentionTime {
   }
 
   private static long borneOut(Fleet fleet, long reached, long latestFact) {
-    long quiet = fleet.sites().size() == 1 ? QUIET_MILLIS : 0;
+    long quiet = fleet.depots().size() == 1 ? QUIET_MILLIS : 0;
     return reached <= Saturating.add(latestFact, quiet) ? reached : latestFact;
   }
 
   private static List<SiteCloses> voters(Fleet fleet) {
-    return fleet.sites().values().stream()
+    return fleet.depots().stream()
         .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
         .map(site -> site.status().closes())
         .filter(SiteCloses::hasSay)

@@ -65,8 +65,20 @@ public record Site(
         || status.closedAhead().filter(ahead -> ahead.through() == Time.FOR_EVER).isPresent();
   }
 
-  /** Whether it has joined, and may still take facts. */
+  /**
+   * The office holds the references. It counts in no "every depot", and in no share of the depots.
+   */
+  public boolean isOffice() {
+    return status.isOffice();
+  }
+
+  /** Whether it is a depot that {@link #takesFacts}. */
   public boolean isOpen() {
+    return takesFacts() && !isOffice();
+  }
+
+  /** Whether it has joined, and may still take facts. */
+  public boolean takesFacts() {
     return joinedAt.isPresent() && !isWrittenOff() && !hasLeft();
   }
 

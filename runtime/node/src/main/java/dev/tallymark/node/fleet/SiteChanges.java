@@ -102,7 +102,7 @@ final class SiteChanges {
 
   static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {
     Site site = fleet.sites().get(change.depot());
-    if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff()) {
+    if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff() || site.isOffice()) {
       return Transition.unchanged(fleet, site != null && site.isWrittenOff());
     }
     var begun =

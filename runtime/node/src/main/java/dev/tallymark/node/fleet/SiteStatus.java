@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param clock present once the admin has set it
  * @param sparesSince the epoch that began when a spare was last added or removed, or 0
  * @param tail what it has written since a close ahead, for a backup that lacks that
+ * @param isOffice whether it holds the references, and no other facts. It is then no depot
  */
 public record SiteStatus(
     Optional<LogPoint> lacks,
@@ -25,7 +26,8 @@ public record SiteStatus(
     SiteCloses closes,
     Optional<SitePause> pause,
     LogTail tail,
-    SiteHistory history) {
+    SiteHistory history,
+    boolean isOffice) {
   public static final SiteStatus ORDINARY =
       new SiteStatus(
           Optional.empty(),
@@ -36,7 +38,8 @@ public record SiteStatus(
           SiteCloses.UNKNOWN,
           Optional.empty(),
           LogTail.NONE,
-          SiteHistory.NONE);
+          SiteHistory.NONE,
+          false);
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
@@ -47,6 +50,21 @@ public record SiteStatus(
   private static final int PAUSE_TAG = 23;
   private static final int TAIL_TAG = 29;
   private static final int HISTORY_TAG = 37;
+  private static final int OFFICE_TAG = 41;
+
+  /** That of a new office. */
+  public static final SiteStatus OFFICE =
+      new SiteStatus(
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          0,
+          SiteCloses.UNKNOWN,
+          Optional.empty(),
+          LogTail.NONE,
+          SiteHistory.NONE,
+          true);
 
   /** How far the promise about its last close ahead has come, if it has begun. */
   public Optional<SitePause.Stage> pauseStage() {
@@ -62,46 +80,83 @@ public record SiteStatus(
 
   SiteStatus lacking(Optional<LogPoint> point) {
     return new SiteStatus(
-        point, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, history);
+        point, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, history, isOffice);
   }
 
   SiteStatus with(ClosedAhead ahead) {
     return new SiteStatus(
-        lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause, tail, history);
+        lacks,
+        Optional.of(ahead),
+        writeOff,
+        clock,
+        sparesSince,
+        closes,
+        pause,
+        tail,
+        history,
+        isOffice);
   }
 
   SiteStatus with(WriteOff written) {
     return new SiteStatus(
-        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause, tail, history);
+        lacks,
+        closedAhead,
+        Optional.of(written),
+        clock,
+        sparesSince,
+        closes,
+        pause,
+        tail,
+        history,
+        isOffice);
   }
 
   SiteStatus with(ClosingClock set) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause, tail, history);
+        lacks,
+        closedAhead,
+        writeOff,
+        Optional.of(set),
+        sparesSince,
+        closes,
+        pause,
+        tail,
+        history,
+        isOffice);
   }
 
   SiteStatus withSparesSince(long epoch) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause, tail, history);
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, clock, epoch, closes, pause, tail, history, isOffice);
   }
 
   SiteStatus with(SiteCloses told) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, told, pause, tail, history);
+        lacks, closedAhead, writeOff, clock, sparesSince, told, pause, tail, history, isOffice);
   }
 
   SiteStatus with(SitePause told) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told), tail, history);
+        lacks,
+        closedAhead,
+        writeOff,
+        clock,
+        sparesSince,
+        closes,
+        Optional.of(told),
+        tail,
+        history,
+        isOffice);
   }
 
   SiteStatus with(LogTail told) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, told, history);
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, told, history, isOffice);
   }
 
   SiteStatus with(SiteHistory next) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, next);
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, tail, next, isOffice);
   }
 
   /** The latest clock that a fact under this close can have. A close may be far ahead of all. */
@@ -140,6 +195,7 @@ public record SiteStatus(
             HISTORY_TAG,
             Optional.of(history).filter(it -> !it.equals(SiteHistory.NONE)),
             SiteHistory::write)
+        .putIfPresent(OFFICE_TAG, Optional.of(isOffice).filter(it -> it), (it, o) -> o.flag(it))
         .write(out);
   }
 
@@ -154,6 +210,7 @@ public record SiteStatus(
         fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN),
         fields.get(PAUSE_TAG, SitePause::read),
         fields.get(TAIL_TAG, LogTail::read).orElse(LogTail.NONE),
-        fields.get(HISTORY_TAG, SiteHistory::read).orElse(SiteHistory.NONE));
+        fields.get(HISTORY_TAG, SiteHistory::read).orElse(SiteHistory.NONE),
+        fields.get(OFFICE_TAG, In::flag).orElse(false));
   }
 }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -331,10 +333,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(
           fleet,
           nodes.equals(new TreeSet<>(held.nodes()))
+              && held.isOffice() == add.isOffice()
               && grant.equals(fleet.tokens().get(add.tokenHash())));
     }
     boolean taken = nodes.stream().anyMatch(node -> MembershipChanges.isTaken(fleet, node));
     if (taken
+        || (add.isOffice() && !add.depot().equals(Reference.OFFICE))
         || nodes.size() < 2
         || nodes.size() != add.nodes().size()
         || fleet.tokens().containsKey(add.tokenHash())) {
@@ -350,8 +354,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
             add.nodes().get(1),
             spares,
             OptionalLong.empty(),
-            OptionalLong.empty(),
-            SiteStatus.ORDINARY.with(SiteHistory.beginningIn(fleet.version() + 1))),
+            // No answer has relied on a reference while there was no office, so it needs no
+            // sponsor.
+            add.isOffice() ? OptionalLong.of(Time.NEVER) : OptionalLong.empty(),
+            (add.isOffice() ? SiteStatus.OFFICE : SiteStatus.ORDINARY)
+                .with(SiteHistory.beginningIn(fleet.version() + 1))),
         with(fleet.tokens(), add.tokenHash(), grant));
   }
 

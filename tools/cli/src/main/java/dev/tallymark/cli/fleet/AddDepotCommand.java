@@ -2,6 +2,7 @@ package dev.tallymark.cli.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.BlindingKeys;
@@ -53,11 +54,26 @@ public final class AddDepotCommand extends FleetCommand {
           "It awaits `ingest --history`: until that has ended, neither a Kafka source nor its clock closes it.")
   private boolean history;
 
+  @Option(
+      names = "--office",
+      description = "It is the office, which holds the references. Its name is `office`.")
+  private boolean office;
+
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
+    if (office && history) {
+      throw new BadConfig("The office awaits no history. Leave --history out.");
+    }
+    if (office && !depot.equals(Reference.OFFICE)) {
+      throw new BadConfig("The office's name is `office`.");
+    }
     var admin = new Admin(dir);
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       if (!dir.config().sites().containsKey(depot)) {
+        if (!office && depot.equals(Reference.OFFICE)) {
+          throw new BadConfig(
+              "The name `office` is kept for the site that holds the references. Give --office, or choose another name.");
+        }
         configure(dir, dir.config());
       } else if (history && !dir.historyDepots().contains(depot)) {
         throw new BadConfig(
@@ -71,8 +87,9 @@ public final class AddDepotCommand extends FleetCommand {
       Newcomers.rewriteClusterFile(dir);
     }
     System.out.printf(
-        "%s is in the catalog, and answers will wait for it. Start its nodes now with `tallymark up`%s.%n",
+        "%s is in the catalog, and %s will wait for it. Start its nodes now with `tallymark up`%s.%n",
         depot,
+        office ? "the readers of references" : "answers",
         hosts == null
             ? ""
             : ", after copying " + dir.fleetFile().getParent() + " and keys/HOST to its hosts");
@@ -130,6 +147,9 @@ public final class AddDepotCommand extends FleetCommand {
 
   private void announce(Admin admin, FleetConfig config) throws IOException, InterruptedException {
     ObjectNode body = Json.object().put("token_hash", admin.tokens().hashes().depots().get(depot));
+    if (office) {
+      body.put("office", true);
+    }
     body.set("nodes", Json.tree(requireNonNull(config.sites().get(depot))));
     admin.call("PUT", "/v1/depots/" + depot, body.toString(), depot);
   }

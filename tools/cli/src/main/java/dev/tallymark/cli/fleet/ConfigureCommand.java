@@ -4,6 +4,7 @@ import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,14 @@ public final class ConfigureCommand extends FleetCommand {
   private @Nullable List<String> tallyHosts;
 
   @Option(
+      names = "--office",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Gives the fleet an office, which holds its references, on these hosts: owner, replica, spares.")
+  private List<String> office = new ArrayList<>();
+
+  @Option(
       names = "--first-port",
       paramLabel = "PORT",
       description = "Each host's nodes take two ports each, from here up (default: 10100).")
@@ -57,7 +66,12 @@ public final class ConfigureCommand extends FleetCommand {
       throw new BadConfig(dir.root() + " already holds a fleet. Use a new --dir.");
     }
     Blueprint blueprint =
-        options.blueprint(false, 1, hosts, Objects.requireNonNullElse(tallyHosts, hosts));
+        options
+            .blueprint(false, 1, hosts, Objects.requireNonNullElse(tallyHosts, hosts))
+            .withOffice(office);
+    if (!office.isEmpty()) {
+      check("--office", office, 2, "the office's nodes");
+    }
     checkSites(blueprint);
     check(
         "--tally-hosts",

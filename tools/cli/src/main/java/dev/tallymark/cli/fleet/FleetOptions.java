@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.cli.source.TimeUnitOption;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.files.TableFiles;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Retention;
@@ -169,6 +170,10 @@ final class FleetOptions {
       throw new BadConfig(
           "--static must name a directory, with REL.facts for each static relation.");
     }
+    if (!checked.references().isEmpty() && blueprint.officeHosts().isEmpty()) {
+      System.err.println(
+          "warning: the schema has references, and their readers wait until the fleet has an office. Give --office, or run `tallymark depot add office --office`");
+    }
     if (statics != null) {
       Map<String, List<byte[]>> tables = Inputs.statics(checked, statics, timeUnit.rule());
       for (Relation relation : checked.statics()) {
@@ -188,7 +193,7 @@ final class FleetOptions {
     dir.listAsAwaitingHistory(blueprint.depotNames(), history);
     quotas.write(dir);
     oidc.write(dir);
-    var tokens = Tokens.create(blueprint.depotNames());
+    var tokens = Tokens.create(blueprint.siteNames());
     var blinding = new BlindingKeys(dir);
     FleetConfig config =
         blueprint
@@ -213,7 +218,7 @@ final class FleetOptions {
   void requireAgreement(FleetDir dir, FleetConfig config) throws IOException {
     var sites = config.sites();
     OptionalLong closing = config.closeAllowanceMillis();
-    agree(dir, "--depots", depots == null || depots == config.foundingDepots().size());
+    agree(dir, "--depots", depots == null || depots == config.founding().depots().size());
     agree(
         dir,
         "--tallies",
@@ -222,7 +227,9 @@ final class FleetOptions {
             || tallies == config.tallies().size());
     agree(dir, "--shards", shards == null || shards == config.shards().size());
     agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);
-    agree(dir, "--history", !history || dir.historyDepots().containsAll(config.foundingDepots()));
+    List<String> depots =
+        config.foundingDepots().stream().filter(site -> !site.equals(Reference.OFFICE)).toList();
+    agree(dir, "--history", !history || dir.historyDepots().containsAll(depots));
     agree(dir, "--tls", tls == null || tls == new Keys(dir).useTls());
     agree(dir, "--clock", clock == null || (clock == ClockKind.wall) == closing.isPresent());
     agree(

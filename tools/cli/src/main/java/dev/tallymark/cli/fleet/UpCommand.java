@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
@@ -10,6 +11,7 @@ import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,11 @@ public final class UpCommand extends FleetCommand {
   private static final Pattern HEAP = Pattern.compile("\\d+[mMgG]");
 
   @Mixin private FleetOptions options;
+
+  @Option(
+      names = "--office",
+      description = "Gives a new fleet an office, which holds its references.")
+  private boolean office;
 
   // Lets a test delay, drop, repeat and reorder the messages between nodes. It is off because all
   // of them then pass through one more process, which took 0.12 cores for 1,530 messages a second.
@@ -190,6 +197,10 @@ public final class UpCommand extends FleetCommand {
     if (dir.isConfigured()) {
       FleetConfig config = dir.config();
       options.requireAgreement(dir, config);
+      if (office && !config.sites().containsKey(Reference.OFFICE)) {
+        throw new BadConfig(
+            "This fleet was founded with no office. Start it without --office, and run `tallymark depot add office --office`.");
+      }
       FleetOptions.agree(dir, "--proxy", !proxy || config.proxy().isPresent());
       FoundingDigests.recordIfAbsent(dir);
       return dir.config();
@@ -201,7 +212,9 @@ public final class UpCommand extends FleetCommand {
               + ".");
     }
     var here = List.of(Address.LOOPBACK);
-    Blueprint blueprint = options.blueprint(proxy, 0, here, here);
+    Blueprint plain = options.blueprint(proxy, 0, here, here);
+    Blueprint blueprint =
+        plain.withOffice(Collections.nCopies(office ? 2 + plain.spares() : 0, here.getFirst()));
     Iterator<Integer> ports =
         Ports.ofThisUser().claim(dir.root(), "", blueprint.ports()).iterator();
     options.found(dir, blueprint, _ -> ports.next());

@@ -1,6 +1,8 @@
 package dev.tallymark.cli.lsp;
 
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.eclipse.lsp4j.CompletionItem;
 import org.eclipse.lsp4j.CompletionItemKind;
 import org.eclipse.lsp4j.Position;
@@ -86,14 +88,12 @@ final class Completions {
   static Map<String, Signature> relations(Draft draft) {
     var relations = new LinkedHashMap<String, Signature>();
     Schema schema = draft.schema().value().orElse(Schema.EMPTY);
-    Stream.concat(schema.streams().stream(), schema.statics().stream())
+    schema
+        .relations()
+        .filter(relation -> !relation.isReference() || schema.references().contains(relation))
         .forEach(
             relation ->
-                relations.put(
-                    relation.name(),
-                    new Signature(
-                        relation.name(),
-                        relation.columns().stream().map(Completions::declared).toList())));
+                relations.put(relation.name(), new Signature(relation.name(), declared(relation))));
     DECLARATION
         .matcher(draft.linked().value().orElse(draft.source()).text())
         .results()
@@ -104,6 +104,16 @@ final class Completions {
                     new Signature(
                         found.group(1), List.of(found.group(2).strip().split("\\s*,\\s*")))));
     return relations;
+  }
+
+  private static List<String> declared(Relation relation) {
+    List<Integer> key = relation.isReference() ? Reference.of(relation).key() : List.of();
+    return IntStream.range(0, relation.columns().size())
+        .filter(column -> Reference.isDeclared(relation, column))
+        .mapToObj(
+            column ->
+                declared(relation.columns().get(column)) + (key.contains(column) ? " key" : ""))
+        .toList();
   }
 
   private static String declared(Column column) {

@@ -1,6 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import dev.tallymark.client.Trust;
@@ -53,6 +54,12 @@ record Fleet(
   Calls asDepot(String depot) {
     JsonNode own = site(depot).findFirst().orElseGet(Json::object).path("token");
     return calls(urls.isEmpty() ? members(depot) : urls, tokenOr(own, "the depot's"));
+  }
+
+  DepotClient writerAt(String site) {
+    JsonNode own = site(site).findFirst().orElseGet(Json::object).path("token");
+    return new DepotClient(
+        urls.isEmpty() ? members(site) : urls, tokenOr(own, "the site's"), patience, trust);
   }
 
   Calls asAdminAt(String depot) {

@@ -5,6 +5,7 @@ import dev.tallymark.cli.remote.SortedRun.Dated;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Refused;
 import dev.tallymark.depot.SourceClaim;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,6 +110,12 @@ final class HistoryLoad {
     if (!options.keepOpen) {
       Together.each(manual, depot -> withdrawClaim(fleet.asAdminAt(depot)));
     }
+    var handed = new TreeSet<>(begun.depots());
+    if (!options.keepOpen && hasOffice()) {
+      // It has no history to wait for, and its clock closes no reference before the first snapshot.
+      manual.add(Reference.OFFICE);
+      handed.add(Reference.OFFICE);
+    }
     String clock =
         Json.object()
             .put("mode", "wall")
@@ -128,9 +135,15 @@ final class HistoryLoad {
         + (listed.isEmpty()
             ? "."
             : ", but for those in config/manual-depots.txt: " + String.join(", ", listed) + ".")
-        + (begun.depots().containsAll(fleet.depots())
+        + (handed.containsAll(fleet.depots())
             ? ""
             : " The others are as they were. If they have no history to come, run `tallymark depot end-history` and `tallymark depot clock` for them.");
+  }
+
+  private boolean hasOffice() throws IOException, InterruptedException {
+    return fleet.urls().isEmpty()
+        && fleet.depots().contains(Reference.OFFICE)
+        && !sender.site(Reference.OFFICE).get("/v1/schema").path("references").isEmpty();
   }
 
   static JsonNode withdrawClaim(Calls asAdmin) throws IOException, InterruptedException {

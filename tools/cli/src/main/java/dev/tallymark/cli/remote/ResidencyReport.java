@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,7 +28,10 @@ final class ResidencyReport {
    */
   ResidencyReport(JsonNode schema, JsonNode blinding, JsonNode retention) {
     ArrayNode streams = json.putArray("streams");
-    for (JsonNode stream : schema.path("streams")) {
+    for (JsonNode stream :
+        Stream.of("streams", "references")
+            .flatMap(kind -> schema.path(kind).valueStream())
+            .toList()) {
       if (!stream.path("late").asBoolean(false)) {
         ObjectNode one = streams.addObject().put("name", stream.path("name").asString());
         one.set("private", columnsOf(stream, "private"::equals));

@@ -46,6 +46,7 @@ public final class SchemaCommand extends RemoteCommand {
                               + declaration(stream)
                               + limit(stream, "offsite")
                               + limit(stream, "late")));
+          schema.path("references").forEach(relation -> say(".reference " + declaration(relation)));
           schema.path("statics").forEach(relation -> say(".static " + declaration(relation)));
         });
   }
@@ -77,6 +78,7 @@ public final class SchemaCommand extends RemoteCommand {
         + ": "
         + column.path("type").asString()
         + (role.equals("plain") ? "" : " " + role)
+        + (column.path("key").asBoolean(false) ? " key" : "")
         + (column.has("default") ? " = " + column.get("default") : "");
   }
 }

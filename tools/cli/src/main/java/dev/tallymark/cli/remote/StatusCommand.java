@@ -70,9 +70,14 @@ public final class StatusCommand extends RemoteCommand {
       JsonNode programs = tally.get("/v1/fleet/programs").path("programs");
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
       long withheld = programs.valueStream().filter(program -> !program.has("id")).count();
-      report.put("depots", roster.size()).put("programs", programs.size());
+      long depots = roster.valueStream().filter(site -> !site.has("office")).count();
+      report.put("depots", depots).put("programs", programs.size());
       report.put("withheld", withheld);
-      summary.row("depots", Table.number(roster.size()) + furthestBehind(roster));
+      summary.row(
+          "depots",
+          Table.number(depots)
+              + (depots < roster.size() ? " and the office" : "")
+              + furthestBehind(roster));
       roster.forEach(
           depot ->
               excuse(depot).ifPresent(why -> excused.put(depot.path("depot").asString(), why)));

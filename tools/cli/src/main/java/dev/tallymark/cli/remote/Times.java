@@ -1,6 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.input.TimeRule;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Time;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,7 +87,9 @@ public final class Times {
   }
 
   static String show(long time) {
-    return time == Time.FOR_EVER ? "for ever" : Instant.ofEpochMilli(time).toString();
+    return time == Time.FOR_EVER
+        ? "for ever"
+        : time == Reference.BEGINNING ? "the beginning" : Instant.ofEpochMilli(time).toString();
   }
 
   /** To two units: {@code 1d 2h}. */

@@ -4,6 +4,7 @@ import dev.tallymark.engine.files.Notation;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the atoms and times on one line of a test, with the language's own parser. */
 record Atoms(int line) {
@@ -38,9 +41,17 @@ record Atoms(int line) {
                                 allowed.stream()
                                     .map(Relation::name)
                                     .collect(Collectors.joining(", ")))));
-    List<String> columns = relation.columns().stream().map(Column::name).toList();
+    List<String> declared =
+        IntStream.range(0, relation.columns().size())
+            .filter(column -> Reference.isDeclared(relation, column))
+            .mapToObj(relation.columnNames()::get)
+            .toList();
+    List<String> columns =
+        Stream.concat(
+                declared.stream(), Stream.of(Reference.DELETED).filter(_ -> relation.isReference()))
+            .toList();
     List<String> named =
-        atom.columns().map(names -> names.stream().map(Name::text).toList()).orElse(columns);
+        atom.columns().map(names -> names.stream().map(Name::text).toList()).orElse(declared);
     if (named.size() != atom.arguments().size()
         || !columns.containsAll(named)
         || named.stream().distinct().count() < named.size()) {

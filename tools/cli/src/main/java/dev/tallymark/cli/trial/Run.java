@@ -10,6 +10,7 @@ import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.SiteStreams;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
@@ -41,6 +42,7 @@ final class Run {
   private final Set<Atom> facts = new HashSet<>();
   private final Set<Atom> keptLate = new HashSet<>();
   private final Map<Atom, Arrival> answers = new LinkedHashMap<>();
+  private final ReferenceChanges references = new ReferenceChanges();
   private Cut cut;
   private int line;
 
@@ -63,8 +65,10 @@ final class Run {
         case Step.Since _, Step.Expectation _ -> {}
       }
     }
+    List<String> depots =
+        (declared.isEmpty() ? named : declared).stream().filter(site -> !isOffice(site)).toList();
     var roster =
-        new Roster(!declared.isEmpty() ? declared : !named.isEmpty() ? named : List.of("d000"));
+        new Roster(depots.isEmpty() ? List.of("d000") : depots, plan.schema().referenceStreams());
     cut = Cut.level(roster, Math.max(1, plan.schema().streams().size()), Time.NEVER);
     engine =
         Engines.create(
@@ -115,10 +119,7 @@ final class Run {
   List<String> lacking(Need need) {
     var closes = new ArrayList<String>();
     for (Need.Part part : need.parts()) {
-      List<String> depots =
-          cut.resolve(part.depots()) instanceof Depots.Named(var names)
-              ? names
-              : cut.roster().names();
+      List<String> depots = cut.awaited(part.stream(), part.depots());
       String behind =
           depots.stream()
               .filter(depot -> cut.through(part.stream(), depot) < part.through())
@@ -137,6 +138,10 @@ final class Run {
 
   private void take(Atom fact) {
     int stream = plan.schema().streamNumber(fact.relation().name());
+    if (fact.relation().isReference()) {
+      references.take(fact, cut.through(stream), line).ifPresent(row -> engine.fact(stream, row));
+      return;
+    }
     long closed = cut.through(stream, known(fact.owner()));
     if (keptLate.contains(fact)) {
       return;
@@ -184,13 +189,23 @@ final class Run {
 
   private void close(Step.Close close) {
     for (int stream = 0; stream < cut.streams(); stream++) {
-      if (closes(close, stream)) {
-        for (String depot : close.depots().isEmpty() ? cut.roster().names() : close.depots()) {
-          cut = cut.after(stream, known(depot), close.through());
+      if (!closes(close, stream)) {
+        continue;
+      }
+      for (String site :
+          close.depots().isEmpty() ? cut.awaited(stream, Depots.ALL) : close.depots()) {
+        if (isOffice(site) && plan.schema().isReference(stream)) {
+          cut = cut.afterOffice(stream, close.through());
+        } else if (!isOffice(site) && !plan.schema().isReference(stream)) {
+          cut = cut.after(stream, known(site), close.through());
         }
       }
     }
     engine.advance(cut);
+  }
+
+  private boolean isOffice(String site) {
+    return new SiteStreams(plan.schema(), site).areReferences();
   }
 
   private String known(String depot) {

@@ -88,8 +88,14 @@ record TestFile(Optional<String> program, Optional<String> schema, List<Line> li
 
   private static Step fact(Line line, Schema schema) {
     List<Relation> inputs =
-        Stream.concat(schema.streams().stream(), schema.statics().stream()).toList();
+        schema
+            .relations()
+            .filter(one -> !one.isReference() || schema.references().contains(one))
+            .toList();
     Atom atom = new Atoms(line.number).atom(line.rest, inputs, "a relation of the schema");
+    if (atom.relation().isReference()) {
+      return new Step.Fact(line.number, ReferenceChanges.completed(atom, line.number));
+    }
     for (Column.Role role : List.of(Column.Role.OWNER, Column.Role.CLOCK)) {
       int column = atom.relation().indexOf(role);
       if (column >= 0 && atom.values().get(column).isEmpty()) {

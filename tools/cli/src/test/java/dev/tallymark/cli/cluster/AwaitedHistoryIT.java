@@ -57,6 +57,27 @@ class AwaitedHistoryIT {
     }
   }
 
+  @Test
+  void theOfficeAwaitsNoneAndIsHandedToTheClockToo() throws Exception {
+    Path schema =
+        Files.writeString(
+            temp.resolve("schema.dl"),
+            Files.readString(Cluster.SCHEMA)
+                + "\n.reference rate(kind: symbol key, at: time clock)\n");
+    try (var cluster =
+        Cluster.up(
+            temp, "--depots", 1, "--tallies", 2, "--history", "--office", "--schema", schema)) {
+      Node office = cluster.node("office-a");
+      assertThat(office.insist("GET", "/v1/sources", "").json().path("claims")).isEmpty();
+      succeed(tallymark("up", "--dir", cluster.dir(), "--history", "--office"));
+
+      succeed(tallymark("ingest", "--cluster", cluster.dir(), "--history", archive(8)));
+
+      assertThat(office.insist("GET", "/v1/clock", "").json().path("mode").asString())
+          .isEqualTo("wall");
+    }
+  }
+
   /** Whether the close has taken effect. */
   private boolean closeAsSource(Node depot) throws Exception {
     depot.insist("PUT", "/v1/sources", "{\"claims\": {\"live/scans\": \"*\"}}").is(200);

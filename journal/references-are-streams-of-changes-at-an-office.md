@@ -1,0 +1,58 @@
+# References are streams of changes, at an office that no roster counts
+
+An alert could not show its customer. Tables stop at 4 MiB and each change makes a version, and in a stream the unchanged customers expire.
+[References](../docs/references.md) are keyed rows that are read as of a time.
+
+## A reference is a stream with a key
+
+| option | why not, or why |
+| --- | --- |
+| a table in the catalog, with deltas | the catalog would hold ten million rows, and nothing would say through when they are known |
+| a new kind of relation, with its own wire and store | a second copy of closes, twins, repair, backups and grants |
+| **a stream of changes** | all of those work as they are |
+
+It has three hidden columns: `_deleted`, `_request` and the owner `_office`. A row is a change, and a deletion is a row.
+The checker lowers `account{...} @ t` to "a change before `t`, no later one before `t`, and not a deletion". So types, privacy, needs, proofs and grants see ordinary rules. The oracle does not share that: `naive/ReferenceTable` keeps a sorted map.
+
+The planner then replaces the negation by the greatest clock for each key and time that is asked (`rewrite/ReferenceReads`), since the negation is quadratic in a key's changes.
+A reference is always arranged, whole, by its key's first symbol. So no reader guards it by its own `since`, and all find the same copy.
+A read that binds no key still copies what it lists.
+
+## The office is in no cut's roster
+
+If the office were a depot with a flag, each "every depot" would have to remember to skip it, and the next one would forget.
+Instead a cut's roster lists only depots, and names the streams that are references. The office's close fills that stream's row of the cut (`SiteRoster`), and `Cut.resolve` takes the stream.
+So a need on a reference is a need of the office, and no other need can be. Ticks, horizons and the fleet's time never see it.
+The catalog does the same: `Fleet.depots()` leaves the office out, and it is never open to newcomers as a sponsor.
+
+It cannot be written off, since its readers would then answer from rows that are known to be incomplete. The name `office` is refused for new depots.
+
+## The office's index
+
+A depot finds a repeated fact among those of one clock. A first snapshot has ten million at one clock, so the office has its own index, by key and clock (`log/ReferenceIndex`). It also gives the 409s and `?current=true`.
+
+A line with no `at` is stamped by the office, so its repeat is not the same row. A depot's receipts would not do: they are kept by the period of a line's clock, and recall all of a call's lines or none.
+The row itself carries a mark in `_request`: a hash of the request's id, the line's position and the line. It travels with the row to the other member, and lasts as long.
+
+## Snapshots
+
+The client compares the file with the current rows and sends the difference, so the office needs no staging area.
+The first holds from −2^53, the least time that JSON carries exactly. A wall clock closes a reference only after a close that names it, which the first snapshot ends with.
+A later snapshot holds a claim, as a source does, and all its rows take one time.
+
+## Checked by
+
+`ReferenceCampaignTest` draws 23 shapes of reader under faults, against the oracle. It found [one bug](bugs/ticks-were-lost-while-the-office-lagged.md).
+`OfficeTest` has a script for each rule of the office, and ten mutants named `office:` break them one by one.
+
+## Purging is designed, and not built
+
+Replaced and deleted rows stay for ever, at the office and on the shards. The representation allows this:
+
+1. **One time.** `purged_through` is the fleet's `expiredThrough`, which the catalog already raises against deployments (I8). A row may go if a later change of its key lies at or below it, and so may a deletion there.
+2. **Refusal.** The analyzer bounds each run's least read time from its look-back, as it does the clocks of facts. That joins `LookBack.earliest`, so a question, deployment, replacement or resume that would read below it is refused as for expired facts.
+3. **Shards.** A reader's floor on a reference is the least time at which it can still read, from the waits that `Lifetimes` gives to `clock < t`. A `RowCopy` drops what is replaced below all floors. The shared copy must then keep every key column and `_deleted`.
+4. **The office.** It must blank rows in place, with a digest that does not cover their bytes. Carrying the current rows to the log's end, as a depot does with young facts, would put closed rows behind their closes.
+   Replaced rows go once every twin has saved past them, and deletions a round later, so that no reader meets a row without the deletion that ended it. The index follows.
+
+Open in that design: the copies of programs that list keys, the office's closes, and erasure from RocksDB's files.

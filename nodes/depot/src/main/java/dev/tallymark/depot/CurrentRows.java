@@ -1,0 +1,61 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.engine.ReferenceRow;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Lists a reference's rows as they are just before the next line that the office would stamp, a
+ * bounded page at a time. That is what a snapshot is to be compared with.
+ */
+final class CurrentRows {
+  private CurrentRows() {}
+
+  /** A cursor has the last change that was looked at, and the row of its key that holds so far. */
+  static Response page(Log log, Request.CurrentRows request) {
+    int stream = request.stream();
+    if (!log.streams().isReference(stream)) {
+      return new Response.Replied(new Depot.Refused("only a reference has current rows"));
+    }
+    Function<byte[], ReferenceRow> reader = log.streams().referenceRows(stream);
+    List<ReferenceRow> cursor =
+        request.cursor().length == 0
+            ? List.of()
+            : new In(request.cursor()).list(in -> reader.apply(in.bytes()));
+    long open = ReferenceRow.firstOpen(Mark.of(log.marks(), stream).through());
+    ReferenceRow last = cursor.isEmpty() ? null : cursor.getFirst();
+    ReferenceRow holding = cursor.size() < 2 ? null : cursor.getLast();
+    List<byte[]> changes = log.index().references().page(stream, Optional.ofNullable(last));
+    var current = new ArrayList<ReferenceRow>();
+    for (byte[] change : changes) {
+      ReferenceRow row = reader.apply(change);
+      if (holding != null && !Arrays.equals(holding.key(), row.key())) {
+        current.add(holding);
+        holding = null;
+      }
+      if (row.clock() <= open || (holding != null && row.clock() == holding.clock() + 1)) {
+        holding = row;
+      }
+      last = row;
+    }
+    Optional<byte[]> next = Optional.empty();
+    if (!changes.isEmpty()) {
+      List<ReferenceRow> place =
+          Stream.concat(Stream.ofNullable(last), Stream.ofNullable(holding)).toList();
+      next = Optional.of(new Out().list(place, (row, out) -> out.bytes(row.encode())).toBytes());
+    } else if (holding != null) {
+      current.add(holding);
+    }
+    current.removeIf(ReferenceRow::isDeletion);
+    return new Response.Paged(
+        new Depot.Page(current.stream().map(ReferenceRow::encode).toList(), next));
+  }
+}

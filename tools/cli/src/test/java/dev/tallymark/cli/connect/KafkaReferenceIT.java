@@ -1,0 +1,71 @@
+package dev.tallymark.cli.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.cli.InProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A compacted topic as a reference, at an office that the fleet was founded with. */
+class KafkaReferenceIT {
+  @Test
+  void recordsAndTombstonesTakeEffectInTheirOrderAndTheClockThenCloses(@TempDir Path temp)
+      throws Exception {
+    Path schema =
+        Files.writeString(
+            temp.resolve("schema.dl"),
+            """
+        .stream scan(parcel: symbol, depot: symbol owner, at: time clock)
+        .reference account(customer: symbol key, at: time clock, tier: symbol)
+        """);
+    try (var site =
+        new Site(
+            temp,
+            "--depots",
+            1,
+            "--tallies",
+            1,
+            "--office",
+            "--allowance",
+            "1s",
+            "--schema",
+            schema)) {
+      site.topic("accounts", 1);
+      send(site, "ann", "{\"customer\": \"ann\", \"tier\": \"gold\"}");
+      send(
+          site,
+          "bob",
+          "{\"customer\": \"bob\", \"tier\": \"gold\", \"at\": \"2026-01-01T00:00:00Z\"}");
+      send(site, "cy", "{\"customer\": \"cy\", \"tier\": \"gold\"}");
+      send(site, "ann", "{\"customer\": \"ann\", \"tier\": \"basic\"}");
+      send(site, "bob", null);
+      send(site, "{\"customer\": \"cy\"}", null);
+      try (Connector source =
+          site.start(
+              "kafka-source --depot office --topic accounts=account --closes none --group g")) {
+        Site.eventually(source, "the commit", () -> site.broker.committed("g") == 6);
+        Path question =
+            Files.writeString(
+                temp.resolve("q.dl"),
+                ".decl o(c: symbol, k: symbol) .output o o(c, k) :- account{customer: c, tier: k} @ \"2026-06-01\".");
+        assertThat(
+                InProcess.run("ask", question, "--through", "now", "--cluster", site.cluster.dir())
+                    .exits(0))
+            .contains("c=ann  k=basic", "1 answer");
+      }
+    }
+  }
+
+  private static void send(Site site, String key, @Nullable String value) throws Exception {
+    site.producer
+        .send(
+            new ProducerRecord<>(
+                "accounts", key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8)))
+        .get();
+  }
+}
