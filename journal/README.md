@@ -189,6 +189,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Starting a program pays for its garbage](starting-a-program-pays-for-its-garbage.md): and the sifter gives up work that it cannot afford.
 - [A program is blamed while its node still lives](a-program-is-blamed-while-the-node-lives.md): never for a death.
 - [The benchmark runs in real time](the-benchmark-runs-in-real-time.md): on a loaded history, with a sample checked, and the old design's figures on it.
+- [The benchmark takes its lines from the proxy, and its slow disks from a preloaded library](the-benchmark-has-real-conditions.md): the real conditions, and checks after a lost machine.
 - [Rows from the far future move to the new end](future-rows-move-to-the-new-end.md): one scan with a wrong year kept all later ones.
 - [The target of 3,000 programs is missed](what-the-full-size-showed.md): where the time goes at the full size, and two defects that it showed.
 - [Five more runs at the full size](five-runs-at-the-full-size.md): what each build ran into, and why 1,208 programs still did not become live.

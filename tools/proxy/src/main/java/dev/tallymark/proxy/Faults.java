@@ -3,8 +3,10 @@ package dev.tallymark.proxy;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.http.Problem;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -15,6 +17,7 @@ import tools.jackson.databind.JsonNode;
  * What {@code PUT /faults} asks for. The shares are chances, for each message.
  *
  * @param lines if there are any, only what crosses the edge of these is delayed or damaged
+ * @param siteLines by depot. Messages cross these after any other fault.
  * @param cut nodes, and depots whose whole site is cut off
  */
 record Faults(
@@ -27,7 +30,8 @@ record Faults(
     double corrupt,
     Set<String> lines,
     Set<String> cut,
-    Optional<Path> tap) {
+    Optional<Path> tap,
+    Map<String, SiteLine.Shape> siteLines) {
   static final Faults NONE = parse(Json.object(), _ -> false);
 
   private static final int MAX_DELAY_MILLIS = 3_600_000;
@@ -36,7 +40,16 @@ record Faults(
   static Faults parse(JsonNode json, Predicate<String> isNodeOrDepot) {
     var known =
         List.of(
-            "seed", "delay_ms", "reorder", "duplicate", "drop", "corrupt", "lines", "cut", "tap");
+            "seed",
+            "delay_ms",
+            "reorder",
+            "duplicate",
+            "drop",
+            "corrupt",
+            "lines",
+            "cut",
+            "tap",
+            "site_lines");
     require(known.containsAll(json.propertyNames()), "The faults are " + String.join(", ", known));
     require(
         !json.hasNonNull("seed") || json.get("seed").isIntegralNumber(), "`seed` is an integer");
@@ -54,7 +67,27 @@ record Faults(
         names(json, "cut", isNodeOrDepot),
         json.hasNonNull("tap")
             ? Optional.of(Path.of(json.get("tap").stringValue()))
-            : Optional.empty());
+            : Optional.empty(),
+        siteLines(json.path("site_lines"), isNodeOrDepot));
+  }
+
+  private static Map<String, SiteLine.Shape> siteLines(JsonNode json, Predicate<String> isKnown) {
+    String form = "`site_lines` is like {\"d001\": {\"delay_ms\": 30, \"kbit_s\": 2000}}";
+    require(json.isMissingNode() || json.isNull() || json.isObject(), form);
+    var lines = new HashMap<String, SiteLine.Shape>();
+    json.forEachEntry(
+        (depot, line) -> {
+          require(isKnown.test(depot), "There is no depot " + depot + " for `site_lines`");
+          require(
+              line.isObject()
+                  && List.of("delay_ms", "kbit_s").containsAll(line.propertyNames())
+                  && line.valueStream().allMatch(value -> value.isInt() && value.intValue() >= 0),
+              form);
+          lines.put(
+              depot,
+              new SiteLine.Shape(line.path("delay_ms").asInt(0), line.path("kbit_s").asInt(0)));
+        });
+    return lines;
   }
 
   private static int[] delay(JsonNode json) {

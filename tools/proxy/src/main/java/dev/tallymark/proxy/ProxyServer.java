@@ -67,7 +67,11 @@ final class ProxyServer {
 
   private void set(Exchange exchange, JsonNode json) {
     try {
-      relay.set(Faults.parse(json, sites::learn));
+      Faults faults = Faults.parse(json, sites::learn);
+      if (faults.siteLines().keySet().stream().anyMatch(sites::isAtDepot)) {
+        throw new Problem(400, "`site_lines` names sites, whose nodes share a line.");
+      }
+      relay.set(faults);
     } catch (IOException e) {
       throw new Problem(400, "The tap's file cannot be written: " + e + ".");
     }

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * Passes envelopes between the nodes, each of which keeps one connection to the proxy. A message is
- * judged on its sender's loop and waits on its receiver's, so the loops share no lock.
+ * judged on its sender's loop and waits on its receiver's, so the loops share no lock but those of
+ * the sites' lines.
  */
 final class Relay {
   private static final double HELD_SHARE_OF_HEAP = 0.4;
@@ -27,6 +30,10 @@ final class Relay {
   private final Budget held = Budget.ofHeap(HELD_SHARE_OF_HEAP);
   private final Stats stats = new Stats();
   private final Tap tap = new Tap();
+  private final Map<String, SiteLine> uplinks = new ConcurrentHashMap<>();
+  private final Map<String, SiteLine> downlinks = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService lineTimer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private volatile Faults faults = Faults.NONE;
 
   Relay(Sites sites) {
@@ -120,12 +127,24 @@ final class Relay {
               stats.count(Counter.UNDELIVERED);
             }
           };
+      Runnable travel = () -> receiver.loop().execute(arrive);
+      if (!sites.of(from).equals(sites.of(to))) {
+        travel = over(uplinks, from, frame.length, over(downlinks, to, frame.length, travel));
+      }
       if (delivery.delayMillis() == 0) {
-        receiver.loop().execute(arrive);
+        travel.run();
       } else {
-        receiver.loop().after(delivery.delayMillis(), arrive);
+        receiver.loop().after(delivery.delayMillis(), travel);
       }
     }
+  }
+
+  /** Goes on once the message has crossed the line of the node's site, if that has one. */
+  private Runnable over(Map<String, SiteLine> lines, String node, int bytes, Runnable next) {
+    String site = sites.of(node);
+    return faults.siteLines().get(site) instanceof SiteLine.Shape shape
+        ? () -> lines.computeIfAbsent(site, _ -> new SiteLine(lineTimer)).carry(shape, bytes, next)
+        : next;
   }
 
   private boolean isCut(String from, String to) {

@@ -142,6 +142,28 @@ class ProxyServerTest {
   }
 
   @Test
+  void aSitesLineKeepsTheOrderAndTakesItsBytesTime() throws Exception {
+    faults("{\"site_lines\": {\"d000\": {\"delay_ms\": 500, \"kbit_s\": 800}}}");
+    long began = System.nanoTime();
+    String kilobyte = "x".repeat(1_000);
+    IntStream.range(100, 200).forEach(i -> send("d000-a", "t0", i + kilobyte));
+    until(() -> texts().size() == 100);
+    assertThat((System.nanoTime() - began) / 1_000_000).isGreaterThan(500 + 1_000);
+    assertThat(texts()).isSorted();
+
+    faults("{\"site_lines\": {\"d000\": {\"delay_ms\": 3600000}}}");
+    send("t0", "d000-b", "over the line");
+    send("t0", "d001-b", "to another site");
+    send("d000-a", "d000-b", "within the site");
+    until(() -> texts().size() == 102);
+    assertThat(texts()).contains("to another site", "within the site");
+    for (String wrong : List.of("{\"d000-a\": {}}", "{\"d009\": {}}", "{\"d000\": {\"ms\": 1}}")) {
+      assertThat(call("PUT", "/faults", "{\"site_lines\": " + wrong + "}").statusCode())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
   void faultsReachTheReceiverJustAsTheyAreCounted() throws Exception {
     faults("{\"seed\": 1, \"reorder\": 0.2, \"duplicate\": 0.2, \"drop\": 0.1, \"corrupt\": 0.05}");
     long undeliveredGreetings = stat("undelivered");

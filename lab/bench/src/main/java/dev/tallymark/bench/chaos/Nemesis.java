@@ -1,8 +1,8 @@
 package dev.tallymark.bench.chaos;
 
 import dev.tallymark.bench.play.Clients;
-import dev.tallymark.bench.play.FaultProxy;
 import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.bench.run.Signal;
 import java.io.IOException;
 import java.time.Duration;

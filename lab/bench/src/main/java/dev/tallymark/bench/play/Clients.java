@@ -1,6 +1,7 @@
 package dev.tallymark.bench.play;
 
 import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Health;
 import dev.tallymark.client.Patience;

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -33,6 +34,9 @@ import java.util.stream.Collectors;
 public final class Bench {
   /** How long after the last close its answers are waited for. */
   static final long DRAIN = 120 * Timetable.SECOND;
+
+  /** A lost machine may cost a figure, but it must not keep the answers from being checked. */
+  private static final long READINGS = 60 * Timetable.SECOND;
 
   private static final long POLL_MILLIS = 100;
   private static final long BETWEEN_LINES = 15 * Timetable.SECOND;
@@ -64,9 +68,11 @@ public final class Bench {
   private long nextLine = Timetable.now() + BETWEEN_LINES;
 
   /** Loads the history. {@code records} is an empty directory, for the facts that were sent. */
-  public Bench(Settings settings, Path clusterFile, Path home, Path records) throws IOException {
+  public Bench(
+      Settings settings, Path clusterFile, Path home, Path records, Surroundings surroundings)
+      throws IOException, InterruptedException {
     this.settings = settings;
-    cluster = Cluster.read(clusterFile);
+    cluster = Cluster.read(clusterFile).startingWith(surroundings.environment());
     earlierRuns = new EarlierRuns(clusterFile);
     sample = new Sample(settings, earlierRuns.read());
     for (String name : settings.programs()) {
@@ -81,6 +87,7 @@ public final class Bench {
     try (var loader = new Loader(settings, cluster, Optional.empty())) {
       history = loader.load();
     }
+    surroundings.impose(cluster, settings.seed());
     timetable = new Timetable(settings, history.until() + 1, offsets);
     var pauses = new Pauses(settings.pauses(), settings.seed(), cluster);
     run =
@@ -127,12 +134,16 @@ public final class Bench {
     pending.add(start(() -> callCentre.ask(run, telephones, history.until())));
     Optional<Future<Recovery>> recovering = backlog.map(this::watchOutage);
     await("measuring", timetable.second(timetable.lastClose()), playing::isDone);
+    long endOfCalls = Timetable.now() + DRAIN;
+    List<String> behind = new ArrayList<>();
     for (Future<?> task : pending) {
-      task.get();
+      if (awaited("a fault or a call", task, endOfCalls).isEmpty()) {
+        behind.add("a fault or a call did not end");
+      }
     }
     long through = timetable.through(timetable.lastClose());
     await("draining", Timetable.now() + DRAIN, () -> analysts.behind(through).isEmpty());
-    List<String> behind = analysts.behind(through).stream().map(this::lagOf).toList();
+    analysts.behind(through).stream().map(this::lagOf).forEach(behind::add);
     analysts.everyone().forEach(Analyst::stopListening);
     stopClocks();
     Runtime.getRuntime().removeShutdownHook(onExit);
@@ -145,27 +156,46 @@ public final class Bench {
             end,
             through + settings.profile().disorder() + 1));
     await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
-    List<CloseSteps.Row> steps = settings.wallClock() ? CloseSteps.read(control, run) : List.of();
-    Census census = Census.take(control, cluster, through - settings.history().from());
-    Optional<Recovery> recovery =
-        recovering.isPresent() ? Optional.of(recovering.get().get()) : Optional.empty();
+    long span = through - settings.history().from();
+    long endOfReadings = Timetable.now() + READINGS;
+    Future<List<CloseSteps.Row>> steps =
+        beside.submit(() -> settings.wallClock() ? CloseSteps.read(control, run) : List.of());
+    Future<Census> census = beside.submit(() -> Census.take(control, cluster, span));
+    Future<Footprint> footprint =
+        beside.submit(() -> Footprint.read(end - settings.history().from(), control, cluster));
     var measured =
         new Measured(
             burst,
-            first.get(),
-            last.get(),
+            awaited("the first costs", first, endOfReadings).orElse(Meter.NONE),
+            awaited("the last costs", last, endOfReadings).orElse(Meter.NONE),
             clientCores.get(),
-            growth.get(),
-            Footprint.read(end - settings.history().from(), control, cluster),
-            census,
-            recovery,
-            steps,
+            awaited("the growth", growth, endOfReadings).orElse(List.of()),
+            awaited("the footprint", footprint, endOfReadings).orElse(Footprint.NONE),
+            awaited("the count of facts", census, endOfReadings)
+                .orElse(Census.of(0, 0, span, cluster.depots().size())),
+            recovering.isEmpty()
+                ? Optional.empty()
+                : awaited("the recovery", recovering.get(), Timetable.now() + 10 * READINGS),
+            awaited("the steps of closes", steps, endOfReadings).orElse(List.of()),
             behind);
-    beside.close();
+    run.wakeLostNodes();
+    beside.shutdown();
+    // The last pause must end.
+    var _ = beside.awaitTermination(10, TimeUnit.SECONDS);
     threads.forEach(Http::close);
     Report report = judge(measured, end);
     callCentre.finish(run);
     return report;
+  }
+
+  private static <T> Optional<T> awaited(String what, Future<T> task, long deadline)
+      throws InterruptedException {
+    try {
+      return Optional.of(task.get(deadline - Timetable.now(), TimeUnit.MICROSECONDS));
+    } catch (ExecutionException | TimeoutException e) {
+      System.err.println("going on without " + what + ": " + e);
+      return Optional.empty();
+    }
   }
 
   private BurstReport deployAndBackfill(Future<?> playing) throws InterruptedException {

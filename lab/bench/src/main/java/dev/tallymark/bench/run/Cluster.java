@@ -1,11 +1,14 @@
 package dev.tallymark.bench.run;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -61,6 +64,27 @@ public record Cluster(
         nodes,
         json.path("shards").size(),
         json.path("authority").stringValueOpt());
+  }
+
+  /** The same, with nodes that start again with these variables. */
+  Cluster startingWith(Map<String, String> environment) {
+    var prefix = new ArrayList<>(List.of("env"));
+    environment.forEach((name, value) -> prefix.add(name + "=" + value));
+    List<Node> changed =
+        nodes.stream()
+            .map(
+                node ->
+                    new Node(
+                        node.name,
+                        node.depot,
+                        node.spare,
+                        node.url,
+                        node.token,
+                        node.data,
+                        node.pidFile,
+                        Stream.concat(prefix.stream(), node.start.stream()).toList()))
+            .toList();
+    return new Cluster(token, analystToken, proxy, changed, shards, authority);
   }
 
   public List<Node> tallies() {

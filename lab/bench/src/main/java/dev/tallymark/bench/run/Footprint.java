@@ -23,6 +23,8 @@ public record Footprint(double day, Role depots, Role tally) {
     }
   }
 
+  static final Footprint NONE = new Footprint(0, new Role(0, 0, 0), new Role(0, 0, 0));
+
   static final String HEADING =
       "%-10s%12s %9s %9s%12s %9s %9s"
           .formatted("day, MiB", "depots' PSS", "heap", "disk", "tally PSS", "heap", "disk");

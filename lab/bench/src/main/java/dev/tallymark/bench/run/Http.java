@@ -26,7 +26,7 @@ final class Http implements AutoCloseable {
     }
   }
 
-  private static final long SILENCE_MILLIS = 15_000;
+  static final long SILENCE_MILLIS = 15_000;
   private static final long RETRY_MILLIS = 50;
   private static final long PATIENCE = 600 * Timetable.SECOND;
 

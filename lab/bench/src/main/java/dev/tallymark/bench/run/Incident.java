@@ -5,11 +5,12 @@ import java.util.regex.Pattern;
 
 /**
  * A node is killed or paused at one of the measured seconds, and is back some seconds later.
- * Written like {@code kill:t0@20+5}.
+ * Written like {@code kill:t0@20+5}. Without the last number it is lost for the rest of the run.
  */
 public record Incident(boolean kill, String node, int second, int lasting) {
   private static final Pattern FORM =
-      Pattern.compile("(kill|pause):([\\w-]+)@(\\d{1,6})\\+(\\d{1,6})");
+      Pattern.compile("(kill|pause):([\\w-]+)@(\\d{1,6})(?:\\+(\\d{1,6}))?");
+  private static final int FOR_GOOD = -1;
 
   public static Incident parse(String text) {
     Matcher parts = FORM.matcher(text);
@@ -21,6 +22,10 @@ public record Incident(boolean kill, String node, int second, int lasting) {
         parts.group(1).equals("kill"),
         parts.group(2),
         Integer.parseInt(parts.group(3)),
-        Integer.parseInt(parts.group(4)));
+        parts.group(4) == null ? FOR_GOOD : Integer.parseInt(parts.group(4)));
+  }
+
+  public boolean ends() {
+    return lasting != FOR_GOOD;
   }
 }

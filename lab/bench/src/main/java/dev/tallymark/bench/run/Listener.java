@@ -1,5 +1,6 @@
 package dev.tallymark.bench.run;
 
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.parsetools.RecordParser;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Listener {
   private String id = "";
   private String data = "";
   private int connection;
+  private boolean hasHeard;
   private volatile boolean stopped;
 
   Listener(Http http, List<Cluster.Node> nodes, String program, Ear ear) {
@@ -49,8 +51,12 @@ public final class Listener {
     event = "";
     http.open(HttpMethod.GET, node.url() + "/v1/programs/" + program + "/answers")
         .compose(
-            request ->
-                (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor)).send())
+            request -> {
+              hasHeard = true;
+              giveUpIfSilent(request, connection);
+              return (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor))
+                  .send();
+            })
         .compose(
             response ->
                 response
@@ -64,7 +70,20 @@ public final class Listener {
             });
   }
 
+  /** A node that is well says something every five seconds. A lost machine closes nothing. */
+  private void giveUpIfSilent(HttpClientRequest request, int watched) {
+    if (watched == connection && !stopped) {
+      if (hasHeard) {
+        hasHeard = false;
+        http.after(Http.SILENCE_MILLIS, () -> giveUpIfSilent(request, watched));
+      } else {
+        request.reset();
+      }
+    }
+  }
+
   private void read(String line) {
+    hasHeard = true;
     if (line.startsWith("event: ")) {
       event = line.substring("event: ".length());
     } else if (line.startsWith("id: ")) {

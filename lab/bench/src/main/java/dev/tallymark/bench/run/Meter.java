@@ -17,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 record Meter(Map<Cluster.Node, Reading> readings) {
   record Reading(long at, JsonNode stats) {}
 
+  static final Meter NONE = new Meter(Map.of());
+
   private static final long BETWEEN_NODES = 1_000;
 
   static Meter readAt(long moment, Http http, Cluster cluster) throws InterruptedException {

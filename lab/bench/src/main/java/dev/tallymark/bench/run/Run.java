@@ -121,16 +121,29 @@ public record Run(
         fleet);
   }
 
+  /** So that those which were paused for good can be stopped, or used again. */
+  void wakeLostNodes() {
+    settings.incidents().stream()
+        .filter(incident -> !incident.ends() && !incident.kill())
+        .forEach(incident -> Signal.CONTINUE.send(nodeOf(incident)));
+  }
+
+  private Cluster.Node nodeOf(Incident incident) {
+    return cluster.nodes().stream()
+        .filter(one -> one.name().equals(incident.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private Incident cause(Incident incident) throws InterruptedException, IOException {
-    Cluster.Node node =
-        cluster.nodes().stream()
-            .filter(one -> one.name().equals(incident.node()))
-            .findFirst()
-            .orElseThrow();
+    Cluster.Node node = nodeOf(incident);
     long at = timetable.measuredFrom() + incident.second() * Timetable.SECOND;
     // Just after a close was due, when most is under way.
     Timetable.sleepUntil(at + 2_000);
     (incident.kill() ? Signal.KILL : Signal.STOP).send(node);
+    if (!incident.ends()) {
+      return incident;
+    }
     Timetable.sleepUntil(at + incident.lasting() * Timetable.SECOND);
     if (incident.kill()) {
       new ProcessBuilder(node.start())

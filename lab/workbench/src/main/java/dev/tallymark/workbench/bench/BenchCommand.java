@@ -5,6 +5,7 @@ import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.CallCentre;
 import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.bench.run.Conditions;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Loader;
 import dev.tallymark.bench.run.Outage;
@@ -12,6 +13,7 @@ import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Peak;
 import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
+import dev.tallymark.bench.run.Surroundings;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.NorthgateSchema;
@@ -114,14 +116,9 @@ public final class BenchCommand implements Callable<Integer> {
   private int attach = 1;
 
   @Option(
-      names = "--pauses",
-      description = "Pauses `one` node, all `depots` or `all` nodes for 2 s each minute.")
-  private String pauses = "none";
-
-  @Option(
       names = "--incident",
       description =
-          "Such as kill:t0@20+5 or pause:d003-a@10+2: the node, the measured second, and for how long.")
+          "Such as kill:t0@20+5 or pause:d003-a@10+2: the node, the measured second, and for how long. Without the last, it is lost for good.")
   private List<String> incidents = List.of();
 
   @Option(names = "--hot", description = "Puts a tenth of all facts on one `parcel` or `route`.")
@@ -158,6 +155,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private LoadOptions load = new LoadOptions();
 
+  @Mixin private ConditionOptions site = new ConditionOptions();
+
   @Mixin private CrowdOptions analysts = new CrowdOptions();
 
   @Mixin private HistoryOptions history = new HistoryOptions();
@@ -175,7 +174,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Settings settings;
+    Conditions conditions;
     try {
+      conditions = site.conditions(load.existing == null);
       settings = settings();
     } catch (IllegalArgumentException e) {
       System.err.println(e.getMessage());
@@ -200,7 +201,7 @@ public final class BenchCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     var callCentre = new CallCentre(settings, questions);
-    int status = tell(run(settings, callCentre));
+    int status = tell(run(settings, conditions, callCentre));
     callCentre.lines().forEach(System.out::println);
     return callCentre.isRight() ? status : ExitCode.SOFTWARE;
   }
@@ -213,9 +214,11 @@ public final class BenchCommand implements Callable<Integer> {
     return report.isRight() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private Report run(Settings settings, CallCentre callCentre) throws Exception {
+  private Report run(Settings settings, Conditions conditions, CallCentre callCentre)
+      throws Exception {
     Path home = Path.of(System.getProperty("tallymark.home"));
     try (var scratch = new ScratchFleet(tallymark, "bench")) {
+      var surroundings = new Surroundings(conditions, scratch.directory("conditions"));
       Path cluster = load.existing;
       if (cluster == null) {
         Path written = writeStatics(scratch.directory("static"), settings);
@@ -231,10 +234,14 @@ public final class BenchCommand implements Callable<Integer> {
         // it.
         options.add(settings.wallClock() ? "--allowance=3650d" : "--clock=manual");
         options.addAll(upOptions);
-        cluster = scratch.up(options);
+        site.upOptions(conditions).stream()
+            .filter(one -> !upOptions.contains(one))
+            .forEach(options::add);
+        cluster = scratch.up(options, surroundings.environment());
       }
       Path records = scratch.directory("records");
-      Report report = new Bench(settings, cluster, home, records).run(callCentre);
+      Report report = new Bench(settings, cluster, home, records, surroundings).run(callCentre);
+      surroundings.description().forEach(System.out::println);
       if (!report.answersAreRight()) {
         scratch.keep();
       }
@@ -277,7 +284,7 @@ public final class BenchCommand implements Callable<Integer> {
             .distinct()
             .toList(),
         attach,
-        Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
+        site.pauses(),
         incidents.stream().map(Incident::parse).toList(),
         Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
         hubShare,

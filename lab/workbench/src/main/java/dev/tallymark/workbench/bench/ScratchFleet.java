@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -32,15 +33,34 @@ public final class ScratchFleet implements AutoCloseable {
   /**
    * Returns its {@code cluster.json}. An interruption waits for this, so that no node is missed.
    */
-  public synchronized Path up(List<String> options) throws IOException {
+  public Path up(List<String> options) throws IOException {
+    return up(options, Map.of());
+  }
+
+  /** The same, with these variables in each node's environment. */
+  public synchronized Path up(List<String> options, Map<String, String> environment)
+      throws IOException {
     started = true;
     String[] arguments =
         Stream.concat(Stream.of("up", dirOption()), options.stream()).toArray(String[]::new);
-    if (removed || tallymark.applyAsInt(arguments) != 0) {
+    if (removed
+        || (environment.isEmpty()
+                ? tallymark.applyAsInt(arguments)
+                : runApart(arguments, environment))
+            != 0) {
       keep();
       throw new IOException("the fleet did not start");
     }
     return root.resolve("fleet").resolve("cluster.json");
+  }
+
+  private static int runApart(String[] arguments, Map<String, String> environment)
+      throws IOException {
+    var command = new ProcessBuilder(System.getProperty("tallymark.home") + "/bin/tallymark");
+    command.command().addAll(List.of(arguments));
+    command.environment().putAll(environment);
+    command.environment().put("TALLYMARK_NO_BUILD", "1");
+    return command.inheritIO().start().onExit().join().exitValue();
   }
 
   /** Leaves the files, to look into a failure. The nodes are stopped all the same. */

@@ -3,10 +3,10 @@ package dev.tallymark.workbench.demo;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.bench.play.Clients;
-import dev.tallymark.bench.play.FaultProxy;
 import dev.tallymark.bench.play.Inbox;
 import dev.tallymark.bench.play.OneMachine;
 import dev.tallymark.bench.play.Player;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.TallyClient;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.bench.play.FaultProxy;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Node;

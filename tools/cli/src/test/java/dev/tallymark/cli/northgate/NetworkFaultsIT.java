@@ -4,7 +4,7 @@ import static dev.tallymark.cli.northgate.Northgate.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.bench.play.FaultProxy;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.client.Event;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallymark.bench.play.FaultProxy;
+import dev.tallymark.bench.run.FaultProxy;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Node;

@@ -82,6 +82,19 @@ class ShowsIT {
   }
 
   @Test
+  void aBenchmarkHasRealConditionsAndChecksItsAnswersThoughAMachineIsLost() throws Exception {
+    String options =
+        "bench --real --pauses none --depots 2 --programs missing --analysts 0 --rate 500 --speed 14400"
+            + " --warmup 6 --seconds 6 --seed 1 --incident kill:t0@4";
+    Shell.Outcome bench = Shell.tallymark((Object[]) options.split(" "));
+
+    Shell.succeed(bench);
+    assertThat(bench.output())
+        .contains("20 to 40 ms each way", "2000 kbit/s at d001", "50 to 200 ms more at")
+        .containsPattern("[1-9]\\d* answers checked .*: all right");
+  }
+
+  @Test
   void aCrowdOfAnalystsThatComeAndGoGetsEveryAnswer() throws Exception {
     assertThat(
             bench(

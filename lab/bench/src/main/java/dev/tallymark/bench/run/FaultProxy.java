@@ -1,4 +1,4 @@
-package dev.tallymark.bench.play;
+package dev.tallymark.bench.run;
 
 import java.io.IOException;
 import java.net.URI;
