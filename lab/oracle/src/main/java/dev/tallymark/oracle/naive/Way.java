@@ -141,9 +141,12 @@ record Way(List<String> head, List<Subgoal> body) {
     return switch (subgoal) {
       case Subgoal.Match(var relation, var arguments) ->
           new Subgoal.Match(relation, arguments.stream().map(one -> one + suffix).toList());
-      case Subgoal.Read(var state, var arguments, var time) ->
+      case Subgoal.Read(var state, var arguments, var time, var reference) ->
           new Subgoal.Read(
-              state, arguments.stream().map(one -> one + suffix).toList(), time + suffix);
+              state,
+              arguments.stream().map(one -> one + suffix).toList(),
+              time + suffix,
+              reference);
       case Subgoal.Tick(var period, var time) -> new Subgoal.Tick(period, time + suffix);
       case Subgoal.Compare(var operator, var holds, var left, var right) ->
           new Subgoal.Compare(operator, holds, renamed(left, suffix), renamed(right, suffix));
