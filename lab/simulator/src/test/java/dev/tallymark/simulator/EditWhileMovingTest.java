@@ -38,7 +38,11 @@ class EditWhileMovingTest {
     fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.BACKGROUND));
     fleet.settle();
 
-    assertThat(admin.replace(program, program.source().replace(":- scan", ":- p != \"test\", scan"), hour * HOUR))
+    assertThat(
+            admin.replace(
+                program,
+                program.source().replace(":- scan", ":- p != \"test\", scan"),
+                hour * HOUR))
         .isEqualTo(Reviser.done(hour * HOUR, "p"));
     fleet.scan("ours", "d000", 7 * HOUR, "arrive");
     fleet.close(10 * HOUR, "d000", "d002");

@@ -23,6 +23,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -276,6 +277,15 @@ class OfficeTest {
     fleet.close(101_000, OFFICE);
     assertThat(fleet.rows(tiers))
         .containsExactlyInAnyOrder(List.of("p1", "gold"), List.of("p2", "basic"));
+
+    fleet.close(200_000, OFFICE, "d000", "d001");
+    fleet.nodes.world.run(60_000);
+    String edited = TIERS.replace("@ t", "@ t + 1s");
+    assertThat(new Reviser(fleet.nodes, "t0").replace(tiers, edited))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.send("booked", "p3", "d000", 200_500L, "ann");
+    fleet.close(210_000, OFFICE, "d000", "d001");
+    assertThat(fleet.rows(tiers)).hasSize(3).contains(List.of("p3", "gold"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.tallymark.oracle.Oracle;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -129,6 +130,30 @@ class ReferenceCampaignTest {
     new Play(seed).run();
   }
 
+  static IntStream shapes() {
+    return IntStream.range(0, SHAPES.size());
+  }
+
+  /** The new text means the same, so the versions together must give the model. */
+  @ParameterizedTest
+  @MethodSource("shapes")
+  void soDoesOneThatIsReplaced(int shape) {
+    new Play(shape + Long.getLong("references.seeds", 0)).replacing(SHAPES.get(shape));
+  }
+
+  /** The same rules under another name, which the output copies. */
+  private static String indirect(String source) {
+    String declaration = source.lines().findFirst().orElseThrow();
+    String columns = declaration.replaceAll("^.decl o|: \\w+", "");
+    return source.replaceAll("\\bo\\(", "inner(")
+        + declaration
+        + "\no"
+        + columns
+        + " :- inner"
+        + columns
+        + ".\n";
+  }
+
   private record Reader(Deployment program, String source, long since) {}
 
   private static final class Play {
@@ -168,6 +193,28 @@ class ReferenceCampaignTest {
       fleet.nodes.world.network().setWeather(Weather.CALM);
       sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
       readers.forEach(this::judge);
+    }
+
+    void replacing(String source) {
+      fleet.withOffice();
+      sites.add(OFFICE);
+      IntStream.range(0, 12).forEach(_ -> change(Reference.BEGINNING));
+      var reader = new Reader(fleet.deploy("p", source), source, 0);
+      for (int step = 0; step < STEPS; step++) {
+        for (String site : sites) {
+          play(site, step * STEP);
+        }
+        fleet.nodes.settle();
+        if (step == 5 || step == 10) {
+          assertThat(
+                  new Reviser(fleet.nodes, "t0")
+                      .replace(reader.program, step == 5 ? indirect(source) : source))
+              .as(source)
+              .isInstanceOf(ReplaceOutcome.Done.class);
+        }
+      }
+      sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
+      judge(reader);
     }
 
     private void addDepot() {
