@@ -32,6 +32,7 @@ So `FirstTotals` indexes a log when a later version first has a total to give, 1
 
 It stops at the furthest progress `P` that any node has, and the catch-up also gives all that is final between `P` and `T`. So a runaway is mended without `handover=false`, and tables no longer pile runs up on a suspended reader.
 Our first version let progress leap to `T`, since the rows are stamped later. That is true to the letter, but a reader whose catch-up lacked its facts showed 100 h of progress with nothing decided after 10 h. Progress now stays at `P` until the catch-up moves it.
+It also trusted the logs for `P` after every tally disk was lost. An earlier reproduction showed that a delivered alert then never came back. If every node may have lost answers, the old rules now run to `T`, as they did before.
 
 ## Expired facts
 

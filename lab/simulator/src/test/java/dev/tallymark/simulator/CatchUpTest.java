@@ -80,9 +80,14 @@ class CatchUpTest {
     assertThat(ann.rowsAt("t0", program)).isEmpty();
   }
 
+  @Test
+  void aNewTotalWaitsUntilTheOldVersionHasGivenAllOfItsOwn() {
+    itWaitsThrough("nothing");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"nothing", "a restart", "a lost disk"})
-  void aNewTotalWaitsUntilTheOldVersionHasGivenAllOfItsOwn(String meanwhile) {
+  @ValueSource(strings = {"a restart", "a lost disk"})
+  void itWaitsThrough(String meanwhile) {
     Deployment program = ann.deploy("p", EVERYWHERE);
     ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);
     fleet.scan("A", "d000", HOUR, "arrive");
@@ -173,28 +178,44 @@ class CatchUpTest {
 
   @Test
   void twoChangesOfASuspendedProgramCatchUpFromWhereItFirstStopped() {
-    Deployment program = ann.deploy("p", MISSING.formatted(24));
-    fleet.scan("first", "d000", HOUR, "arrive");
-    fleet.scan("open", "d000", 10 * HOUR, "arrive");
-    close(30);
-    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
-    awaitSuspension();
+    Deployment program = suspendedAtHour30();
     fleet.scan("A", "d000", 31 * HOUR, "arrive");
     assertThat(ann.replace(program, MISSING.formatted(12), 60 * HOUR))
         .isEqualTo(done(60 * HOUR, "p"));
+    close(50);
     awaitSuspension();
-    close(100);
-    assertThat(ann.progressAt("t0", program)).isEqualTo(30 * HOUR);
 
-    assertThat(ann.replace(program, MISSING.formatted(11), 80 * HOUR))
-        .isEqualTo(done(80 * HOUR, "p"));
-    ann.now("p").runs().forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1)));
-    fleet.world.run(20_000);
+    assertThat(ann.replace(program, MISSING.formatted(11), 60 * HOUR))
+        .isEqualTo(done(60 * HOUR, "p"));
+    resumeAndClose();
 
+    assertThat(ann.now("p").history().getLast().stoppedAt()).isEqualTo(30 * HOUR);
     assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t0", program))
-        .map(row -> row.replaceAll(" v[23]", ""))
-        .containsExactlyInAnyOrder("first v1", "open", "A");
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("first v1", "open v3", "A v3");
+  }
+
+  @Test
+  void aSuspendedProgramThatEveryNodeHasLostGivesItsOldAnswersAgain() {
+    Deployment program = suspendedAtHour30();
+    loseEveryDisk();
+
+    assertThat(ann.replace(program, MISSING.formatted(12))).isInstanceOf(ReplaceOutcome.Done.class);
+    resumeAndClose();
+
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("first v1", "open v2");
+  }
+
+  @Test
+  void aRestartOfEveryNodeDoesNotMakeItsOldRulesRun() {
+    Deployment program = suspendedAtHour30();
+    List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).crash());
+    List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(120_000);
+
+    assertThat(ann.replace(program, MISSING.formatted(12), 60 * HOUR))
+        .isEqualTo(done(60 * HOUR, "p"));
+
+    assertThat(ann.now("p").history().getLast().stoppedAt()).isEqualTo(30 * HOUR);
   }
 
   @Test
@@ -234,13 +255,32 @@ class CatchUpTest {
     fleet.world.run(60_000);
     assertThat(ann.now("p").earlierRuns()).isEmpty();
 
+    loseEveryDisk();
+
+    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("open v2");
+  }
+
+  private void loseEveryDisk() {
     List<String> tallies = List.of("t0", "t1", "t2");
     tallies.forEach(node -> fleet.tally(node).wipe());
     tallies.forEach(node -> fleet.tally(node).start());
     fleet.world.run(120_000);
+  }
 
-    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(100 * HOUR);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("open v2");
+  private Deployment suspendedAtHour30() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    fleet.scan("first", "d000", HOUR, "arrive");
+    fleet.scan("open", "d000", 10 * HOUR, "arrive");
+    close(30);
+    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+    awaitSuspension();
+    return program;
+  }
+
+  private void resumeAndClose() {
+    ann.now("p").runs().forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1)));
+    close(100);
   }
 
   private void awaitSuspension() {

@@ -246,6 +246,15 @@ final class RestartRecovery {
   }
 
   /**
+   * Whether the program may have delivered answers that a lost disk has taken from its log here.
+   */
+  boolean mayLackAnswers(Deployment program) {
+    return program.origin() <= lastDoubtfulOrigin
+        && !regained.contains(program.origin())
+        && !intactLogs.haveAllOf(program);
+  }
+
+  /**
    * The latest stamp or progress that the program can have had, or for ever if that is not known. A
    * close for ever meets any wait that is for its depot alone, so unless every wait is for all
    * depots, the rules must bound them.

@@ -202,7 +202,8 @@ public final class TallyNode implements Tally {
             witnesses,
             done -> questions().pollDepots(done),
             this::hasCaughtUp,
-            recovery::unknownHighWater);
+            recovery::unknownHighWater,
+            recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(

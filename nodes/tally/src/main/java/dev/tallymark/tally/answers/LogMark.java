@@ -5,4 +5,8 @@ package dev.tallymark.tally.answers;
  *
  * @param highWater no subscriber of that log has had an answer or a progress past this time
  */
-public record LogMark(long progress, long highWater) {}
+public record LogMark(long progress, long highWater, boolean mayLackAnswers) {
+  public LogMark(long progress, long highWater) {
+    this(progress, highWater, false);
+  }
+}

@@ -474,6 +474,8 @@ final class Cutover {
               runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
               new RunCoverage(program).endOfGapAt(saved),
               furthest,
+              replies.of(subjects.size(), mark -> mark.mayLackAnswers() ? 1 : 0).min().orElseThrow()
+                  == 0,
               closed,
               context.answers.mayHaveExpired(program, furthest)));
     }

@@ -29,6 +29,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -109,6 +110,7 @@ final class LogPoll {
   private final Answers answers;
   private final Predicate<Lane> hasCaughtUp;
   private final BiFunction<Deployment, Long, OptionalLong> unknownHighWater;
+  private final Predicate<Deployment> mayLackAnswers;
   private final Map<Long, Poll> open = new HashMap<>();
   private final Alarm look;
 
@@ -132,7 +134,9 @@ final class LogPoll {
       Catalog catalog,
       Answers answers,
       Predicate<Lane> hasCaughtUp,
-      BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
+      BiFunction<Deployment, Long, OptionalLong> unknownHighWater,
+      Predicate<Deployment> mayLackAnswers) {
+    this.mayLackAnswers = mayLackAnswers;
     this.unknownHighWater = unknownHighWater;
     this.host = host;
     this.catalog = catalog;
@@ -243,7 +247,7 @@ final class LogPoll {
           } else {
             poll.unsure.add(from);
           }
-          poll.replies.put(from, in.list(_ -> new LogMark(in.signed(), in.signed())));
+          poll.replies.put(from, in.list(_ -> new LogMark(in.signed(), in.signed(), in.flag())));
           if (awaited(poll).isEmpty()) {
             finish(name, poll);
           }
@@ -271,6 +275,12 @@ final class LogPoll {
           .forEach(
               program ->
                   unknown.put(program.origin(), unknownHighWater.apply(program, asked.bearable)));
+      Set<Long> lacking =
+          fleet.programs().values().stream()
+              .filter(
+                  program -> unknown.containsKey(program.origin()) && mayLackAnswers.test(program))
+              .map(Deployment::origin)
+              .collect(Collectors.toSet());
       boolean sure = unknown.values().stream().allMatch(OptionalLong::isPresent);
       answers.saveMarks(
           origins,
@@ -279,7 +289,8 @@ final class LogPoll {
             for (int i = 0; i < marks.size(); i++) {
               OptionalLong beyond = unknown.getOrDefault(origins.get(i), OptionalLong.empty());
               out.signed(marks.get(i).progress())
-                  .signed(Math.max(marks.get(i).highWater(), beyond.orElse(Time.NEVER)));
+                  .signed(Math.max(marks.get(i).highWater(), beyond.orElse(Time.NEVER)))
+                  .flag(lacking.contains(origins.get(i)));
             }
             host.network().send(to, Topic.VERSIONS, out.toBytes());
           });

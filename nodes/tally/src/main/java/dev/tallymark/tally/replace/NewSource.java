@@ -142,9 +142,11 @@ public record NewSource(
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
-    boolean isSuspended = subject.isSuspendedBefore(time);
+    boolean mayStop = subject.isProgressKnown() || !handover;
+    boolean isSuspended = mayStop && subject.isSuspendedBefore(time);
     RunPlanner.Verdict verdict = planWith(next, isSuspended, subject, fleet, planner);
     if (verdict instanceof RunPlanner.Failure
+        && mayStop
         && !isSuspended
         && (at.isEmpty() || !handover || time <= subject.furthest())) {
       // The old rules may lack the facts to be evaluated again, for the moment that is left to
@@ -162,7 +164,12 @@ public record NewSource(
               "`%s` was stopped, and has given up the answers that it still owed %sup to %d"
                   .formatted(name, stop == Time.NEVER ? "" : "after " + stop + " and ", time));
     }
-    return verdict;
+    return !mayStop && subject.isSuspendedBefore(time) && verdict instanceof RunPlanner.Draft draft
+        ? draft.warning(
+            ("`%s` was suspended, and its old rules must give again the answers that lost disks held."
+                    + " Resume it with larger `quotas`, or give them up with `handover=false`")
+                .formatted(name))
+        : verdict;
   }
 
   /** An edit of comments or layout changes no answer. */

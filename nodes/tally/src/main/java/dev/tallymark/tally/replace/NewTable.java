@@ -103,14 +103,16 @@ public record NewTable(
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
     // A suspended reader may yet be resumed, and go on up to a table that is only scheduled.
-    boolean isDue = at.isEmpty() || time <= Math.max(subject.closed(), subject.furthest());
-    boolean isSuspended = isDue && subject.isSuspendedBefore(time);
+    boolean mayStop =
+        subject.isProgressKnown()
+            && (at.isEmpty() || time <= Math.max(subject.closed(), subject.furthest()));
+    boolean isSuspended = mayStop && subject.isSuspendedBefore(time);
     RunPlanner.Verdict whole = plan(subject, time, fleet, planner, isSuspended);
     if (whole instanceof RunPlanner.Draft) {
       return whole;
     }
     // The old tables may lack the facts to be evaluated again, for the moment that is left to them.
-    if (isDue
+    if (mayStop
         && !isSuspended
         && handover
         && plan(subject, time, fleet, planner, true) instanceof RunPlanner.Draft draft) {

@@ -69,6 +69,7 @@ public final class Replacements {
    * @param hasCaughtUp whether this node has caught up with a lane since it started
    * @param unknownHighWater how far subscribers of a program may have come, beyond what its log
    *     here shows, if that is known or has a bound that is no later than the given time
+   * @param mayLackAnswers whether a lost disk may have taken answers that it had delivered
    */
   public Replacements(
       Host host,
@@ -78,11 +79,12 @@ public final class Replacements {
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
       Predicate<Lane> hasCaughtUp,
-      BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
+      BiFunction<Deployment, Long, OptionalLong> unknownHighWater,
+      Predicate<Deployment> mayLackAnswers) {
     this.catalog = catalog;
     lookBackWorkers = new Workers(host, "look-backs");
     names = new NameGuard(host, genesis.fleet(), catalog, witnesses);
-    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
+    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater, mayLackAnswers);
     context =
         new Cutover.Context(
             host,

@@ -57,6 +57,8 @@ interface Revision {
    * @param healthy its runs that may go on
    * @param covered a progress that every tally node has saved, or that the runs go on from
    * @param furthest the furthest progress at any tally node
+   * @param isProgressKnown false if every node may have lost answers that it had delivered. The old
+   *     version must then give them again, and cannot be stopped where the logs end.
    * @param closed how far the depots have closed, if they were asked
    * @param expiredThrough its answers up to this time may have expired
    */
@@ -65,6 +67,7 @@ interface Revision {
       List<Deployment> healthy,
       long covered,
       long furthest,
+      boolean isProgressKnown,
       long closed,
       long expiredThrough) {
     /** Whether a run has stopped that would have to go on, up to a change at this time. */
