@@ -38,8 +38,9 @@ final class ChangeChecker {
 
   private ChangeChecker() {}
 
-  /** Gives how often each thing happened, so that a caller can see that it did. */
-  static Map<String, Integer> run(int usually, LongFunction<Optional<ChangeChain>> chains) {
+  /** Gives how often each thing happened. In a run of the usual length, the expected ones must. */
+  static Map<String, Integer> run(
+      int usually, LongFunction<Optional<ChangeChain>> chains, String... expected) {
     var checker = new ChangeChecker();
     try (var pool = new ForkJoinPool(Runtime.getRuntime().availableProcessors())) {
       pool.submit(
@@ -57,6 +58,9 @@ final class ChangeChecker {
       System.out.println(pool.submit(() -> checker.report(chains)).join());
     }
     assertThat(checker.failures.keySet()).as("kinds of failure").isEmpty();
+    for (String thing : Campaign.seeds(usually).count() >= usually ? expected : new String[0]) {
+      assertThat(checker.counts.get(thing)).as(thing).isPositive();
+    }
     return checker.counts;
   }
 

@@ -16,19 +16,16 @@ class ChangesAgainstEachAloneTest {
   @Test
   void everydayChanges() {
     Map<String, Integer> counts =
-        ChangeChecker.run(246, seed -> Optional.of(EverydayChanges.of(seed)));
+        ChangeChecker.run(
+            246, seed -> Optional.of(EverydayChanges.of(seed)), "rows that caught up", "suspended");
 
-    assertThat(counts.get("rows that caught up")).isPositive();
-    assertThat(counts.get("suspended")).isPositive();
     assertThat(counts.get("wide")).isZero();
   }
 
   @Test
   void everydayChangesWhileFactsExpire() {
-    Map<String, Integer> counts =
-        ChangeChecker.run(123, seed -> Optional.of(EverydayChanges.whileFactsExpire(seed)));
-
-    assertThat(counts.get("told of expiry")).isPositive();
+    ChangeChecker.run(
+        123, seed -> Optional.of(EverydayChanges.whileFactsExpire(seed)), "told of expiry");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.tallymark.oracle;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import dev.tallymark.oracle.random.IndirectNegations;
@@ -105,9 +103,7 @@ class ChangesOfRandomProgramsTest {
 
   private static void run(
       int usually, LongFunction<Case> cases, BiFunction<Case, SplittableRandom, String> edit) {
-    var counts = ChangeChecker.run(usually, seed -> chain(cases.apply(seed), seed, edit));
-
-    assertThat(counts.get("rows that caught up")).isPositive();
+    ChangeChecker.run(usually, seed -> chain(cases.apply(seed), seed, edit), "rows that caught up");
   }
 
   private static Optional<ChangeChain> chain(

@@ -67,17 +67,15 @@ class ChangesWithNoFactTest {
       })
   void aDeadlineThatMovesIntoThePastKeepsItsRow(String rules) {
     String text = ".decl on(p: symbol, t: time) .decl o(p: symbol, t: time) .output o " + rules;
-    var counts =
-        ChangeChecker.run(
-            25,
-            seed -> {
-              var random = new SplittableRandom(seed);
-              List<Event> scans = scans(random);
-              var byParcel = new Reading(List::getFirst, false);
-              return Optional.of(chain(byParcel, random, () -> caseOf(text, scans, random)));
-            });
-
-    assertThat(counts.get("rows that caught up")).isPositive();
+    ChangeChecker.run(
+        25,
+        seed -> {
+          var random = new SplittableRandom(seed);
+          List<Event> scans = scans(random);
+          var byParcel = new Reading(List::getFirst, false);
+          return Optional.of(chain(byParcel, random, () -> caseOf(text, scans, random)));
+        },
+        "rows that caught up");
   }
 
   private static ChangeChain chain(
