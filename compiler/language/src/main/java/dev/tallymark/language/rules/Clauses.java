@@ -61,9 +61,17 @@ public final class Clauses {
     if (findings.isFull()) {
       return;
     }
+    findings
+        .attempt(() -> addRules(clause))
+        .ifPresent(drafts -> LoneVariables.check(clause, drafts, findings));
+  }
+
+  /** Gives the drafts that the rules were made from. */
+  private List<Draft> addRules(Statement.Clause clause) {
     // Names start afresh, so that a rule does not depend on the rules before it.
     var names = new Names();
-    for (Draft draft : new Expansion(declarations, findings, budget, names).expand(clause)) {
+    List<Draft> drafts = new Expansion(declarations, findings, budget, names).expand(clause);
+    for (Draft draft : drafts) {
       Draft scoped = Scoping.scope(draft, findings, budget, names);
       findings
           .attempt(() -> Typing.infer(scoped, declarations.sorts(), findings))
@@ -81,5 +89,6 @@ public final class Clauses {
                         .lower(scoped));
               });
     }
+    return drafts;
   }
 }
