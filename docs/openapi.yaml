@@ -1540,7 +1540,8 @@ components:
         allowance_ms: {type: integer, format: int64}
         allowance_needed_ms: {type: integer, format: int64}
         backfilling: {type: integer, format: int64}
-        takes_facts: {type: boolean, description: 'False if its owner has said so, or if it is silent.'}
+        silent: {const: true, description: 'Present if no twin has heard from it for 5 s. It may be down, or cut off and still taking facts.'}
+        takes_facts: {type: boolean, description: 'What its owner says. Absent while it is silent.'}
         one_fault_away: {type: boolean, description: 'It takes facts, but no spare is ready.'}
         builds: {type: object, additionalProperties: {type: string}}
     Troubles:

@@ -132,9 +132,12 @@ final class FleetJson {
       json.put("closed_ahead_through", site.status().closedAhead().orElseThrow().through());
     }
     if (view.reports().get(site.depot()) instanceof SiteReport report) {
-      boolean takesFacts = report.health().takesFacts() && !isSilent(site);
-      json.put("takes_facts", takesFacts);
-      json.put("one_fault_away", takesFacts && !report.health().hasReadySpare());
+      // A silent site may be down, or only cut off and still taking facts.
+      if (!isSilent(site)) {
+        boolean takesFacts = report.health().takesFacts();
+        json.put("takes_facts", takesFacts);
+        json.put("one_fault_away", takesFacts && !report.health().hasReadySpare());
+      }
       ObjectNode builds = json.putObject("builds");
       report.health().nodes().forEach(node -> builds.put(node.name(), node.build()));
       report.allowanceMillis().ifPresent(millis -> json.put("allowance_ms", millis));
@@ -142,8 +145,9 @@ final class FleetJson {
           .lateness()
           .allowanceToKeep(LatenessJson.USUAL_SHARE)
           .ifPresent(millis -> json.put("allowance_needed_ms", millis));
-    } else if (isSilent(site)) {
-      json.put("takes_facts", false);
+    }
+    if (isSilent(site)) {
+      json.put("silent", true);
     }
     List<TwinView.Depot> all = heard.get(site.depot());
     if (all == null || site.isWrittenOff()) {

@@ -12,6 +12,10 @@ record SiteSummary(JsonNode view) {
     return depots(depot -> !depot.path("takes_facts").asBoolean(true));
   }
 
+  List<String> silent() {
+    return depots(depot -> depot.path("silent").asBoolean(false));
+  }
+
   List<String> oneFaultAway() {
     return depots(depot -> depot.path("one_fault_away").asBoolean(false));
   }

@@ -112,6 +112,7 @@ public final class StatusCommand extends RemoteCommand {
         suspended.isEmpty()
             && troubles.isEmpty()
             && report.path("takes_no_facts").isEmpty()
+            && report.path("silent").isEmpty()
             && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
@@ -143,6 +144,13 @@ public final class StatusCommand extends RemoteCommand {
     sites.oneFaultAway().forEach(report.putArray("one_fault_away")::add);
     if (!stopped.isEmpty()) {
       summary.row("taking no facts", String.join(", ", stopped));
+    }
+    List<String> silent = sites.silent().stream().filter(depot -> !allServe(nodes, depot)).toList();
+    silent.forEach(report.putArray("silent")::add);
+    if (!silent.isEmpty()) {
+      summary.row(
+          "not heard from",
+          String.join(", ", silent) + ": a site that is only cut off still takes facts");
     }
     if (!sites.oneFaultAway().isEmpty()) {
       summary.row(

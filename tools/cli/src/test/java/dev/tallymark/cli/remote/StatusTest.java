@@ -33,6 +33,16 @@ class StatusTest {
   }
 
   @Test
+  void aSilentSiteIsNamedAsThatAndTheFleetIsNotWell() throws IOException {
+    try (var nodes = new FakeNodes()) {
+      var url = nodes.start(_ -> Reply.ok("{'depots': [{'depot': 'd1', 'silent': true}]}"));
+      assertThat(InProcess.run("status", "--url", url, "--token", "t").exits(1))
+          .containsPattern("not heard from +d1:")
+          .doesNotContain("taking no facts");
+    }
+  }
+
+  @Test
   void noWaveHasTwoNodesOfASiteTwoVotersOrTwoTwins() throws IOException {
     try (var nodes = new FakeNodes()) {
       assertThat(
