@@ -189,7 +189,7 @@ class WriteOffPastTest {
     assertThat(admin.replace(program, longer, 3 * HOUR))
         .isInstanceOf(ReplaceOutcome.CannotStart.class)
         .asString()
-        .contains("of d001 with a clock up to 7200000 are written off");
+        .contains("of d001 with a clock up to 1970-01-01T02:00:00Z are written off");
     assertThat(MissingFacts.ofRun(fleet.catalog.fleet(), program.origin(), 2 * HOUR)).isPresent();
     assertThat(MissingFacts.ofRun(fleet.catalog.fleet(), program.origin(), 2 * HOUR + 1)).isEmpty();
 

@@ -66,10 +66,7 @@ final class RetentionCalls {
   private static Problem refusal(MissingFacts missing, long since, String advice) {
     String detail =
         "Facts %s, and this program reads %s. %s"
-            .formatted(
-                missing.describe(),
-                since == Time.NEVER ? "all facts" : "those from " + since,
-                advice);
+            .formatted(missing.describe(), MissingFacts.describeRead(since), advice);
     ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
     Problem problem = new Problem(422, detail).with("diagnostics", List.of(diagnostic));
     return missing.areWrittenOff()

@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
-import dev.tallymark.seal.Time;
 import java.util.Optional;
 
 /** Refuses a question that would take expired or written-off facts for absent (I8). */
@@ -29,7 +28,7 @@ public enum KeptFacts {
           "Facts %s, and this question reads %s.%s"
               .formatted(
                   missing.get().describe(),
-                  firstRead == Time.NEVER ? "all facts" : "those from " + firstRead,
+                  MissingFacts.describeRead(firstRead),
                   missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
     }
     if (fleet.revisions().hasDroppedAny(lookBack.startPoint().scope().allTables())) {

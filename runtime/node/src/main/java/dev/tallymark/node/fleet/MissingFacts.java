@@ -3,6 +3,7 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.seal.Time;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -78,7 +79,12 @@ public record MissingFacts(long through, List<String> writtenOff) {
         ? "of %s%s are written off"
             .formatted(
                 String.join(" and ", writtenOff),
-                through == Time.NEVER ? "" : " with a clock up to " + through)
-        : "with a clock up to " + through + " have expired";
+                through == Time.NEVER ? "" : " with a clock up to " + Instant.ofEpochMilli(through))
+        : "with a clock up to " + Instant.ofEpochMilli(through) + " have expired";
+  }
+
+  /** What follows "reads " in a refusal. */
+  public static String describeRead(long firstRead) {
+    return firstRead == Time.NEVER ? "all facts" : "those from " + Instant.ofEpochMilli(firstRead);
   }
 }
