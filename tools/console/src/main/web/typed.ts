@@ -13,6 +13,15 @@ export function parseTime(text: string): number | undefined {
   return Number.isNaN(time) || !new Date(date!).toISOString().startsWith(date!) ? undefined : time;
 }
 
+/** As in the API, a number with no `ms` must lie in the years 2000 to 2099, or mark "none". */
+export function parseMillis(text: string): bigint | undefined {
+  const [, digits, unit] = /^(-?\d+)(ms)?$/.exec(text) ?? [];
+  if (digits === undefined) return undefined;
+  const time = BigInt(digits);
+  const inOurYears = time >= Date.UTC(2000, 0) && time < Date.UTC(2100, 0);
+  return unit || inOurYears || [0n, -1n, 2n ** 63n - 1n].includes(time) ? time : undefined;
+}
+
 /** For a call. What is not a time here goes as it is, and the node judges it. */
 export function timeParameter(text: string): string {
   const time = parseTime(text);

@@ -31,6 +31,19 @@ test.each<[string, number[]]>([
   ["parcel= seen=0", [3]],
   ["scans>20 scans<=200", [1]],
   ["parcel~p1 scans!=20", [1]],
+  ["parcel<>P1", [1, 2, 3]],
+  ["seen=1970-01-02", [0, 1]],
+  ["1970-01-02", [0, 1]],
+  ["seen!=1970-01-02", [2, 3]],
+  ["seen<=1970-01-02", [0, 1, 2, 3]],
+  ["seen<1970-01-02", [2, 3]],
+  ["seen>1970-01-01", [0, 1]],
+  ["seen>1970-01-02", []],
+  ["seen>=1970-01-02", [0, 1]],
+  ["seen=1970-01-02 15:08", [1]],
+  ["seen>1970-01-02 15:08", [1]],
+  ["seen=116100000ms", [0]],
+  ['parcel!="<P1"', [0, 1, 2, 3]],
 ])("the filter %s compares whole values", (text, expected) => {
   const { passes, problem } = rowFilter(text, relation);
   expect(problem).toBeUndefined();
@@ -46,6 +59,14 @@ test.each([
   ["parcel=P1, scans=20", "only spaces"],
   ["parcel=P1,P10", "only spaces"],
   ["seen>1970-01-02 8:00", "Write a time"],
+  ["seen>2026", "takes a time"],
+  ["seen>1772438400", "takes a time"],
+  ["parcel=>P1", "Write a condition"],
+  ["parcel!==P1", "Write a condition"],
+  ["parcel!~P1", "Write a condition"],
+  ["parcel:P1", "Write a condition"],
+  ["parcel P1", "Write a condition"],
+  ['parcel="P1', "Write a condition"],
 ])("the filter %s says what is wrong with it", (text, words) => {
   expect(rowFilter(text, relation).problem).toContain(words);
 });

@@ -19,6 +19,8 @@ export type Asked = {
   trouble?: string;
   /** It is complete only without what was lost at these depots. */
   writtenOff?: string[];
+  warnings?: string[];
+  undefinedResults?: number | null;
 };
 
 type Line = Partial<Answer> & {
@@ -29,12 +31,19 @@ type Line = Partial<Answer> & {
   error?: { detail: string };
   done?: boolean;
   written_off?: string[];
+  warnings?: string[];
+  undefined_results?: number | null;
 };
 
 /** Runs a program once over history. Only the node's last line makes the answers complete. */
 export async function ask(
   source: string,
-  { start, through, atDepots }: { start?: number; through: string; atDepots: boolean },
+  {
+    start,
+    since,
+    through,
+    atDepots,
+  }: { start?: number; since: string; through: string; atDepots: boolean },
   signal: AbortSignal,
   show: (asked: Asked) => void,
 ) {
@@ -45,6 +54,7 @@ export async function ask(
     const query =
       (start === undefined ? "" : `&start=${start}ms`) +
       (atDepots ? "&local_work=depots" : "") +
+      (since && `&since=${encodeURIComponent(since)}`) +
       (through && `&through=${encodeURIComponent(through)}`);
     const init = { method: "POST", body: source, signal };
     const response = await request(`ask?progress=true${query}`, init);
@@ -73,7 +83,10 @@ function take(asked: Asked, line: Line) {
   if (line.error) throw new Error(line.error.detail);
   if (line.row) asked.answers.push(line as Answer);
   if (line.progress) asked.percent = line.progress.backfill?.percent;
-  if (line.done) Object.assign(asked, { state: "complete", writtenOff: line.written_off });
+  if (line.done) {
+    const { written_off: writtenOff, warnings, undefined_results: undefinedResults } = line;
+    Object.assign(asked, { state: "complete", writtenOff, warnings, undefinedResults });
+  }
   if (line.question) {
     const outputs = Object.entries(line.question.outputs);
     Object.assign(asked, line.question, {

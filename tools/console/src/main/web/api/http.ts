@@ -54,6 +54,12 @@ async function send(path: string, init: RequestInit, alsoGood: number[] = []): P
   if (response.status === 401 && used === token()) {
     signOut("The fleet does not accept that token. It may have expired, or been revoked.");
   }
+  if (response.status === 412) {
+    throw new Problem(
+      412,
+      "Somebody has changed this since you opened it, so your change was not made. See whether you still want it.",
+    );
+  }
   throw new Problem(response.status, body.detail ?? `The node replied ${response.status}.`);
 }
 

@@ -53,7 +53,8 @@ export const useMe = () =>
     },
   });
 
-export const useSchema = () => useQuery({ ...get<Schema>("schema"), staleTime: POLL_MS });
+export const useSchema = (enabled = true) =>
+  useQuery({ ...get<Schema>("schema"), enabled, staleTime: POLL_MS });
 
 export const useModules = () =>
   useQuery({ ...get<{ modules: ModuleSummary[] }>("modules"), select: (reply) => reply.modules });
@@ -65,8 +66,8 @@ export const useModule = (name: string) =>
 export const refreshModules = () =>
   Promise.all(["modules", "analysis"].map((key) => cache.invalidateQueries({ queryKey: [key] })));
 
-export const useFleet = () =>
-  useQuery({ ...get<Fleet>("fleet"), refetchInterval: POLL_MS, staleTime: 1_000 });
+export const useFleet = (enabled = true) =>
+  useQuery({ ...get<Fleet>("fleet"), enabled, refetchInterval: POLL_MS, staleTime: 1_000 });
 
 const PROGRAMS = {
   ...get<{ programs: (Program | Withheld)[] }>("fleet/programs"),
@@ -87,16 +88,22 @@ export const useIsReader = () => useMe().data?.role === "reader";
 export const useGrants = () =>
   useQuery({ ...get<{ grants: Restriction[] }>("grants"), select: (reply) => reply.grants });
 
-/** The grants are a short list that a node gives only with a quorum. */
-export function useQuorumTrouble(ask: boolean): boolean {
-  const { error } = useQuery({
-    ...get<unknown>("grants"),
-    queryKey: ["quorum"],
+/**
+ * The grants are a short list that a node gives only with a quorum. A refusal is this query's
+ * result, since an error would be forgotten as soon as the next call began.
+ */
+export const useQuorumTrouble = (ask: boolean): boolean =>
+  useQuery({
+    queryKey: ["quorum", ask],
+    queryFn: ({ signal }) =>
+      text("grants", { signal }).then(
+        () => false,
+        (error) => (error instanceof Problem && error.status === 503) || Promise.reject(error),
+      ),
     enabled: ask,
     refetchInterval: POLL_MS,
-  });
-  return ask && error instanceof Problem && error.status === 503;
-}
+    gcTime: 0,
+  }).data ?? false;
 
 export const refreshPrograms = () => cache.refetchQueries({ queryKey: ["fleet/programs"] });
 

@@ -70,6 +70,8 @@ export type Need = { stream: string; through: number | bigint; depots: "all" | s
 export type Answer = {
   relation: string;
   row: Row;
+  version?: number;
+  catch_up?: true;
   seal: { id: string | null; needs: Need[]; written_off?: string[] };
 };
 export type Mark = { depot: string; stream: string; through: number; count: number };
@@ -170,6 +172,7 @@ export type Program = {
   answers: number;
   readers?: string[] | null;
   suspended?: string;
+  gave_up_before?: number;
   cost?: Cost;
 };
 /** A program that the caller may not read. */

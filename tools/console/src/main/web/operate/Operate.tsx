@@ -7,6 +7,7 @@ import { Loaded, Notice } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { LinkBadge } from "../why/DepotMap";
 import { isSilent, lagOf, lagText, takesNoFacts } from "../why/lag";
+import { lostShards } from "../why/stall";
 import { Troubles } from "../why/Troubles";
 
 const TONES = {
@@ -20,6 +21,8 @@ const TONES = {
 const factsOf = (depot: Depot) =>
   Object.values(depot.closes ?? {}).reduce((sum, close) => sum + (close.count ?? 0), 0);
 const lateOf = (depot: Depot) => depot.late_facts ?? 0;
+
+const NOT_KNOWN = <span className="muted">not known</span>;
 
 const DEPOTS: TableColumn<Depot>[] = [
   { title: "Depot", width: 80, cell: (depot) => depot.depot, sortBy: (depot) => depot.depot },
@@ -62,14 +65,21 @@ const DEPOTS: TableColumn<Depot>[] = [
     title: "Closed facts",
     width: 120,
     numeric: true,
-    cell: (depot) => count(factsOf(depot)),
+    cell: (depot) => (depot.closes ? count(factsOf(depot)) : NOT_KNOWN),
     sortBy: factsOf,
   },
   {
     title: "Late facts",
     width: 100,
     numeric: true,
-    cell: (depot) => (lateOf(depot) ? <span className="late">{count(lateOf(depot))}</span> : "0"),
+    cell: (depot) =>
+      lateOf(depot) ? (
+        <span className="late">{count(lateOf(depot))}</span>
+      ) : depot.closes ? (
+        "0"
+      ) : (
+        NOT_KNOWN
+      ),
     sortBy: lateOf,
   },
 ];
@@ -97,13 +107,14 @@ export function Operate() {
   );
 }
 
-function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
+function Summary({ fleet }: { fleet: Fleet }) {
+  const { tallies, twins } = fleet;
+  const depots = fleet.depots.filter((depot) => !depot.write_off);
+  const unknown = depots.length > 0 && depots.every((depot) => !depot.closes);
   const serving = tallies.filter((node) => node.state === "serving");
   const current = twins.filter((twin) => twin.state === "current");
   const shards = [...new Set(twins.map((twin) => twin.shard))];
-  const lost = shards.filter((shard) =>
-    twins.every((twin) => twin.shard !== shard || !("programs" in twin)),
-  );
+  const lost = lostShards(fleet);
   const working = depots.filter(
     (depot) => depot.closes && !isSilent(depot) && !takesNoFacts(depot),
   );
@@ -160,15 +171,22 @@ function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
         <Stat label="Twins current" {...part(current, twins)}>
           for {some(shards.length, "shard")}
         </Stat>
-        <Stat label="Depots serving" {...part(working, depots)}>
+        <Stat
+          label="Depots serving"
+          {...part(working, depots)}
+          {...(unknown && { value: "not known" })}
+        >
           {silent.length > 0 && `silent: ${listed(silent, 2)}`}
         </Stat>
-        <Stat label="Depots with a spare" value={part(spared, depots).value}>
-          {spared.length < depots.length && "the rest stop if a member does"}
+        <Stat
+          label="Depots with a spare"
+          value={unknown ? "not known" : part(spared, depots).value}
+        >
+          {!unknown && spared.length < depots.length && "the rest stop if a member does"}
         </Stat>
         <Stat
           label="Late facts kept"
-          value={count(late.reduce((sum, depot) => sum + lateOf(depot), 0))}
+          value={unknown ? "not known" : count(late.reduce((sum, depot) => sum + lateOf(depot), 0))}
         >
           {late.length > 0 && `at ${some(late.length, "depot")}`}
         </Stat>
@@ -184,7 +202,9 @@ function NodeCard({ node, twins }: { node: TallyNode; twins: Twin[] }) {
         <h2>{node.node}</h2>
         <Badge tone={TONES[node.state]}>{node.state}</Badge>
       </header>
-      {node.reason && <p className="muted">It is {node.reason}.</p>}
+      {node.reason && (
+        <p className="muted">{node.reason.replace(/^./, (first) => first.toUpperCase())}.</p>
+      )}
       {twins.length === 0 && node.state === "serving" && (
         <p className="muted">It runs no twin, and can take one over.</p>
       )}

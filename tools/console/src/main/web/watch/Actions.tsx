@@ -9,6 +9,7 @@ import { some } from "../format";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
+import { keepWarnings } from "./ChangeWarnings";
 
 export function useMayChange(program: Withheld) {
   const me = useMe().data;
@@ -20,7 +21,10 @@ export function Remove({ program }: { program: Program | Withheld }) {
   const [, go] = useLocation();
   const remove = useMutation({
     mutationFn: () => text(programPath(program.name), { method: "DELETE" }),
-    onSuccess: () => refreshPrograms().then(() => go("/watch")),
+    onSuccess: () => {
+      keepWarnings(program.name, {});
+      return refreshPrograms().then(() => go("/watch"));
+    },
   });
   if (!useMayChange(program)) return null;
   return (

@@ -2,7 +2,6 @@ import { ChartColumn, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
-import { useIsReader } from "../api/queries";
 import type { Program, Relation, Row } from "../api/types";
 import { count, need, some, time } from "../format";
 import { Badge, Filter, Tabs } from "../ui/Bits";
@@ -10,17 +9,19 @@ import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Loading, Notice, Prose } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
-import { HeldBackNotice, SilenceNotice } from "../why/Holders";
+import { store, useStored } from "../ui/useStored";
+import { HoldUpNotice, useHoldUp } from "../why/Holders";
 import { Explain, ExplainButton } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
 import { rowFilter } from "./filter";
-import { Seal } from "./Seal";
+import { Seal, VersionOf } from "./Seal";
 import { useExport } from "./useExport";
 
 const LINKS = {
   connecting: <Badge tone="plain">connecting</Badge>,
   loading: <Badge tone="plain">loading</Badge>,
   live: <Badge tone="good">live</Badge>,
+  waiting: <Badge tone="warn">waiting</Badge>,
   lost: <Badge tone="warn">reconnecting</Badge>,
   refused: <Badge tone="bad">stopped</Badge>,
 };
@@ -45,6 +46,13 @@ const SEAL: TableColumn<Kept> = {
         <Zap className="streams" /> no later fact can undo it
       </span>
     ),
+};
+
+const VERSION: TableColumn<Kept> = {
+  title: "Version",
+  width: 130,
+  cell: (answer) => <VersionOf answer={answer} />,
+  sortBy: ({ version }) => version ?? 0,
 };
 
 function useFeed(name: string): Snapshot {
@@ -78,13 +86,19 @@ export function Answers({ program, relations }: { program: Program; relations: R
 
 function Output({ program, relation }: { program: Program; relation: Relation }) {
   const { name } = program;
-  const isReader = useIsReader();
+  const holdUp = useHoldUp(name);
   const live = useFeed(name);
   const [atOpening] = useState(program);
-  const link = live.link === "live" && isLoading(live, atOpening) ? "loading" : live.link;
+  const whenLive = isLoading(live, atOpening)
+    ? "loading"
+    : holdUp || program.suspended
+      ? "waiting"
+      : "live";
+  const link = live.link === "live" ? whenLive : live.link;
   const [paused, setPaused] = useState<Snapshot>();
   const { answers, through, dropped } = paused ?? live;
-  const [filter, setFilter] = useState("");
+  const filter = useStored(`filter.${name}`);
+  const setFilter = (text: string) => store(`filter.${name}`, text);
   const [open, setOpen] = useState<Kept>();
   const [explained, setExplained] = useState<{ row?: Row }>();
   const [charted, setCharted] = useState(false);
@@ -94,10 +108,19 @@ function Output({ program, relation }: { program: Program; relation: Relation })
     () => answers.filter((one) => one.relation === relation.name && wanted.passes(one.row)),
     [answers, relation, wanted],
   );
-  const exporting = useExport(name, relation, typed);
-  const own = useMemo(() => rowColumns(relation, rows), [relation, rows]);
+  const exporting = useExport(name, relation, typed, paused && rows.length);
+  const own = useMemo(() => {
+    const changed = answers.some(({ version = 1, catch_up }) => version > 1 || catch_up);
+    return [...rowColumns<Kept>(relation, rows), ...(changed ? [VERSION] : [])];
+  }, [answers, relation, rows]);
   const sealed = open?.relation === relation.name ? open : undefined;
   const unseen = live.answers.length + live.dropped - answers.length - dropped;
+  const extent =
+    dropped > 0
+      ? ` among the newest ${count(answers.length)}`
+      : through === null
+        ? ""
+        : ` · complete through ${time(through)}`;
   const nothing =
     link === "connecting" || link === "loading" ? (
       <Loading />
@@ -128,15 +151,12 @@ function Output({ program, relation }: { program: Program; relation: Relation })
         </Notice>
       )}
       {exporting.notice}
-      {isReader ? <SilenceNotice name={name} /> : <HeldBackNotice name={name} />}
+      {!program.suspended && <HoldUpNotice name={name} holdUp={holdUp} />}
       <div className="toolbar">
         <Filter label="Filter, as in depot=d007" value={filter} onChange={setFilter} />
         {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[link]}
         <span className="muted grow whole">
-          {some(rows.length, "answer")}
-          {dropped > 0
-            ? ` among the newest ${count(answers.length)}`
-            : through !== null && ` · complete through ${time(through)}`}
+          {wanted.problem ? "The filter is not understood" : some(rows.length, "answer") + extent}
         </span>
         <ExplainButton onClick={() => setExplained({})}>Why not…?</ExplainButton>
         {relation.columns.some(({ type }) => type === "time") && (

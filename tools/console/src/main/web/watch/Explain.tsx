@@ -61,8 +61,10 @@ export function Explain(props: {
           return `${JSON.stringify(name)}:${valueOf(text, type)}`;
         });
       const body = `{"relation":${JSON.stringify(relation.name)},"row":{${given.join(",")}}}`;
+      // An answer's times are milliseconds, in whatever year. The node judges those that are typed.
+      const unit = row ? "?time_unit=ms" : "";
       const init = { method: "POST", body, signal: leaving.signal };
-      const reply = await request(`${programPath(program)}/why`, init);
+      const reply = await request(`${programPath(program)}/why${unit}`, init);
       return parseExactly<Explanation>(await reply.text());
     },
   });
@@ -80,7 +82,10 @@ export function Explain(props: {
                 <input
                   placeholder={`any ${type}`}
                   value={typed[name] ?? ""}
-                  onChange={(event) => setTyped({ ...typed, [name]: event.target.value })}
+                  onChange={(event) => {
+                    why.reset();
+                    setTyped({ ...typed, [name]: event.target.value });
+                  }}
                 />
               </label>
             ))}

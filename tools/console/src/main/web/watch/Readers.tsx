@@ -1,7 +1,7 @@
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { Lock, LockOpen } from "lucide-react";
 import { useState } from "react";
-import { pathOfTag, programPath, request, tagOf, text } from "../api/http";
+import { pathOfTag, Problem, programPath, request, tagOf, text } from "../api/http";
 import { cache, useGrants, useMe } from "../api/queries";
 import type { Program } from "../api/types";
 import { groupsText, parseGroups } from "../typed";
@@ -78,6 +78,12 @@ function ChooseGroups({ name, path, always, onClose }: Props & { onClose: () => 
         headers: { "If-Match": read.data!.tag },
         body: JSON.stringify({ groups: restricted ? parseGroups(typed) : null }),
       }),
+    onError: async (error) => {
+      if (!(error instanceof Problem && error.status === 412)) return;
+      await read.refetch();
+      setRestricted(undefined);
+      setTyped(undefined);
+    },
     onSuccess: () =>
       Promise.all(
         ["fleet/programs", "grants"].map((key) => cache.refetchQueries({ queryKey: [key] })),

@@ -26,6 +26,20 @@ const COLUMNS: TableColumn<Mark>[] = [
   },
 ];
 
+const CATCH_UP =
+  "It was final before its version or table began, and the one before could still have been waiting on it.";
+
+export const VersionOf = ({ answer: { version, catch_up } }: { answer: Answer }) => (
+  <>
+    {version}{" "}
+    {catch_up && (
+      <Badge tone="info" title={CATCH_UP}>
+        catch-up
+      </Badge>
+    )}
+  </>
+);
+
 export function Seal({
   answer,
   relation,
@@ -66,6 +80,14 @@ export function Seal({
             <dd className="late">
               {answer.seal.written_off.join(", ")}. This answer may be untrue of the facts that were
               lost there.
+            </dd>
+          </>
+        )}
+        {answer.version !== undefined && (
+          <>
+            <dt>Version</dt>
+            <dd>
+              <VersionOf answer={answer} /> {answer.catch_up && CATCH_UP}
             </dd>
           </>
         )}

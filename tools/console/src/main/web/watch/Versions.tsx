@@ -1,13 +1,14 @@
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { History } from "lucide-react";
 import { useState } from "react";
-import { json, programPath, text } from "../api/http";
+import { json, programPath } from "../api/http";
 import { refreshPrograms } from "../api/queries";
 import type { Program } from "../api/types";
 import { time } from "../format";
 import { Badge, Dialog } from "../ui/Bits";
 import { Loaded, Notice } from "../ui/States";
 import { useMayChange } from "./Actions";
+import { keepWarnings } from "./ChangeWarnings";
 
 interface Version {
   version: number;
@@ -41,8 +42,9 @@ function VersionList({ program, onClose }: { program: Program; onClose: () => vo
     queryFn: ({ signal }) => json<{ versions: Version[] }>(path, { signal }),
   });
   const restore = useMutation({
-    mutationFn: (version: number) => text(`${path}/${version}/restore`, { method: "POST" }),
-    onSuccess: refreshPrograms,
+    mutationFn: async (version: number) =>
+      keepWarnings(program.name, await json(`${path}/${version}/restore`, { method: "POST" })),
+    onSuccess: () => refreshPrograms().then(onClose),
   });
   return (
     <Dialog title={`Versions of ${program.name}`} onClose={onClose} onSubmit={onClose}>
@@ -53,7 +55,12 @@ function VersionList({ program, onClose }: { program: Program; onClose: () => vo
               <p>
                 <b>Version {one.version}</b>, {CAUSES[one.cause]} by {one.author}
                 {one.from !== null && `, for answers after ${time(one.from)}`}{" "}
-                {one.running && <Badge tone="good">running</Badge>}{" "}
+                {one.running &&
+                  (one.from !== null && (program.through ?? -Infinity) < one.from ? (
+                    <Badge tone="plain">not begun</Badge>
+                  ) : (
+                    <Badge tone="good">running</Badge>
+                  ))}{" "}
                 {mayChange && one.source !== versions[versions.length - 1]!.source && (
                   <button
                     type="button"

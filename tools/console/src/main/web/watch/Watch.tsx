@@ -5,10 +5,11 @@ import { useIsReader, useMe, useOutputs, usePrograms, useWithheld } from "../api
 import type { Program } from "../api/types";
 import { roughly, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
-import { Empty, Loaded } from "../ui/States";
+import { Empty, Loaded, Notice } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { ChangePriority, Remove, Suspension } from "./Actions";
 import { Answers } from "./Answers";
+import { ChangeWarnings } from "./ChangeWarnings";
 import { Readers } from "./Readers";
 import { Versions } from "./Versions";
 
@@ -137,6 +138,13 @@ function Watched({ program }: { program: Program }) {
         <Remove program={program} />
       </div>
       <Suspension program={program} />
+      <ChangeWarnings program={program.name} />
+      {program.gave_up_before !== undefined && (
+        <Notice tone="info">
+          Its last change gave up any wait on a fact before {time(program.gave_up_before)}, since
+          those have expired.
+        </Notice>
+      )}
       <Loaded query={outputs}>
         {({ origin, relations }) => (
           <Answers key={origin} program={program} relations={relations} />

@@ -4,14 +4,17 @@ import type { Answer, Relation, Value } from "../api/types";
 export function csv(relation: Relation, answers: readonly Answer[]): string {
   // An answer that may be untrue must not lose its label on the way to a spreadsheet.
   const labeled = answers.some(({ seal }) => seal.written_off);
+  const caughtUp = answers.some(({ catch_up }) => catch_up);
   const head = [
     ...relation.columns.map(({ name }) => name),
     ...(labeled ? ["written_off"] : []),
+    ...(caughtUp ? ["catch_up"] : []),
     "seal",
   ];
-  const lines = answers.map(({ row, seal }) => [
+  const lines = answers.map(({ row, seal, catch_up }) => [
     ...relation.columns.map(({ name, type }) => field(row[name] ?? "", type)),
     ...(labeled ? [seal.written_off?.join(" ") ?? ""] : []),
+    ...(caughtUp ? [String(!!catch_up)] : []),
     seal.id ?? "",
   ]);
   return [head, ...lines].map((line) => line.join(",") + "\r\n").join("");

@@ -1,65 +1,88 @@
+import type { UseQueryResult } from "@tanstack/react-query";
 import { Link } from "wouter";
-import { useFleet, useSchema, useWaiting } from "../api/queries";
+import { useFleet, useIsReader, useSchema, useWaiting } from "../api/queries";
 import { duration, listed } from "../format";
 import { useSettled } from "../ui/Bits";
 import { Notice } from "../ui/States";
 import { type Holder, holdersOf, isBehind, SILENT_MS } from "./lag";
+import { lostShards, stallOf } from "./stall";
 
 export const namesOf = (holders: Pick<Holder, "depot">[], most: number) =>
   listed([...new Set(holders.map((holder) => holder.depot))], most);
 
-/** Each call is a question to every shard, so it is made only while some depot is behind. */
-function useHolders(name: string, ask: boolean, pollMs?: number) {
-  const fleet = useFleet().data;
-  const schema = useSchema().data;
-  const waiting = useWaiting(name, ask, pollMs);
-  if (!ask || !fleet || !schema || !waiting.data) return { failed: waiting.isError };
-  const holders = holdersOf(waiting.data, fleet, schema);
+/** Unlike `isError`, it stays true while the next call is under way. */
+const hasFailed = (query: UseQueryResult) => query.errorUpdatedAt > query.dataUpdatedAt;
+
+/** The depots for which a pending answer waits, or else what stops all progress. */
+type HoldUp = { holders: Pick<Holder, "depot">[]; detail: string } | { stall: string } | "unknown";
+
+/**
+ * Undefined if nothing holds the program up, and "asking" until that is known. Each call of
+ * `waiting` is a question to every shard, so it is made only while some depot is behind.
+ */
+function useFleetHoldUp(
+  name: string,
+  enabled: boolean,
+  pollMs?: number,
+): HoldUp | "asking" | undefined {
+  const view = useFleet(enabled);
+  const [fleet, schema] = [view.data, useSchema(enabled).data];
+  const lost = !!fleet && lostShards(fleet).length > 0;
+  const ask = !!schema && !lost && !!fleet?.depots.some((depot) => isBehind(depot, schema));
+  const waiting = useWaiting(name, enabled && ask, pollMs);
+  if (hasFailed(view)) return "unknown";
+  if (!fleet || !schema) return "asking";
+  const failed = ask && hasFailed(waiting);
+  const holders = ask && !failed ? holdersOf(waiting.data ?? [], fleet, schema) : [];
   const since = holders[0]?.since;
-  return {
-    holders,
-    failed: waiting.isError,
-    howLong: since === undefined ? "" : `, for ${duration(fleet.now - since)}`,
-  };
+  if (holders.length > 0) {
+    return { holders, detail: since === undefined ? "" : `, for ${duration(fleet.now - since)}` };
+  }
+  const stall = stallOf(fleet);
+  if (stall) return { stall };
+  return failed ? "unknown" : ask && !waiting.data ? "asking" : undefined;
 }
 
-export function HeldBackCell({ name, ask }: { name: string; ask: boolean }) {
+/** A reader may not see the fleet, and learns only of the silent depots for which an answer waits. */
+export function useHoldUp(name: string): HoldUp | undefined {
+  const isReader = useIsReader();
+  const ofFleet = useFleetHoldUp(name, !isReader);
+  const waiting = useWaiting(name, isReader, 10_000, "?silence=true");
+  if (!isReader) return ofFleet === "asking" ? undefined : ofFleet;
+  if (hasFailed(waiting)) return "unknown";
+  const holders = waiting.data?.filter((one) => (one.silent_ms ?? 0) > SILENT_MS);
+  return holders?.length ? { holders, detail: ", from which nothing is heard" } : undefined;
+}
+
+export function HeldBackCell({ name }: { name: string }) {
   // Rows that only scroll past do not ask.
-  const { holders, howLong, failed } = useHolders(name, useSettled(ask, 400, false), 10_000);
-  if (ask && (failed || !holders))
-    return <span className="muted">{failed ? "not known" : "…"}</span>;
-  return holders?.length ? (
+  const holdUp = useFleetHoldUp(name, useSettled(true, 400, false), 10_000);
+  if (holdUp === undefined) return <span className="muted">no depot</span>;
+  if (holdUp === "asking") return <span className="muted">…</span>;
+  if (holdUp === "unknown") return <span className="muted">not known</span>;
+  return (
     <span className="late">
-      {namesOf(holders, 1)}
-      {howLong}
+      {"stall" in holdUp ? holdUp.stall : namesOf(holdUp.holders, 1) + holdUp.detail}
     </span>
-  ) : (
-    <span className="muted">no depot</span>
   );
 }
 
-export function HeldBackNotice({ name }: { name: string }) {
-  const schema = useSchema().data;
-  const anyBehind = useFleet().data?.depots.some((depot) => schema && isBehind(depot, schema));
-  const { holders, howLong } = useHolders(name, !!anyBehind);
-  if (!holders?.length) return null;
+export function HoldUpNotice({ name, holdUp }: { name: string; holdUp?: HoldUp }) {
+  const isReader = useIsReader();
+  if (!holdUp) return null;
   return (
     <Notice tone="warn">
-      Answers are held back by <b>{namesOf(holders, 3)}</b>
-      {howLong}. <Link href={`/why/${name}`}>See why</Link>
-    </Notice>
-  );
-}
-
-/** For a reader, who may not see the fleet. */
-export function SilenceNotice({ name }: { name: string }) {
-  const silent = useWaiting(name, true, 10_000, "?silence=true").data?.filter(
-    (one) => (one.silent_ms ?? 0) > SILENT_MS,
-  );
-  if (!silent?.length) return null;
-  return (
-    <Notice tone="warn">
-      Answers are held back by <b>{namesOf(silent, 3)}</b>, from which nothing is heard.
+      {holdUp === "unknown" ? (
+        "The fleet does not say whether answers are held back."
+      ) : "stall" in holdUp ? (
+        `Its progress may stand still, since ${holdUp.stall}.`
+      ) : (
+        <>
+          Answers are held back by <b>{namesOf(holdUp.holders, 3)}</b>
+          {holdUp.detail}.
+        </>
+      )}{" "}
+      {!isReader && <Link href={`/why/${name}`}>See why</Link>}
     </Notice>
   );
 }

@@ -9,7 +9,7 @@ import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { NoPrograms, NoSuchProgram } from "../watch/Watch";
 import { DepotMap } from "./DepotMap";
 import { HeldBackCell } from "./Holders";
-import { isBehind, quotaTone, quotaUsed } from "./lag";
+import { quotaTone, quotaUsed } from "./lag";
 import { ProgramPanel } from "./ProgramPanel";
 import { Troubles } from "./Troubles";
 
@@ -32,7 +32,7 @@ export function Why({ name }: { name?: string }) {
   );
 }
 
-function columnsOf(anyBehind: boolean, narrow: boolean): TableColumn<Program>[] {
+function columnsOf(narrow: boolean): TableColumn<Program>[] {
   const always: TableColumn<Program>[] = [
     { title: "Program", width: 180, cell: (one) => one.name, sortBy: (one) => one.name },
     {
@@ -44,7 +44,7 @@ function columnsOf(anyBehind: boolean, narrow: boolean): TableColumn<Program>[] 
             suspended
           </Badge>
         ) : (
-          <HeldBackCell name={one.name} ask={anyBehind} />
+          <HeldBackCell name={one.name} />
         ),
     },
     {
@@ -96,8 +96,7 @@ function Programs({ name, fleet, schema }: { name?: string; fleet: Fleet; schema
   const programs = usePrograms();
   const [filter, setFilter] = useState("");
   const [, go] = useLocation();
-  const anyBehind = fleet.depots.some((depot) => isBehind(depot, schema));
-  const columns = useMemo(() => columnsOf(anyBehind, !!name), [anyBehind, name]);
+  const columns = useMemo(() => columnsOf(!!name), [name]);
   // By name otherwise, since rows that change places with each poll cannot be clicked.
   const rows = useMemo(() => {
     const matches = matcher(filter);

@@ -24,7 +24,8 @@ export const isSilent = (depot: Depot) => (depot.silent_ms ?? 0) > SILENT_MS && 
 export const takesNoFacts = (depot: Depot) =>
   depot.takes_facts === false && !isRetired(depot) && !isSilent(depot);
 /** No answer waits for such a depot, so it may be switched off. */
-const isRetired = ({ closes, closed_ahead_through }: Depot) =>
+const isRetired = ({ closes, closed_ahead_through, write_off }: Depot) =>
+  !!write_off ||
   closed_ahead_through !== undefined ||
   (!!closes && Object.values(closes).every((close) => isForEver(close.through)));
 
@@ -35,9 +36,8 @@ export const lagText = (lag: number) => (lag === Infinity ? "never closed" : dur
 
 export function bandOf(depot: Depot, schema: Schema): Band {
   const lag = lagOf(depot);
-  if (depot.write_off) return "retired";
-  if (!depot.closes) return "unknown";
   if (isRetired(depot)) return "retired";
+  if (!depot.closes) return "unknown";
   if (isSilent(depot)) return "silent";
   if (takesNoFacts(depot)) return "refusing";
   if (lag <= graceOf(schema)) return "on-time";
@@ -57,6 +57,21 @@ export function dueOf(stream: string, fleet: Fleet, schema: Schema): number {
   return Math.max(fleet.leading[stream] ?? -Infinity, byClock);
 }
 
+/** A depot that has not closed this far is behind. */
+export const surelyDue = (stream: string, fleet: Fleet, schema: Schema) =>
+  dueOf(stream, fleet, schema) - graceOf(schema);
+
+/** The depots that are known not to have closed all these streams that far. */
+export function notClosed(fleet: Fleet, streams: string[], through: number | bigint): string[] {
+  const known = streams.filter((stream) => fleet.leading[stream] != null);
+  return fleet.depots
+    .filter(
+      ({ closes }) => closes && known.some((one) => (closes[one]?.through ?? -Infinity) < through),
+    )
+    .sort(worstFirst)
+    .map(({ depot }) => depot);
+}
+
 export type Holder = Waiting & {
   /** When its close last moved, unless it is on the move. */
   stillSince?: number;
@@ -66,7 +81,7 @@ export type Holder = Waiting & {
 };
 
 export const isOverdue = ({ stream, needed }: Waiting, fleet: Fleet, schema: Schema) =>
-  needed <= dueOf(stream, fleet, schema) - graceOf(schema);
+  needed <= surelyDue(stream, fleet, schema);
 
 /** It has made the close that is needed, and is still reading its log for this program. */
 const isOnlyReading = ({ stream, needed }: Waiting, depot?: Depot) =>

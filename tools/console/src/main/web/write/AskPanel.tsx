@@ -1,9 +1,9 @@
 import { Download, History, Play, Square } from "lucide-react";
-import { useEffect, useRef, useState } from "react";
+import { type ReactNode, useEffect, useRef, useState } from "react";
 import { ask, type Asked, MOST_ANSWERS } from "../api/ask";
-import { json } from "../api/http";
-import type { Fleet, Schema } from "../api/types";
-import { count, some, time } from "../format";
+import { useFleet } from "../api/queries";
+import type { Accepted, Schema } from "../api/types";
+import { count, listed, some, time } from "../format";
 import { timeParameter } from "../typed";
 import { Badge, Tabs } from "../ui/Bits";
 import { Chart } from "../ui/Chart";
@@ -12,6 +12,8 @@ import { Empty, Notice } from "../ui/States";
 import { Table } from "../ui/Table";
 import { useRemembered } from "../ui/useRemembered";
 import { csv, download } from "../watch/csv";
+import { notClosed } from "../why/lag";
+import { coverage, type Span, spanOf } from "./span";
 
 const HOUR = 3_600_000;
 const SPANS = [
@@ -21,41 +23,38 @@ const SPANS = [
   ["all history", 0],
 ] as const;
 
-/** The span ends at `through`, or else now. Under a manual clock, now is the furthest close. */
-async function startOf(span: number, through: string, schema: Schema): Promise<number | undefined> {
-  if (span === 0) return undefined;
-  const end = /^\d+(ms)?$/.test(through) ? parseInt(through) : undefined;
-  if (end !== undefined) return end < span ? undefined : end - span;
-  if (through) throw new Error("`through` takes a time in UTC, such as 2026-03-02 08:00.");
-  if (schema.clock === "wall") return Date.now() - span;
-  const closes = Object.values((await json<Fleet>("fleet")).leading).filter((one) => one !== null);
-  return closes.length > 0 ? Math.max(...closes) - span : undefined;
-}
+/** A question with what it was asked for. */
+type Run = Asked & { inputs: string; span: Span; streams: string[] };
 
 export function AskPanel(props: {
   source: string;
   atDepots: boolean;
   schema: Schema;
-  ready: boolean;
+  ready?: Accepted;
 }) {
   const { source, atDepots, schema, ready } = props;
-  const [span, setSpan] = useRemembered<number>("ask.span", schema.clock === "wall" ? HOUR : 0);
-  const [asked, setAsked] = useRemembered<(Asked & { source: string }) | undefined>(
-    "ask.outcome",
-    undefined,
-  );
+  const [length, setLength] = useRemembered<number>("ask.span", schema.clock === "wall" ? HOUR : 0);
+  const [asked, setAsked] = useRemembered<Run | undefined>("ask.outcome", undefined);
   const [through, setThrough] = useRemembered("ask.through", "");
+  const [since, setSince] = useRemembered<string | undefined>("ask.since", undefined);
+  const inputs = JSON.stringify([source, length, through, since ?? "", atDepots]);
   const running = useRef<AbortController>(undefined);
   useEffect(() => () => running.current?.abort(), []);
 
-  async function run() {
+  async function run({ relations }: Accepted) {
     running.current?.abort();
     const own = (running.current = new AbortController());
-    const show = (news: Asked) => running.current === own && setAsked({ ...news, source });
+    const all = schema.streams.map(({ name }) => name);
+    const read = all.filter((name) => relations.some(({ reads }) => reads.includes(name)));
+    const streams = read.length > 0 ? read : all;
+    let span: Span = {};
+    const show = (news: Asked) =>
+      running.current === own && setAsked({ ...news, inputs, span, streams });
+    show({ state: "running", answers: [], outputs: [] });
     try {
-      const end = timeParameter(through);
-      const times = { start: await startOf(span, end, schema), through: end };
-      await ask(source, { ...times, atDepots }, own.signal, show);
+      const times = { since: timeParameter(since ?? ""), through: timeParameter(through) };
+      span = await spanOf(length, times.through, streams, schema);
+      await ask(source, { ...times, start: span.start, atDepots }, own.signal, show);
     } catch (error) {
       show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
     }
@@ -65,7 +64,7 @@ export function AskPanel(props: {
     <>
       <div className="toolbar">
         <label htmlFor="ask-span">The answers of</label>
-        <select id="ask-span" value={span} onChange={(event) => setSpan(+event.target.value)}>
+        <select id="ask-span" value={length} onChange={(event) => setLength(+event.target.value)}>
           {SPANS.map(([words, millis]) => (
             <option key={millis} value={millis}>
               {words}
@@ -81,6 +80,18 @@ export function AskPanel(props: {
           value={through}
           onChange={(event) => setThrough(event.target.value)}
         />
+        {(since !== undefined || asked?.trouble?.includes("`since`")) && (
+          <>
+            <label htmlFor="ask-since">on facts since</label>
+            <input
+              id="ask-since"
+              size={22}
+              title="A time in UTC. It hides all earlier facts, so answers may differ."
+              value={since ?? ""}
+              onChange={(event) => setSince(event.target.value)}
+            />
+          </>
+        )}
         <span className="grow" />
         {asked?.state === "running" ? (
           // The second half of a double click on Run lands here.
@@ -88,13 +99,13 @@ export function AskPanel(props: {
             <Square /> Cancel
           </button>
         ) : (
-          <button className="primary" disabled={!ready} onClick={run}>
+          <button className="primary" disabled={!ready} onClick={() => run(ready!)}>
             <Play /> Run on real facts
           </button>
         )}
       </div>
       {asked ? (
-        <Outcome asked={asked} old={asked.source !== source} />
+        <Outcome asked={asked} old={asked.inputs !== inputs} />
       ) : (
         <Empty icon={History} title="Ask the depots">
           <p>
@@ -107,13 +118,51 @@ export function AskPanel(props: {
   );
 }
 
-function Outcome({ asked, old }: { asked: Asked; old: boolean }) {
+function Outcome({ asked, old }: { asked: Run; old: boolean }) {
   const [chosen, setChosen] = useState("");
   const relation = asked.outputs.find(({ name }) => name === chosen) ?? asked.outputs[0];
   const rows = asked.answers.filter((answer) => answer.relation === relation?.name);
-  const complete = asked.state === "complete";
+  const covered = asked.state === "complete" ? coverage(asked, asked.span) : undefined;
+  const complete = covered === "all" || covered === "part";
   return (
     <>
+      {old && (
+        <Notice tone="warn">
+          The draft or its times have changed since this run. Run it again to see what they give.
+        </Notice>
+      )}
+      {asked.state === "running" && asked.through != null && (
+        <Unclosed through={asked.through} streams={asked.streams}>
+          It waits for a close through {time(asked.through)}.
+        </Unclosed>
+      )}
+      {covered === "none" && (
+        <Unclosed through={Number(asked.start ?? -1) + 1} streams={asked.streams} always>
+          Nothing in this span was final yet.
+        </Unclosed>
+      )}
+      {covered === "part" && (
+        <Unclosed through={asked.span.end!} streams={asked.streams} always>
+          The span was not final to its end.
+        </Unclosed>
+      )}
+      {asked.span.hasNoNow && (
+        <Notice tone="warn">
+          These answers are of all history, since the tally nodes knew of no close at which to end
+          the span. Give a time under “through”.
+        </Notice>
+      )}
+      {asked.warnings?.map((warning, i) => (
+        <Notice key={i} tone="warn">
+          {warning}
+        </Notice>
+      ))}
+      {!!asked.undefinedResults && (
+        <Notice tone="warn">
+          An expression had no value {some(asked.undefinedResults, "time")}, as in a division by
+          zero. Nothing was derived from those.
+        </Notice>
+      )}
       {asked.trouble && <Notice tone="bad">{asked.trouble}</Notice>}
       {asked.state === "too many" && (
         <Notice tone="warn">
@@ -122,11 +171,11 @@ function Outcome({ asked, old }: { asked: Asked; old: boolean }) {
       )}
       <div className="toolbar">
         <h2>{some(rows.length, "final answer")}</h2>
-        <span className="grow" role="status">
-          <Standing asked={asked} /> {old && <Badge tone="warn">changed since this run</Badge>}
+        <span className="grow whole" role="status">
+          {old ? <Badge tone="warn">out of date</Badge> : <Standing asked={asked} />}
         </span>
         <button
-          disabled={!relation || !complete}
+          disabled={!relation || !complete || old}
           onClick={() => download(`${relation!.name}.csv`, csv(relation!, rows))}
         >
           <Download /> Export CSV
@@ -153,23 +202,40 @@ function Outcome({ asked, old }: { asked: Asked; old: boolean }) {
       {(asked.start != null || asked.since != null) && (
         <p className="muted foot">
           {asked.start != null && `These are the answers after ${time(asked.start)}. `}
-          {asked.since != null && `Facts before ${time(asked.since)} have expired.`}
+          {asked.since != null && `Facts before ${time(asked.since)} are left out.`}
         </p>
       )}
     </>
   );
 }
 
-function Standing({ asked: { state, through, percent, writtenOff } }: { asked: Asked }) {
+/** Names the depots that have not closed that far. Without `always`, it is silent if all have. */
+function Unclosed(props: {
+  through: number | bigint;
+  streams: string[];
+  always?: boolean;
+  children: ReactNode;
+}) {
+  const fleet = useFleet().data;
+  const depots = fleet ? notClosed(fleet, props.streams, props.through) : [];
+  if (depots.length === 0 && !props.always) return null;
+  return (
+    <Notice tone="warn">
+      {props.children} {depots.length > 0 && `Not closed that far: ${listed(depots, 5)}.`}
+    </Notice>
+  );
+}
+
+function Standing({ asked }: { asked: Run }) {
+  const { state, through, percent, writtenOff } = asked;
   if (state === "running") {
     return <Badge tone="plain">reading{percent === undefined ? "…" : `, ${percent}%`}</Badge>;
   }
-  if (state !== "complete") return <Badge tone="warn">not complete</Badge>;
-  return through == null ? (
-    <Badge tone="warn">some depot has closed nothing yet</Badge>
-  ) : (
-    <Badge tone={writtenOff ? "warn" : "good"}>
-      complete through {time(through)}
+  const covered = state === "complete" ? coverage(asked, asked.span) : "none";
+  if (covered === "none") return <Badge tone="warn">not complete</Badge>;
+  return (
+    <Badge tone={writtenOff || covered === "part" ? "warn" : "good"}>
+      complete {covered === "part" && "only "}through {time(through ?? null)}
       {writtenOff && `, without ${writtenOff.join(", ")}`}
     </Badge>
   );

@@ -8,6 +8,7 @@ import { groupsText, parseGroups, timeParameter } from "../typed";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
+import { keepWarnings } from "../watch/ChangeWarnings";
 import { CostEstimate } from "./CostEstimate";
 import { DeployOptions, type Options } from "./DeployOptions";
 import type { Original } from "./drafts";
@@ -72,14 +73,13 @@ export function Deploy({
           "A group with a comma in its name can be added only after the deploy, with the lock. Until then, give a lone comma as the readers, which admits no group.",
         );
       }
-      if (!running)
-        return void (await text(`${path}${query.size > 0 ? "?" : ""}${query}`, {
-          method: "PUT",
-          body: source,
-        }));
+      const put = { method: "PUT", body: source };
+      if (!running) {
+        return keepWarnings(name, await json(`${path}${query.size > 0 ? "?" : ""}${query}`, put));
+      }
       const etag = replaced.data?.etag;
       const headers: HeadersInit = etag ? { "If-Match": etag } : {};
-      await text(`${path}?replace=true&${query}`, { method: "PUT", body: source, headers });
+      keepWarnings(name, await json(`${path}?replace=true&${query}`, { ...put, headers }));
       if (priority === running.priority) return;
       await text(`${path}/priority`, { method: "PUT", body: JSON.stringify({ priority }) }).catch(
         (error: Error) => {

@@ -40,7 +40,7 @@ export function DeployOptions(props: {
         </label>
       )}
       {isAdmin && choice("force", "true", "Deploy it anyway")}
-      {choice("handover", "false", "Give up what the old rules still wait for")}
+      {choice("handover", "false", "Do not catch up on what the old rules were waiting on")}
     </>
   );
 }

@@ -102,7 +102,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
               </option>
             ))}
           </select>
-          <span className="grow" role="status">
+          <span className="grow whole" role="status">
             <Standing analysis={current} failed={query.isError} />
           </span>
           <button className="primary" disabled={!ready} onClick={() => setDeploying(true)}>
@@ -146,7 +146,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
           <ModulesPanel draft={source} onOpen={open} />
         </div>
         <div className="pane" hidden={tab !== "Ask"}>
-          <AskPanel source={source} atDepots={atDepots} schema={schema} ready={!!ready} />
+          <AskPanel source={source} atDepots={atDepots} schema={schema} ready={ready} />
         </div>
         <div className="pane" hidden={tab !== "Trial"}>
           {shown ? (

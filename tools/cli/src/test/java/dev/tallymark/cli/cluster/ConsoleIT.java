@@ -66,6 +66,14 @@ class ConsoleIT {
     }
   }
 
+  @Test
+  void andDoesNotMisleadWhileDepotsAndTwinsFail(@TempDir Path temp) throws Exception {
+    Path chromium = requireBrowser();
+    try (var cluster = Cluster.up(temp, "--depots", 3, "--tallies", 3, "--clock", "manual")) {
+      browse(chromium, cluster, "FAULTS=yes", "faults");
+    }
+  }
+
   /** Runs the tests whose files have {@code only} in their names. */
   private static void browse(Path chromium, Cluster cluster, String variable, String only)
       throws Exception {
