@@ -1552,7 +1552,7 @@ components:
         required: [depot, cause, detail]
         properties:
           depot: {type: string}
-          cause: {type: string, enum: [old_copy, wrong_clock, wrong_key, writing_off]}
+          cause: {type: string, enum: [old_copy, wrong_clock, wrong_key, writing_off, full_line]}
           detail: {type: string}
     Shard:
       type: object

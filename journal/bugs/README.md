@@ -370,6 +370,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N50: a fetch quota stopped the Kafka source](n50-a-fetch-quota-stopped-the-kafka-source.md)
 - [N50: a missing topic held a connector up in silence](n50-a-missing-topic-held-a-connector-up.md)
 - [M20: four sign-ins failed](m20-four-sign-ins-failed.md)
+- [N48: lost messages were sent again at every acknowledgement](n48-lost-messages-were-sent-again-at-every-acknowledgement.md)
+- [N49: a backfill filled a thin line with itself](n49-a-backfill-filled-a-thin-line-with-itself.md)
+- [Each repeat of a request brought the catalog again](each-repeat-of-a-request-brought-the-catalog-again.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)

@@ -1,3 +1,5 @@
+Replaced by [N49](n49-a-backfill-filled-a-thin-line-with-itself.md), as to the patience for a pass.
+
 # N18: work began again sooner than it could finish
 
 **Found by** the review of 08e68a77.

@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.depot }} is {{ $value | humanizeDuration }} behind, and holds back every fleet-wide answer."
           runbook: docs/runbook.md#a-silent-depot
       - alert: TallymarkSiteInTrouble
-        expr: max by (depot) (tallymark_depot_trouble) == 1
+        expr: max by (depot) (tallymark_depot_trouble{cause!="full_line"}) == 1
         for: 1m
         labels:
           severity: page

@@ -2,6 +2,7 @@ package dev.tallymark.fakes;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
+import dev.tallymark.node.line.LineEnd;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Carries whole messages between the machines of a {@link World}, as badly as it is told to. */
@@ -30,11 +32,14 @@ public final class FakeNetwork {
   private final RandomGenerator random;
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
   private final List<Predicate<Envelope>> cuts = new ArrayList<>();
+  private final List<ToLongFunction<Envelope>> delays = new ArrayList<>();
+  private final List<FakeLine> lines = new ArrayList<>();
   private final List<Consumer<Envelope>> taps = new ArrayList<>();
 
   /** When each link will have sent what it has queued. */
   private final Map<Link, Long> busyUntil = new HashMap<>();
 
+  private final LineEnd pieces = new LineEnd();
   private long bytesPerMilli = Long.MAX_VALUE;
   private Weather weather = Weather.CALM;
   private long messages;
@@ -52,6 +57,17 @@ public final class FakeNetwork {
   /** From now on each link carries no more than this, and drops what its queue cannot hold. */
   public void throttle(long megabitsPerSecond) {
     bytesPerMilli = megabitsPerSecond * 125;
+  }
+
+  /** From now on all that passes between these nodes and the others shares one line. */
+  public FakeLine addLine(Predicate<String> isAtSite, FakeLine.Spec spec) {
+    lines.add(new FakeLine(world, isAtSite, spec));
+    return lines.getLast();
+  }
+
+  /** From now on each message takes so many milliseconds longer. */
+  public void delay(ToLongFunction<Envelope> millis) {
+    delays.add(millis);
   }
 
   /** Loses the messages that match, those under way too. Running the result mends this cut. */
@@ -82,7 +98,10 @@ public final class FakeNetwork {
     weather = Weather.CALM;
   }
 
-  /** Shows each message as it is sent, whatever becomes of it. */
+  /**
+   * Shows each message as it is sent, whatever becomes of it. One in pieces is shown whole, with
+   * the last.
+   */
   public void tap(Consumer<Envelope> tap) {
     taps.add(tap);
   }
@@ -105,14 +124,30 @@ public final class FakeNetwork {
     messages++;
     bytes += message.body().length;
     world.note(Arrays.hashCode(message.body()) * 31L + message.to().hashCode());
-    taps.forEach(tap -> tap.accept(message));
+    pieces.overhear(message).ifPresent(whole -> taps.forEach(tap -> tap.accept(whole)));
     if (message.from().equals(message.to())) {
       arrive(0, message);
       return;
     }
     if (isCut(message) || fires(weather.drop(), Fault.DROPPED)) {
+
       return;
     }
+    for (FakeLine line : lines) {
+      if (line.carries(message)) {
+        line.send(message, () -> passThroughWeather(message));
+        return;
+      }
+    }
+    long extra = delays.stream().mapToLong(delay -> delay.applyAsLong(message)).sum();
+    if (extra > 0) {
+      world.after(extra, () -> passThroughWeather(message));
+    } else {
+      passThroughWeather(message);
+    }
+  }
+
+  private void passThroughWeather(Envelope message) {
     if (fires(weather.corrupt(), Fault.CORRUPTED)) {
       byte[] frame = message.encode();
       frame[random.nextInt(frame.length)] ^= (byte) random.nextInt(1, 256);
@@ -174,12 +209,12 @@ public final class FakeNetwork {
         () -> {
           Machine<?> receiver = world.machine(message.to());
           if (receiver != null && !isCut(message)) {
-            receiver.deliver(message.from(), message.topic(), body);
+            receiver.deliver(new Envelope(message.from(), message.to(), message.topic(), body));
           }
         });
   }
 
-  private boolean isCut(Envelope message) {
+  boolean isCut(Envelope message) {
     for (Predicate<Envelope> cut : cuts) {
       if (cut.test(message)) {
         world.count(Fault.CUT_OFF);

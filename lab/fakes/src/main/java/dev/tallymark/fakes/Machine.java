@@ -10,6 +10,7 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Threads;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.Watchdog;
+import dev.tallymark.node.line.LineEnd;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -172,10 +173,17 @@ public final class Machine<T> {
     wallOffset = 0;
   }
 
-  void deliver(String from, Topic topic, byte[] body) {
+  void deliver(Envelope message) {
     Incarnation incarnation = running;
     if (incarnation != null) {
-      incarnation.run(() -> incarnation.receive(from, topic, body));
+      incarnation.run(
+          () ->
+              incarnation
+                  .lineEnd
+                  .receive(message, world.network()::send)
+                  .filter(whole -> message.topic() != Topic.LINE || !world.network().isCut(whole))
+                  .ifPresent(
+                      whole -> incarnation.receive(whole.from(), whole.topic(), whole.body())));
     }
   }
 
@@ -205,6 +213,7 @@ public final class Machine<T> {
   private final class Incarnation implements Clock, Network {
     private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
     private final List<Consumer<String>> hangUpWatchers = new ArrayList<>();
+    private final LineEnd lineEnd = new LineEnd();
     private final Deque<Runnable> held = new ArrayDeque<>();
     // Steady clocks of different processes have nothing to do with each other.
     private final long steadyOffset = random.nextLong(1_000_000) - world.now();

@@ -8,6 +8,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.ledger.LedgerMessage;
+import dev.tallymark.node.line.LineEnd;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.DisclosureReplies;
@@ -116,6 +117,8 @@ public final class WireTarget {
     readers.add(LookupRound::decode);
     readers.add(LookupReply::decode);
     readers.add(SeenPoints::decode);
+    readers.add(
+        body -> new LineEnd().receive(new Envelope("d000-a", "t0", Topic.LINE, body), _ -> {}));
     return readers;
   }
 

@@ -68,6 +68,7 @@ public final class Simulation {
   private final NewVersions versions;
   private final Turnover turnover;
   private final Drills drills;
+  private final Lines lines;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -99,6 +100,7 @@ public final class Simulation {
         new SchemaGrowth(seed, cluster, shape, operator, scanners.values(), this::addUnlessTooLate);
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
+    lines = new Lines(seed, cluster, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
     versions = new NewVersions(seed, cluster, workload, operator, shape, judges, this::tell);
   }
@@ -169,6 +171,7 @@ public final class Simulation {
     nemesis.heal();
     fileFaults.heal();
     drills.healed();
+    lines.healed();
     await("what the operator has begun comes to an end", 3L * shape.millis(), drills::underWay);
     drills.silence().ifPresent(this::demandAnswersDuring);
     drills.rollback().ifPresent(rollback -> loseChanges(rollback, losses));
@@ -209,6 +212,7 @@ public final class Simulation {
   }
 
   private void open(DepotRecord depot) {
+    lines.connect(depot);
     var scanner = new Scanner(world, dice.split(), depot);
     scanners.put(depot.name(), scanner);
     scripts.add(new Script(world, dice.split(), shape, workload, scanner));

@@ -63,7 +63,6 @@ class NarrowUplinkTest {
   }
 
   @Test
-  @KnownBug("copies of rows")
   void theRowsOfOneLargeCallCrossASlowLineOnce() {
     var random = new Random(1);
     List<String> parcels =

@@ -4,9 +4,6 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Envelope;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,7 +11,6 @@ import java.util.function.Predicate;
  * nothing.
  */
 final class SlowLine {
-  private final Set<Envelope> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
   private long millis;
 
   SlowLine(ScriptedFleet fleet, String depot) {
@@ -22,19 +18,7 @@ final class SlowLine {
   }
 
   SlowLine(World world, Predicate<Envelope> crosses) {
-    Predicate<Envelope> isNew = message -> crosses.test(message) && !delayed.contains(message);
-    world.network().lose(isNew);
-    world
-        .network()
-        .tap(
-            message -> {
-              if (isNew.test(message)) {
-                var copy =
-                    new Envelope(message.from(), message.to(), message.topic(), message.body());
-                delayed.add(copy);
-                world.after(millis, () -> world.network().replay(copy));
-              }
-            });
+    world.network().delay(message -> crosses.test(message) ? millis : 0);
   }
 
   /** Each way. */

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
@@ -27,8 +28,14 @@ import java.util.function.Supplier;
 final class CatalogTransport {
   static final int PART_BYTES = 256 << 10;
 
-  /** A depot fetches pages, which need parts only if one item is long. */
-  private static final int WHOLE_PAGE_BYTES = 4 * PART_BYTES;
+  /** A part goes to a depot in slices, so that both ends see it move on a thin line. */
+  private static final int SLICE_BYTES = 16 << 10;
+
+  /** A depot repeats a request several times a second, and a thin line has no room for copies. */
+  private static final int WHOLE_REPLY_BYTES = LineLimits.USUAL.pieceBytes();
+
+  /** The subject of every long message to a depot, since each brings it news. */
+  private static final Object NEWS = Message.News.class;
 
   private static final long WAITING_BYTES = 16 << 20;
   private static final long ASK_MILLIS = 200;
@@ -99,21 +106,45 @@ final class CatalogTransport {
 
   /** Does nothing, and makes no body, while a long message with an equal subject is on its way. */
   void send(String to, Topic topic, Object subject, Supplier<byte[]> message) {
+    if (isTally.test(to)) {
+      send(to, topic, subject, message, PART_BYTES);
+    } else {
+      send(to, topic, NEWS, message, SLICE_BYTES);
+    }
+  }
+
+  /** For a request that is repeated until it is answered. */
+  void reply(String to, Object subject, Supplier<byte[]> message) {
+    if (isTally.test(to)) {
+      send(to, Topic.CATALOG, subject, message);
+    } else {
+      send(to, Topic.CATALOG, NEWS, message, WHOLE_REPLY_BYTES);
+    }
+  }
+
+  private void send(
+      String to, Topic topic, Object subject, Supplier<byte[]> message, int wholeBytes) {
     if (isSending(to, topic, subject) || isFull(new Way(to, topic))) {
       return;
     }
     byte[] body = message.get();
-    if (body.length <= (isTally.test(to) ? PART_BYTES : WHOLE_PAGE_BYTES)
-        || to.equals(host.name())
-        || !isTally.test(host.name())) {
+    if (body.length <= wholeBytes || to.equals(host.name()) || !isTally.test(host.name())) {
       host.network().send(to, topic, body);
       return;
     }
     var way = new Way(to, topic);
     Deque<Leaving> queue = leaving.computeIfAbsent(way, _ -> new ArrayDeque<>());
     queue.add(new Leaving(subject, body));
-    if (queue.size() == 1) {
-      keepAsking(way, queue, queue.element());
+    if (queue.size() > 1) {
+      return;
+    }
+    Leaving one = queue.element();
+    if (isTally.test(to)) {
+      keepAsking(way, queue, one);
+    } else {
+      // It has just asked, so it is there.
+      sendNextPart(way, one);
+      host.clock().after(ASK_MILLIS, () -> keepAsking(way, queue, one));
     }
   }
 
@@ -139,6 +170,13 @@ final class CatalogTransport {
             .anyMatch(one -> !one.whole && now() - one.grewAt < MOVING_MILLIS);
   }
 
+  /** Whether a long message from this node is on its way, and moves. */
+  boolean isArriving(String from, Topic topic) {
+    return arriving.get(new Way(from, topic)) instanceof Arriving one
+        && !one.whole
+        && now() - one.grewAt < MOVING_MILLIS;
+  }
+
   private void keepAsking(Way to, Deque<Leaving> queue, Leaving one) {
     if (queue.peek() != one) {
       return;
@@ -147,21 +185,30 @@ final class CatalogTransport {
       queue.clear();
       return;
     }
-    sendPart(to, one, 0);
+    sendSlice(to, one, one.held, 0);
     one.unansweredMillis += ASK_MILLIS;
     host.clock().after(ASK_MILLIS, () -> keepAsking(to, queue, one));
   }
 
+  private void sendNextPart(Way to, Leaving one) {
+    int end = Math.min(one.held + PART_BYTES, one.body.length);
+    int slice = isTally.test(to.node) ? PART_BYTES : SLICE_BYTES;
+    for (int offset = one.held; offset < end; offset += slice) {
+      sendSlice(to, one, offset, Math.min(slice, end - offset));
+    }
+    one.serialOfLastPart = one.serial;
+  }
+
   /** An empty one only asks for a receipt. */
-  private void sendPart(Way to, Leaving one, int bytes) {
+  private void sendSlice(Way to, Leaving one, int offset, int bytes) {
     Out part =
         new Out()
             .octet(to.topic.ordinal())
             .flag(true)
             .fixed(one.name)
             .natural(++one.serial)
-            .natural(one.held);
-    part.natural(one.body.length).raw(one.body, one.held, bytes);
+            .natural(offset);
+    part.natural(one.body.length).raw(one.body, offset, bytes);
     host.network().send(to.node, Topic.PARTS, part.toBytes());
   }
 
@@ -180,8 +227,11 @@ final class CatalogTransport {
   private void takeReceipt(Way from, long name, long serial, int held) {
     if (!(leaving.get(from) instanceof Deque<Leaving> queue
         && queue.peek() instanceof Leaving one
-        && one.name == name
-        && serial >= one.serialOfLastPart)) {
+        && one.name == name)) {
+      return;
+    }
+    if (serial < one.serialOfLastPart) {
+      one.unansweredMillis = held > one.held ? 0 : one.unansweredMillis;
       return;
     }
     // A receiver that holds less than it did has restarted, and may need something else.
@@ -193,8 +243,7 @@ final class CatalogTransport {
     } else {
       one.held = held;
       one.unansweredMillis = 0;
-      sendPart(from, one, Math.min(PART_BYTES, one.body.length - held));
-      one.serialOfLastPart = one.serial;
+      sendNextPart(from, one);
     }
   }
 

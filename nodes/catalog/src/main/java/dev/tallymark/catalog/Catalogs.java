@@ -30,8 +30,8 @@ public final class Catalogs {
   public static Catalog member(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
-    var fetch = new PageFetch(host, copy);
     var transport = new CatalogTransport(host, copy::isTally);
+    var fetch = new PageFetch(host, transport, copy);
     var follower = new Follower(host, transport, copy, offers);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
@@ -95,8 +95,8 @@ public final class Catalogs {
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var offers = new Offers(host, copy, 0);
-    var fetch = new PageFetch(host, copy);
     var transport = new CatalogTransport(host, copy::isTally);
+    var fetch = new PageFetch(host, transport, copy);
     var follower = new Follower(host, transport, copy, offers);
     var loan = new SiteLoan(host, copy, offers);
     transport.listen(

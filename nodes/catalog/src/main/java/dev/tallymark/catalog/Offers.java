@@ -1,7 +1,6 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -92,7 +91,7 @@ final class Offers {
         one.usedAt = now();
         one.wasFetchedFrom = true;
         var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
-        transport.send(to, Topic.CATALOG, pull, page::encode);
+        transport.reply(to, pull, page::encode);
       }
     }
   }

@@ -15,7 +15,9 @@ final class PageFetch {
   private static final long FIRST_PATIENCE_MILLIS = 500;
   private static final long MAX_PATIENCE_MILLIS = 8_000;
 
-  /** It asks for one page so often, each time with twice the patience, and then gives up. */
+  /**
+   * While nothing of a page comes, it asks so often, with twice the patience, and then gives up.
+   */
   private static final int TRIES = 3;
 
   private static final class Fetch {
@@ -33,13 +35,15 @@ final class PageFetch {
   }
 
   private final Host host;
+  private final CatalogTransport transport;
   private final Copy copy;
   private @Nullable Fetch current;
 
   /** It grows with each fetch that is given up, since the line may only be slow. */
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
 
-  PageFetch(Host host, Copy copy) {
+  PageFetch(Host host, CatalogTransport transport, Copy copy) {
+    this.transport = transport;
     this.host = host;
     this.copy = copy;
   }
@@ -90,7 +94,9 @@ final class PageFetch {
     if (current instanceof Fetch fetch
         && fetch.offer.name() == pull.name()
         && fetch.next == pull.number()) {
-      if (tried < TRIES) {
+      if (transport.isArriving(fetch.sender, Topic.CATALOG)) {
+        host.clock().after(FIRST_PATIENCE_MILLIS, () -> check(pull, 1));
+      } else if (tried < TRIES) {
         ask(fetch, tried);
       } else {
         current = null;

@@ -261,9 +261,8 @@ final class Voter implements Transport {
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
     // Calls that would all bring the same long news are answered when they are repeated.
-    transport.send(
+    transport.reply(
         request.origin(),
-        Topic.CATALOG,
         List.of(request.version(), committed.version()),
         () -> replyTo(request, outcome).encode());
   }

@@ -81,8 +81,8 @@ class PagesTest {
         .network()
         .tap(
             message -> {
-              if (decode(message) instanceof Message.Page) {
-                senders.add(message.from());
+              if (decode(message) instanceof Message.PullPage pull && pull.number() > 0) {
+                senders.add(message.to());
               }
             });
     wipe(depot);

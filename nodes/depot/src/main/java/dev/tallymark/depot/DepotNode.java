@@ -21,6 +21,9 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.line.FullLine;
+import dev.tallymark.node.line.LineLimits;
+import dev.tallymark.node.line.Uplink;
 import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.SiteReport;
@@ -273,7 +276,8 @@ public final class DepotNode implements Depot {
     }
     return log.setAside()
         .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
-        .or(() -> site == null ? Optional.empty() : site.member.warning());
+        .or(() -> site == null ? Optional.empty() : site.member.warning())
+        .or(() -> site == null ? Optional.empty() : site.uplink.fullness().map(FullLine::describe));
   }
 
   @Override
@@ -393,17 +397,19 @@ public final class DepotNode implements Depot {
     final DelayReports delays;
     final DisclosureThread disclosure;
     final LaneFeeds feeds;
+    final Uplink uplink;
 
     AtSite(Site listed) {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
       delays = new DelayReports(host.clock(), member);
-      disclosure = new DisclosureThread(host, genesis, catalog, depot, cipher);
+      uplink = new Uplink(host, LineLimits.USUAL);
+      disclosure = new DisclosureThread(host, genesis, catalog, depot, cipher, uplink);
       BooleanSupplier isHeld = () -> requireNonNull(owner).holdsFeeds();
       var parts =
           new LookupThread.Site(
-              depot, log, committed, cipher, disclosure, member::mayTakeOver, isHeld);
+              depot, log, committed, cipher, disclosure, member::mayTakeOver, isHeld, uplink);
       var lookups = new LookupThread(host, genesis, catalog, parts);
       feeds =
           new LaneFeeds(
@@ -415,7 +421,8 @@ public final class DepotNode implements Depot {
               committed,
               cipher,
               disclosure::trafficOf,
-              lookups);
+              lookups,
+              uplink);
       feeds.overhear(member::heardFromTwin);
       feeds.standByWhile(member::mayTakeOver);
       feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
@@ -455,6 +462,7 @@ public final class DepotNode implements Depot {
                   log,
                   lead,
                   member::siteHealth,
+                  uplink::fullness,
                   feeds::readers,
                   committed::changed);
       if (owner != null) {

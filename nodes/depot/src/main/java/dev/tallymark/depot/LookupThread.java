@@ -21,6 +21,8 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.line.Line;
+import dev.tallymark.node.line.Precedence;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.node.lookup.LookupOutcome;
 import dev.tallymark.node.lookup.LookupOutcome.NotServed;
@@ -64,7 +66,8 @@ final class LookupThread implements EntryFinder {
       Optional<TokenCipher> cipher,
       DisclosureThread disclosure,
       BooleanSupplier mayTakeOver,
-      BooleanSupplier isHeld) {}
+      BooleanSupplier isHeld,
+      Line line) {}
 
   private final Host node;
   private final Genesis genesis;
@@ -74,6 +77,7 @@ final class LookupThread implements EntryFinder {
   /** When each round came that has no reply yet. The thread that removes one replies to it. */
   private final Map<Long, Long> pending = new ConcurrentHashMap<>();
 
+  private final Map<String, Line.Channel> channels = new ConcurrentHashMap<>();
   private @Nullable Worker worker;
 
   LookupThread(Host node, Genesis genesis, Catalog catalog, Site site) {
@@ -111,7 +115,15 @@ final class LookupThread implements EntryFinder {
     }
   }
 
+  private Line.Channel channelTo(String tally) {
+    return channels.computeIfAbsent(
+        tally, _ -> site.line.channel(tally, Topic.LOOKUP, Precedence.REPLIES));
+  }
+
   private void take(String from, LookupRound round) {
+    if (channelTo(from).isAnswering(round.name())) {
+      return;
+    }
     long now = node.clock().steadyMillis();
     Long since = pending.get(round.name());
     if (since != null && (now - since < OVERDUE_MILLIS || pending.remove(round.name()) == null)) {
@@ -125,7 +137,8 @@ final class LookupThread implements EntryFinder {
     boolean isBusy = since != null || pending.size() >= MAX_PENDING_ROUNDS;
     if (isBusy || !mayServe(round)) {
       LookupOutcome outcome = isBusy ? NotServed.LATER : NotServed.DECLINED;
-      node.network().send(from, Topic.LOOKUP, reply.apply(DepotLookups.all(outcome, round)));
+      channelTo(from)
+          .sendReply(List.of(round.name()), reply.apply(DepotLookups.all(outcome, round)));
       return;
     }
     pending.put(round.name(), now);
@@ -205,7 +218,7 @@ final class LookupThread implements EntryFinder {
         for (int i = 0; i < outcomes.size(); i++) {
           charge(round.requests().get(i), outcomes.get(i));
         }
-        host.network().send(to, Topic.LOOKUP, reply.apply(outcomes));
+        channelTo(to).sendReply(List.of(round.name()), reply.apply(outcomes));
       }
     }
 

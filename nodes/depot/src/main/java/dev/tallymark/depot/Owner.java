@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.line.FullLine;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -77,6 +78,7 @@ final class Owner {
       Log log,
       Lead lead,
       Supplier<SiteHealth> health,
+      Supplier<Optional<FullLine>> line,
       Function<Lane, Readers> readers,
       Runnable releaseFeeds) {
     this.host = host;
@@ -102,6 +104,7 @@ final class Owner {
             lead,
             () -> clockSetting(log, genesis).allowanceMillis(),
             health,
+            line,
             lateness,
             new TrafficSampler(genesis, log, streams));
     pause =

@@ -5,6 +5,7 @@ import dev.tallymark.depot.pair.SiteClock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.line.FullLine;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.node.link.SiteReport;
 import java.util.Optional;
@@ -26,6 +27,7 @@ final class SiteReporter {
   private final Lead lead;
   private final Supplier<OptionalLong> allowance;
   private final Supplier<SiteHealth> health;
+  private final Supplier<Optional<FullLine>> line;
   private final LatenessMeter lateness;
   private final TrafficSampler traffic;
   private boolean warned;
@@ -38,6 +40,7 @@ final class SiteReporter {
       Lead lead,
       Supplier<OptionalLong> allowance,
       Supplier<SiteHealth> health,
+      Supplier<Optional<FullLine>> line,
       LatenessMeter lateness,
       TrafficSampler traffic) {
     this.traffic = traffic;
@@ -46,6 +49,7 @@ final class SiteReporter {
     this.depot = depot;
     this.lead = lead;
     this.health = health;
+    this.line = line;
     this.allowance = allowance;
     this.lateness = lateness;
   }
@@ -68,7 +72,8 @@ final class SiteReporter {
                 time.gapMillis(),
                 health.get(),
                 lateness.recent(),
-                traffic.profile())
+                traffic.profile(),
+                line.get())
             .encode();
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));
 

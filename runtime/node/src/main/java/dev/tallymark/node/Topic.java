@@ -51,5 +51,7 @@ public enum Topic {
   /** Between tally nodes, and with a depot's owner: how much of each log has been seen. */
   SEEN,
   /** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
-  PARTS
+  PARTS,
+  /** From a depot's node, marks and the pieces of long messages. To it, the receipts. */
+  LINE
 }

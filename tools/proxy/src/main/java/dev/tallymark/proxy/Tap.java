@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.catalog.CatalogText;
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.line.LineEnd;
 import dev.tallymark.node.link.LinkText;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +24,7 @@ final class Tap {
 
   private static final Pattern LINE_START = Pattern.compile("\\S+ -> \\S+ [A-Z_]+ ");
 
+  private final LineEnd pieces = new LineEnd();
   private @Nullable OutputStream file;
 
   /** If it throws, the tap stays as it was. */
@@ -55,6 +57,14 @@ final class Tap {
 
   /** Written through at once, so the line is there before the message has any effect. */
   void record(Envelope envelope) {
+    write(envelope);
+    pieces
+        .overhear(envelope)
+        .filter(whole -> whole.topic() != envelope.topic())
+        .ifPresent(this::write);
+  }
+
+  private void write(Envelope envelope) {
     String line =
         envelope.from()
             + " -> "

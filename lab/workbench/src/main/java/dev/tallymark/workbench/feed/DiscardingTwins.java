@@ -65,7 +65,7 @@ final class DiscardingTwins implements Network {
           reached.complete(true);
         }
       }
-      say(new Reply.Ack(message.flow(), held, serial, List.of(), true, new byte[0]));
+      say(new Reply.Ack(message.flow(), held, serial, List.of(), true, new byte[0], 0));
     }
 
     private void say(Reply reply) {

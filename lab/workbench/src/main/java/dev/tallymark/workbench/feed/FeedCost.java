@@ -22,6 +22,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.line.Line;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
@@ -150,9 +151,10 @@ public final class FeedCost {
     var watchdog = new SamplingWatchdog(directory, SamplingWatchdog.Limits.usual(0), _ -> {});
     first.run(
         () -> {
+          Host host = host(first).watchedBy(watchdog);
           var _ =
               new LaneFeeds(
-                  host(first).watchedBy(watchdog),
+                  host,
                   genesis,
                   new FixedCatalog(fleet),
                   depot,
@@ -160,7 +162,8 @@ public final class FeedCost {
                   log,
                   Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])),
                   _ -> FlowTraffic.uncollected(),
-                  EntryFinder.NONE);
+                  EntryFinder.NONE,
+                  Line.direct(host.network()));
           log.tellWatcher();
         });
     // A flow with no programs is sealed once they have all been started.

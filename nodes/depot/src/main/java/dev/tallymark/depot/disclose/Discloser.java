@@ -11,10 +11,13 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.ledger.Account;
+import dev.tallymark.node.line.Line;
+import dev.tallymark.node.line.Precedence;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.LaneShard;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,8 @@ final class Discloser {
 
   private final Host host;
   private final Optional<TokenCipher> cipher;
+  private final Line line;
+  private final Map<Asker, Line.Channel> channels = new HashMap<>();
   private final Ledger ledger;
   private final CapAllowances allowances;
   private final RecentTokens recent = new RecentTokens();
@@ -56,11 +61,13 @@ final class Discloser {
 
   Discloser(
       Host host,
+      Line line,
       Optional<TokenCipher> cipher,
       Fleet fleet,
       Ledger ledger,
       CapAllowances.Proposer catalog) {
     this.host = host;
+    this.line = line;
     this.cipher = cipher;
     this.fleet = fleet;
     this.ledger = ledger;
@@ -88,7 +95,9 @@ final class Discloser {
       unsent.put(asker, new ArrayList<>());
     }
     long until = host.clock().steadyMillis() + PENDING_MILLIS;
-    message.requests().forEach(request -> serveOrKeep(new Pending(asker, request, until)));
+    message.requests().stream()
+        .filter(request -> !channelTo(asker).isAnswering(request.id()))
+        .forEach(request -> serveOrKeep(new Pending(asker, request, until)));
     flush();
   }
 
@@ -192,12 +201,20 @@ final class Discloser {
   private void flush() {
     unsent.forEach(
         (asker, replies) ->
-            host.network()
-                .send(
-                    asker.node,
-                    Topic.DISCLOSURE,
+            channelTo(asker)
+                .sendReply(
+                    replies.stream().map(DisclosureReplies.Reply::request).toList(),
                     new DisclosureReplies(asker.part, replies).encode()));
     unsent.clear();
+  }
+
+  private Line.Channel channelTo(Asker asker) {
+    boolean isAlert = asker.part.lane() == Lane.CRITICAL && !asker.part.isAnswers();
+    return channels.computeIfAbsent(
+        asker,
+        _ ->
+            line.channel(
+                asker.node, Topic.DISCLOSURE, isAlert ? Precedence.CRITICAL : Precedence.REPLIES));
   }
 
   /** A long token counts as several, since a pending request is on the heap. */

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.ledger.LedgerMessage;
+import dev.tallymark.node.line.Line;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.seal.In;
@@ -44,6 +45,7 @@ public final class DisclosureThread {
   private final Catalog catalog;
   private final String depot;
   private final Optional<TokenCipher> cipher;
+  private final Line line;
   private final Alarm keyReport;
   private final AtomicLong queuedBytes = new AtomicLong();
   private boolean hasLoggedKey;
@@ -54,7 +56,13 @@ public final class DisclosureThread {
   private @Nullable Parts parts;
 
   public DisclosureThread(
-      Host node, Genesis genesis, Catalog catalog, String depot, Optional<TokenCipher> cipher) {
+      Host node,
+      Genesis genesis,
+      Catalog catalog,
+      String depot,
+      Optional<TokenCipher> cipher,
+      Line line) {
+    this.line = line;
     this.node = node;
     this.genesis = genesis;
     this.catalog = catalog;
@@ -182,6 +190,7 @@ public final class DisclosureThread {
       discloser =
           new Discloser(
               host,
+              line,
               cipher.map(TokenCipher::copy),
               fleet,
               ledger,

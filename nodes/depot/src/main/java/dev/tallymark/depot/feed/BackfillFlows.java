@@ -3,6 +3,8 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.line.Line;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * it, and ends it by falling silent.
  */
 final class BackfillFlows {
-  /** A twin that wants the flow answers a greeting every two seconds. */
-  private static final long LEASE_MILLIS = 10_000;
+  /** A twin that wants the flow answers its greetings. */
+  private static final long LEASE_MILLIS = LineLimits.USUAL.leaseMillis();
 
   private static final long FILL_MILLIS = 1;
 
@@ -36,7 +38,7 @@ final class BackfillFlows {
     Flow(Name name) {
       this.name = name;
       var route = new Route(lane, Route.DEPOT, name.twin.shard(), name.cohort);
-      link = new Outlink(host, name.twin.node(), route, this);
+      link = new Outlink(host, line, name.twin.node(), route, this);
     }
 
     @Override
@@ -66,6 +68,7 @@ final class BackfillFlows {
   }
 
   private final Host host;
+  private final Line line;
   private final Lane lane;
   private final BiFunction<TwinName, Order, Optional<BackfillReader>> open;
   private final Supplier<byte[]> logEnd;
@@ -75,11 +78,13 @@ final class BackfillFlows {
   /** {@code open} judges a twin's order, and is empty if that cannot be served. */
   BackfillFlows(
       Host host,
+      Line line,
       Lane lane,
       BiFunction<TwinName, Order, Optional<BackfillReader>> open,
       Supplier<byte[]> logEnd) {
     this.logEnd = logEnd;
     this.host = host;
+    this.line = line;
     this.lane = lane;
     this.open = open;
     expiry = new Alarm(host.clock(), this::expire);
@@ -124,6 +129,11 @@ final class BackfillFlows {
       flow.replaceReader(null);
       flow.link.restart();
     }
+  }
+
+  /** Takes back what they have waiting for the line. */
+  void stop() {
+    flows.values().forEach(flow -> flow.link.stop());
   }
 
   private void expire() {

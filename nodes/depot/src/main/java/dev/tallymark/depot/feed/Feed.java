@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.line.Line;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Order;
@@ -57,14 +58,15 @@ final class Feed {
       MemoryPool pool,
       Optional<TokenCipher> cipher,
       Function<Order, FlowTraffic> traffic,
-      EntryFinder finder) {}
+      EntryFinder finder,
+      Line line) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   private static final long FILL_MILLIS = 1;
 
   private final Host host;
-  private final GatheringNetwork network;
+  private final FeedLine line;
 
   private final List<Host> historyThreads;
   private final String depot;
@@ -123,8 +125,8 @@ final class Feed {
   private boolean flowsAreBusy;
 
   Feed(Host host, List<Host> historyThreads, Setup setup, Fleet catalog, CommittedLog log) {
-    network = new GatheringNetwork(host.network());
-    this.host = host.withNetwork(network);
+    line = new FeedLine(setup.line);
+    this.host = host;
     this.historyThreads = historyThreads;
     this.catalog = catalog;
     this.log = log;
@@ -138,7 +140,7 @@ final class Feed {
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
-    backfills = new BackfillFlows(host, lane, this::openBackfill, this::encodedLogEnd);
+    backfills = new BackfillFlows(host, line, lane, this::openBackfill, this::encodedLogEnd);
     handOvers = new HandOvers(host.clock());
     log.watch(this::logChanged);
   }
@@ -182,6 +184,8 @@ final class Feed {
 
   /** Gives its memory back. Its host runs none of its timers after this. */
   void stop() {
+    links.values().forEach(Outlink::stop);
+    backfills.stop();
     dropParts();
   }
 
@@ -259,7 +263,7 @@ final class Feed {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::restart);
-    boolean linksHaveMore = network.gather(this::fillLinks);
+    boolean linksHaveMore = line.gather(this::fillLinks);
     if (backfills.fill() || linksHaveMore) {
       fillAgain(0);
     }
@@ -386,7 +390,11 @@ final class Feed {
         twins,
         twin ->
             new Outlink(
-                host, twin.node(), new Route(lane, Route.DEPOT, twin.shard()), new Source(twin)));
+                host,
+                line,
+                twin.node(),
+                new Route(lane, Route.DEPOT, twin.shard()),
+                new Source(twin)));
   }
 
   /** Only if the catalog has lost a change that this node had heard of. */

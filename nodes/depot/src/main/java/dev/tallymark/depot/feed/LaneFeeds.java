@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.line.Line;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -34,7 +35,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * A depot's feeds, one for each lane. They share nothing but the log that they read.
+ * A depot's feeds, one for each lane. They share only the log that they read, and the site's line.
  *
  * <p>All depots close at one instant, and each tally node reads their seals on one thread. So the
  * critical lane hears of a close first, and the others when its seals have had time to pass.
@@ -90,7 +91,8 @@ public final class LaneFeeds {
       CommittedLog committed,
       Optional<TokenCipher> cipher,
       Function<Order, FlowTraffic> traffic,
-      EntryFinder finder) {
+      EntryFinder finder,
+      Line line) {
     this.catalog = catalog;
     this.log = log;
     clock = host.clock();
@@ -108,7 +110,8 @@ public final class LaneFeeds {
               requireNonNull(pools.get(lane)),
               cipher.map(TokenCipher::copy),
               traffic,
-              finder);
+              finder,
+              line);
       feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
       alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }

@@ -169,7 +169,7 @@ class LogReaderTest {
   @Test
   void extractsAreChargedToTheirReadersUntilThePackHasCaughtUp() {
     ExtractCosts costs = parts.extracts().costs();
-    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, Pace.FREE.encode()), 0);
+    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, Pace.FREE.encode(), 0), 0);
     for (int turn = 0; turn < 20 && costs.work() == 0; turn++) {
       parts.work();
       reader.fill(flow, now += 100);
@@ -216,7 +216,7 @@ class LogReaderTest {
   }
 
   private DepotClaim fill(Pace pace) {
-    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode()), 0);
+    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode(), 0), 0);
     for (int turn = 0; turn < 20; turn++) {
       parts.work();
       reader.fill(flow, now += 100);

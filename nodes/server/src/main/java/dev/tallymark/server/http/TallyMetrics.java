@@ -34,7 +34,7 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     long now = System.currentTimeMillis();
     JsonNode fleet = new FleetJson(view, genesis.schema(), now, Set.of()).json();
     depots(fleet.get("depots"), now, out);
-    out.gauge("tallymark_depot_trouble", "1 for each site that needs an operator, with the cause.");
+    out.gauge("tallymark_depot_trouble", "1 for each site in trouble, with the cause.");
     view.troubles()
         .forEach(one -> out.flag(true, "depot", one.depot(), "cause", one.cause().label()));
     twins(fleet.get("twins"), out);

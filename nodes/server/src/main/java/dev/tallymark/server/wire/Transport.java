@@ -3,6 +3,8 @@ package dev.tallymark.server.wire;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.line.LineEnd;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.Budget;
 import io.vertx.core.Future;
@@ -34,6 +36,7 @@ public final class Transport {
   private final Connection.Listener listener = new Arrivals();
   private final ObjIntConsumer<Envelope> meter;
   private final Budget undelivered = Budget.ofHeap(UNDELIVERED_SHARE_OF_HEAP);
+  private final LineEnd lineEnd = new LineEnd();
   private volatile Predicate<Envelope> interceptor = _ -> false;
   private Consumer<Envelope> receiver = _ -> {};
   private Consumer<String> hangUps = _ -> {};
@@ -124,7 +127,19 @@ public final class Transport {
       Envelope.decode(frame)
           .filter(envelope -> envelope.to().equals(name))
           .filter(envelope -> connection.peer().equals(proxied ? PROXY : envelope.from()))
-          .ifPresent(envelope -> pass(connection, envelope, frame.length));
+          .flatMap(this::offTheLine)
+          .ifPresent(
+              envelope ->
+                  pass(connection, envelope, Math.max(frame.length, envelope.body().length)));
+    }
+
+    private Optional<Envelope> offTheLine(Envelope arrived) {
+      try {
+        return lineEnd.receive(
+            arrived, receipt -> send(receipt.to(), receipt.topic(), receipt.body()));
+      } catch (In.Malformed _) {
+        return Optional.empty();
+      }
     }
 
     private void pass(Connection connection, Envelope envelope, int bytes) {

@@ -5,6 +5,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.LaneShard;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  */
 final class DisclosureClient {
   private static final long LEAST_PATIENCE_MILLIS = 250;
-  private static final long MOST_PATIENCE_MILLIS = 3_000;
+  private static final long MOST_PATIENCE_MILLIS = LineLimits.USUAL.replyMillis();
 
   /** A depot that keeps deferring may be cut off from the catalog, so in the end it is left. */
   private static final int TRIES_WHILE_DEFERRED = 16;

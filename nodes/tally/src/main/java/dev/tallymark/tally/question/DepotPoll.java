@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteRoster;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
@@ -101,7 +102,7 @@ final class DepotPoll<Q, R> {
   }
 
   private static final long RETRY_MILLIS = 200;
-  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long PATIENCE_MILLIS = LineLimits.USUAL.replyMillis();
 
   /** For depots that let the last round pass, so that a silent site does not slow each question. */
   private static final long SHORT_PATIENCE_MILLIS = 800;

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
@@ -57,6 +58,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   private long horizon;
   private Reach reach;
   private long heardAt;
+  private boolean isAnswered;
   private boolean ended;
 
   BackfillFlow(
@@ -106,9 +108,10 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
       link.receive(from, message);
     }
     // A depot that refuses the order goes on greeting. The live flow will be told why.
-    if (!(message instanceof Forward.Hello) || link.isOpen()) {
+    if (!(message instanceof Forward.Hello) || link.isOpen() || !isAnswered) {
       heardAt = clock.steadyMillis();
     }
+    isAnswered = true;
   }
 
   void takeNext() {
@@ -129,10 +132,15 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     return ended || isGivenUp();
   }
 
+  /**
+   * A depot greets for as long as it serves a pass, however full its line is. Until it has answered
+   * the order, only its silence on the live flow shows that it will not.
+   */
   boolean isGivenUp() {
     return !ended
         && queue.isEmpty()
-        && clock.steadyMillis() - heardAt > frontier.passPatienceMillis(depot);
+        && clock.steadyMillis() - heardAt > LineLimits.USUAL.passSilenceMillis()
+        && (isAnswered || frontier.isSilent(depot));
   }
 
   long factsLeft() {

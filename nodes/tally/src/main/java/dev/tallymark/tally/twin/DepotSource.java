@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.SiteRoster;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
@@ -124,7 +125,7 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   /** A depot that has been silent this long does not keep a node from serving what it has. */
-  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long PATIENCE_MILLIS = LineLimits.USUAL.flowSilenceMillis();
 
   /**
    * The same for a depot that is heard, but opens no flow. It may still be starting its programs.
@@ -133,11 +134,6 @@ final class DepotSource implements Inlink.Receiver {
 
   /** An opening that is out of date waits no longer than this for its depot. */
   private static final long LONGEST_OPENING_MILLIS = 20_000;
-
-  /** A depot greets a twin every two seconds for as long as it serves a backfill. */
-  private static final long FIRST_PASS_PATIENCE_MILLIS = 5_000;
-
-  private static final long LONGEST_PASS_PATIENCE_MILLIS = 80_000;
 
   private static final int READERS_PER_MILLI = 60;
   private static final long LONGEST_READERS_REST_MILLIS = 30_000;
@@ -167,7 +163,6 @@ final class DepotSource implements Inlink.Receiver {
   /** Until then, other readers of the same rows are no reason for an amendment. */
   private long readersDue = Long.MIN_VALUE;
 
-  private long passPatienceMillis = FIRST_PASS_PATIENCE_MILLIS;
   private @Nullable Inlink link;
 
   DepotSource(Context context, String depot) {
@@ -402,19 +397,6 @@ final class DepotSource implements Inlink.Receiver {
   public boolean wantsNewOpening() {
     return (now() >= undisturbedUntil || isSilent())
         && (order.owesHandOver() || !order.confirmed().equals(context.owner.subscriptions()));
-  }
-
-  /** How long a pass of a backfill may be silent before it is given up. */
-  long passPatienceMillis() {
-    return passPatienceMillis;
-  }
-
-  /** A pass that was given up while the depot was heard may only have been slow to begin. */
-  void passEnded(boolean givenUp) {
-    passPatienceMillis =
-        givenUp && !isSilent()
-            ? Math.min(2 * passPatienceMillis, LONGEST_PASS_PATIENCE_MILLIS)
-            : FIRST_PASS_PATIENCE_MILLIS;
   }
 
   @Override

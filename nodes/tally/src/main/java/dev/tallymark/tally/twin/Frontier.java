@@ -403,13 +403,9 @@ final class Frontier implements DepotSource.Owner {
     }
   }
 
-  long passPatienceMillis(String depot) {
-    return source(depot).passPatienceMillis();
-  }
-
   /** A pass has ended. The depot's live flow goes on from where the programs are now. */
   void reopen(String depot, boolean passGivenUp) {
-    source(depot).passEnded(passGivenUp);
+
     if (passGivenUp) {
       source(depot).reopen(); // if the depot has refused the pass, it will say why
     } else {

@@ -139,10 +139,19 @@ public final class SiteReports {
               SiteTrouble.Cause.WRONG_KEY,
               detail.formatted(String.join(" and ", keyless))));
     }
-    return Optional.ofNullable(heard.get(site.depot()))
-        .filter(last -> host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS)
-        .flatMap(last -> clockTrouble(site, last))
-        .map(detail -> new SiteTrouble(site.depot(), SiteTrouble.Cause.WRONG_CLOCK, detail));
+    if (!(heard.get(site.depot()) instanceof Heard last)
+        || host.clock().steadyMillis() - last.steadyMillis >= FRESH_MILLIS) {
+      return Optional.empty();
+    }
+    Optional<SiteTrouble> fullLine =
+        last.report
+            .fullLine()
+            .map(
+                line ->
+                    new SiteTrouble(site.depot(), SiteTrouble.Cause.FULL_LINE, line.describe()));
+    return clockTrouble(site, last)
+        .map(detail -> new SiteTrouble(site.depot(), SiteTrouble.Cause.WRONG_CLOCK, detail))
+        .or(() -> fullLine);
   }
 
   private boolean lacksKey(String node) {

@@ -20,7 +20,7 @@ class FlowQueueTest {
     for (int serial = 1; serial <= 100; serial++) {
       queue.add("d", data, 0);
       queue.add("d", new Forward.Seal(FLOW, serial, 1, new byte[0]), 0);
-      queue.add("d", new Forward.Probe(FLOW, 1), 0);
+      queue.add("d", new Forward.Probe(FLOW, 1, 1), 0);
     }
     assertThat(queue.remove(0).body()).isSameAs(data);
     assertThat(((Forward.Seal) queue.remove(0).body()).serial()).isEqualTo(100);

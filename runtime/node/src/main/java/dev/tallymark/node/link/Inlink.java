@@ -40,7 +40,9 @@ public final class Inlink implements Link {
     default void expired(List<Long> readers, long keptFrom) {}
   }
 
-  private static final long FIRST_RETRY_MILLIS = 100;
+  /** A sender greets as soon as it can serve, so only a loss waits for this. */
+  private static final long FIRST_RETRY_MILLIS = 500;
+
   private static final long LAST_RETRY_MILLIS = 1_000;
   private static final long FIRST_AMENDMENT_RETRY_MILLIS = 250;
 
@@ -61,6 +63,11 @@ public final class Inlink implements Link {
   private long openedAt;
   private long amendedAt;
 
+  /** The last node whose greeting was answered with this opening, and when. */
+  private String greeter = "";
+
+  private long greetedAt;
+
   /** Says nothing until the current task has ended. */
   public Inlink(Host host, Route route, Receiver receiver) {
     this.host = host;
@@ -78,6 +85,7 @@ public final class Inlink implements Link {
     openedAt = flow == null ? openedAt : host.clock().steadyMillis();
     flow = null;
     amendment = null;
+    greeter = "";
     opening = new Reply.Open(host.random().nextLong(), receiver.have());
     retryMillis = FIRST_RETRY_MILLIS;
     alarm.within(0);
@@ -181,7 +189,12 @@ public final class Inlink implements Link {
 
   private void greeted(String from, long theirRank) {
     if (flow == null) {
-      say(from, opening);
+      // A greeting that comes sooner has crossed the answer to the last.
+      if (!from.equals(greeter) || heardAt - greetedAt >= FIRST_RETRY_MILLIS) {
+        greeter = from;
+        greetedAt = heardAt;
+        say(from, opening);
+      }
     } else if (from.equals(speaker)) {
       flow.acknowledge();
     } else if (theirRank >= rank) {

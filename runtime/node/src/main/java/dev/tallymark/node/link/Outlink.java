@@ -3,6 +3,8 @@ package dev.tallymark.node.link;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.line.Line;
+import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.FlowName;
@@ -62,10 +64,10 @@ public final class Outlink implements Link {
 
   private static final long ANSWER_MILLIS = 30_000;
   private static final long FIRST_HELLO_MILLIS = 100;
-  private static final long LAST_HELLO_MILLIS = 2_000;
+  private static final long LAST_HELLO_MILLIS = LineLimits.USUAL.greetingMillis();
 
   private final Host host;
-  private final String receiver;
+  private final Line.Channel channel;
   private final Route route;
   private final Sender sender;
   private final Alarm alarm;
@@ -74,14 +76,22 @@ public final class Outlink implements Link {
   private long helloMillis = FIRST_HELLO_MILLIS;
   private long helloDue;
 
+  /** Whether the receiver has said anything of the flow that is served. */
+  private boolean isAnswered;
+
   /** When each recent inquiry was made. A slow line carries several at once. */
   private final Map<Long, Long> askedAt = new HashMap<>();
 
   private byte[] saved = new byte[0];
 
+  /** Between tally nodes. */
   public Outlink(Host host, String receiver, Route route, Sender sender) {
+    this(host, Line.direct(host.network()), receiver, route, sender);
+  }
+
+  public Outlink(Host host, Line line, String receiver, Route route, Sender sender) {
     this.host = host;
-    this.receiver = receiver;
+    channel = line.channel(receiver, Topic.FLOW, route.precedence());
     this.route = route;
     this.sender = sender;
     alarm = new Alarm(host.clock(), this::ring);
@@ -99,8 +109,10 @@ public final class Outlink implements Link {
           serving.flow.heardBusy(now());
       case Reply.Busy _ -> {}
       case Reply.Durable durable -> saved = isRecent(durable.question()) ? durable.saved() : saved;
-      case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->
-          serving.flow.receive(ack, now());
+      case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) -> {
+        isAnswered = true;
+        serving.flow.receive(ack, now());
+      }
       case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
     }
     // Most replies change nothing for the cursor, and a depot gets hundreds a second.
@@ -113,6 +125,14 @@ public final class Outlink implements Link {
     } else {
       fill();
     }
+    if (serving != null && !serving.equals(before) && channel.isWaiting()) {
+      greetWhileUnderWay(serving.flow);
+    }
+  }
+
+  /** A greeting that came before anything of the flow would pass for a refusal. */
+  private void greetWhileUnderWay(Outflow flow) {
+    say(isAnswered ? new Forward.Hello(sender.rank()) : new Forward.Probe(flow.name(), 0, 0));
   }
 
   /** To be called when the log has more. */
@@ -144,6 +164,7 @@ public final class Outlink implements Link {
   /** Ends the flow, so that the receiver opens another. */
   public void restart() {
     if (serving != null) {
+      channel.clear();
       say(new Forward.Gone(serving.flow.name()));
       serving = null;
       helloMillis = FIRST_HELLO_MILLIS;
@@ -159,6 +180,7 @@ public final class Outlink implements Link {
   @Override
   public void stop() {
     serving = null;
+    channel.clear();
     alarm.stop();
   }
 
@@ -176,7 +198,9 @@ public final class Outlink implements Link {
         .open(open.have())
         .ifPresent(
             cursor -> {
-              serving = new Serving(new Outflow(name, this::say), cursor);
+              channel.clear();
+              serving = new Serving(new Outflow(name, this::queue), cursor);
+              isAnswered = false;
               amendments = 0;
             });
   }
@@ -200,7 +224,12 @@ public final class Outlink implements Link {
       helloMillis = Math.min(2 * helloMillis, LAST_HELLO_MILLIS);
       return;
     }
-    if (now() >= serving.flow.due()) {
+    if (channel.isUnderWay()) {
+      serving.flow.heldUp(now());
+      if (now() >= helloDue) {
+        greetWhileUnderWay(serving.flow);
+      }
+    } else if (now() >= serving.flow.due()) {
       serving.flow.repeat(now());
       if (serving.flow.isIgnored()) {
         say(new Forward.Hello(sender.rank()));
@@ -213,12 +242,33 @@ public final class Outlink implements Link {
     alarm.by(Math.min(serving.flow.due(), helloDue));
   }
 
+  /** What must keep its place in the flow. */
+  private void queue(Forward message) {
+    if (!channel.isWaiting()) {
+      postponeHello();
+    }
+    if (message instanceof Forward.Seal) {
+      channel.sendLatest(encode(message));
+    } else if (!(message instanceof Forward.Probe) || !channel.isWaiting()) {
+      channel.send(encode(message));
+    }
+  }
+
+  /** It passes what waits for the line, so that a flow which gets no room is still heard. */
   private void say(Forward message) {
+    postponeHello();
+    channel.sendAtOnce(encode(message));
+  }
+
+  private void postponeHello() {
     // Between two closes, and together with those of the node's other links.
     helloDue = now() + LAST_HELLO_MILLIS / 2 + host.clock().millisToMidSecond();
+  }
+
+  private byte[] encode(Forward message) {
     Out out = route.start();
     withLogEnd(message).write(out);
-    host.network().send(receiver, Topic.FLOW, out.toBytes());
+    return out.toBytes();
   }
 
   private Forward withLogEnd(Forward message) {

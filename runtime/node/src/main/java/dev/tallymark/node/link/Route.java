@@ -1,6 +1,7 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.line.Precedence;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
@@ -25,6 +26,15 @@ public record Route(Lane lane, int from, int to, long cohort) {
 
   public boolean isBackfill() {
     return cohort != LIVE;
+  }
+
+  /** Of a depot's flow, on its site's line. */
+  public Precedence precedence() {
+    return switch (lane) {
+      case CRITICAL -> isBackfill() ? Precedence.CRITICAL_BACKFILL : Precedence.CRITICAL;
+      case NORMAL -> isBackfill() ? Precedence.NORMAL_BACKFILL : Precedence.NORMAL;
+      case BACKGROUND -> isBackfill() ? Precedence.BACKGROUND_BACKFILL : Precedence.BACKGROUND;
+    };
   }
 
   public LaneShard sender() {

@@ -1,8 +1,11 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.node.estimate.DepotProfile;
+import dev.tallymark.node.line.FullLine;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -22,13 +25,17 @@ public record SiteReport(
     long clockGapMillis,
     SiteHealth health,
     Lateness lateness,
-    DepotProfile profile) {
+    DepotProfile profile,
+    Optional<FullLine> fullLine) {
+  private static final int FULL_LINE_TAG = 0;
+
   public byte[] encode() {
     Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
     allowanceMillis.ifPresent(out::natural);
     health.write(out.signed(clockGapMillis));
     lateness.write(out);
     profile.write(out);
+    new TaggedFields().putIfPresent(FULL_LINE_TAG, fullLine, FullLine::write).write(out);
     return out.toBytes();
   }
 
@@ -41,7 +48,8 @@ public record SiteReport(
         in.signed(),
         SiteHealth.read(in),
         Lateness.read(in),
-        DepotProfile.read(in));
+        DepotProfile.read(in),
+        TaggedFields.read(in).get(FULL_LINE_TAG, FullLine::read));
   }
 
   public static byte[] encodeTime(long wallMillis) {

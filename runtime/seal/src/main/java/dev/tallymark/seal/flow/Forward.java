@@ -29,8 +29,8 @@ public sealed interface Forward {
    */
   record Seal(FlowName flow, long serial, long count, byte[] claim) implements InFlow {}
 
-  /** "I have sent this many; what do you hold?" */
-  record Probe(FlowName flow, long count) implements InFlow {}
+  /** "I have sent at least this many; what do you hold?" The answer repeats {@code number}. */
+  record Probe(FlowName flow, long count, long number) implements InFlow {}
 
   /** "I do not run this flow, and never will again." */
   record Gone(FlowName flow) implements InFlow {}
@@ -60,9 +60,9 @@ public sealed interface Forward {
         flow.write(out.octet(1));
         out.natural(serial).natural(count).bytes(claim);
       }
-      case Probe(var flow, long count) -> {
+      case Probe(var flow, long count, long number) -> {
         flow.write(out.octet(2));
-        out.natural(count);
+        out.natural(count).natural(number);
       }
       case Gone(var flow) -> flow.write(out.octet(3));
       case Hello(long rank) -> out.octet(4).natural(rank);
@@ -75,7 +75,7 @@ public sealed interface Forward {
           new Data(
               FlowName.read(in), in.natural(), in.bytes(), in.hasMore() ? in.bytes() : new byte[0]);
       case 1 -> new Seal(FlowName.read(in), in.natural(), in.natural(), in.bytes());
-      case 2 -> new Probe(FlowName.read(in), in.natural());
+      case 2 -> new Probe(FlowName.read(in), in.natural(), in.natural());
       case 3 -> new Gone(FlowName.read(in));
       case 4 -> new Hello(in.natural());
       case 5 -> new Inquiry(in.fixed());

@@ -45,6 +45,7 @@ public final class Inflow {
   private final TreeMap<Long, Forward.Seal> waiting = new TreeMap<>();
   private long knownSent;
   private long serialInEffect;
+  private long lastProbe;
   private long acknowledged;
   private long bytesSinceAck;
   private boolean owesAck;
@@ -110,6 +111,7 @@ public final class Inflow {
 
   public void receive(Forward.Probe probe) {
     knownSent = Math.max(knownSent, probe.count());
+    lastProbe = Math.max(lastProbe, probe.number());
     acknowledge();
   }
 
@@ -130,7 +132,8 @@ public final class Inflow {
             serialInEffect,
             held.missing(knownSent),
             receiver.hasRoom(),
-            receiver.terms());
+            receiver.terms(),
+            lastProbe);
     if (!ack.missing().isEmpty()) {
       promptThrough = serialInEffect + PROMPT_SEALS_AFTER_GAP;
     } else if (!ack.credit() || ack.terms().length > 0) {

@@ -2,7 +2,6 @@ package dev.tallymark.seal.flow;
 
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Law: if {@link #repeat} is called whenever it is {@link #due}, then once the network heals the
  * receiver holds every message and the newest seal takes effect. Gaps are sent again when the
  * receiver names them, and the newest seal is repeated until it is acknowledged.
+ *
+ * <p>Law: on a network that keeps order, a message is sent again only once for each copy that was
+ * lost, however long the copies take. So a slow line is never filled with repeats.
  */
 public final class Outflow {
   static final int WINDOW_BYTES = 512 << 10;
@@ -30,6 +32,9 @@ public final class Outflow {
     final Forward.Data data;
     long at;
 
+    /** The first probe after its last repeat. Only the answer to that shows the repeat's loss. */
+    long probe;
+
     Sent(Forward.Data data, long at) {
       this.data = data;
       this.at = at;
@@ -46,6 +51,8 @@ public final class Outflow {
   private byte[] terms = new byte[0];
 
   private Forward.@Nullable Seal unacknowledgedSeal;
+  private boolean sealHasLeft;
+  private long probes;
   private long serial;
   private long acknowledgedSerial;
   private long sealedAt;
@@ -100,9 +107,8 @@ public final class Outflow {
   /** States that everything given to {@link #send} so far makes the claim true. */
   public void seal(byte[] claim, long now) {
     unacknowledgedSeal = new Forward.Seal(name, ++serial, count, claim);
-    sealedAt = now;
-    askedAt = now;
-    wire.accept(unacknowledgedSeal);
+    sealHasLeft = false;
+    releaseSeal(now);
   }
 
   public void receive(Reply.Ack ack, long now) {
@@ -126,7 +132,7 @@ public final class Outflow {
     }
     // A receiver with no room may have put them aside. It names them again with its credit.
     if (credit && !ack.missing().isEmpty()) {
-      resend(ack.missing(), now);
+      resend(ack, now);
     }
     transmit(now);
   }
@@ -135,6 +141,11 @@ public final class Outflow {
   public void heardBusy(long now) {
     unanswered = 0;
     busyUntil = isSettled() ? busyUntil : now + BUSY_MILLIS;
+  }
+
+  /** Its messages are known to be on their way, so the time for an answer has not begun to run. */
+  public void heldUp(long now) {
+    askedAt = now;
   }
 
   /** When to call {@link #repeat}; {@code Long.MAX_VALUE} if everything is acknowledged. */
@@ -153,11 +164,13 @@ public final class Outflow {
   public void repeat(long now) {
     askedAt = now;
     unanswered++;
-    if (unacknowledgedSeal != null) {
-      wire.accept(unacknowledgedSeal);
+    Forward.Seal seal = sealHasLeft ? unacknowledgedSeal : null;
+    // The probe goes first, since a receiver that still has the seal in its queue would drop it.
+    if (seal == null || seal.count() < transmitted() || awaitsRepeat()) {
+      probe();
     }
-    if (unacknowledgedSeal == null || unacknowledgedSeal.count() < count) {
-      wire.accept(new Forward.Probe(name, count));
+    if (seal != null) {
+      wire.accept(seal);
     }
   }
 
@@ -186,18 +199,48 @@ public final class Outflow {
       bytesInFlight += data.body().length;
       wire.accept(data);
     }
+    releaseSeal(now);
   }
 
-  private void resend(List<Long> missing, long now) {
+  /** A seal that overtook its messages would have the receiver name them as missing. */
+  private void releaseSeal(long now) {
+    if (!sealHasLeft && unacknowledgedSeal != null && unacknowledgedSeal.count() <= transmitted()) {
+      sealHasLeft = true;
+      sealedAt = now;
+      // New seals must not put off the probe that a lost repeat needs.
+      askedAt = awaitsRepeat() ? askedAt : now;
+      wire.accept(unacknowledgedSeal);
+    }
+  }
+
+  private boolean awaitsRepeat() {
+    return inFlight.stream().anyMatch(sent -> sent.probe > 0);
+  }
+
+  private long transmitted() {
+    return count - unsent.size();
+  }
+
+  private void probe() {
+    wire.accept(new Forward.Probe(name, transmitted(), ++probes));
+  }
+
+  private void resend(Reply.Ack ack, long now) {
+    boolean hasResent = false;
     for (Sent sent : inFlight) {
-      if (missing.contains(sent.data.number())) {
+      if (ack.missing().contains(sent.data.number())) {
         waryUntil = now + WARY_MILLIS;
         // A message that left less than a round trip ago has more likely been overtaken than lost.
-        if (now - sent.at > roundTrip) {
+        if (now - sent.at > roundTrip && ack.probe() >= sent.probe) {
           sent.at = now;
+          sent.probe = probes + 1;
+          hasResent = true;
           wire.accept(sent.data);
         }
       }
+    }
+    if (hasResent) {
+      probe();
     }
   }
 }

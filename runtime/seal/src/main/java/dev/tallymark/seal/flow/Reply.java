@@ -16,9 +16,16 @@ public sealed interface Reply {
    * @param missing later messages that are known to have been sent, and are not held
    * @param credit whether more data is welcome
    * @param terms which data is, if not all; the sender's owner reads them
+   * @param probe the number of the last probe that has come, and so has all that was sent before
    */
   record Ack(
-      FlowName flow, long held, long serial, List<Long> missing, boolean credit, byte[] terms)
+      FlowName flow,
+      long held,
+      long serial,
+      List<Long> missing,
+      boolean credit,
+      byte[] terms,
+      long probe)
       implements Reply {}
 
   /** "Change what this flow brings me." They count from 1, and each waits for the last's seal. */
@@ -39,13 +46,21 @@ public sealed interface Reply {
         flow.write(out.octet(3));
         out.natural(number).bytes(change);
       }
-      case Ack(var flow, long held, long serial, var missing, boolean credit, byte[] terms) -> {
+      case Ack(
+              var flow,
+              long held,
+              long serial,
+              var missing,
+              boolean credit,
+              byte[] terms,
+              long probe) -> {
         flow.write(out.octet(1));
         out.natural(held)
             .natural(serial)
             .list(missing, (number, o) -> o.natural(number))
             .flag(credit)
-            .bytes(terms);
+            .bytes(terms)
+            .natural(probe);
       }
     }
   }
@@ -60,7 +75,8 @@ public sealed interface Reply {
               in.natural(),
               in.list(In::natural),
               in.flag(),
-              in.bytes());
+              in.bytes(),
+              in.natural());
       case 2 -> new Durable(in.fixed(), in.bytes());
       case 3 -> new Amend(FlowName.read(in), in.natural(), in.bytes());
       case 4 -> new Busy(FlowName.read(in));

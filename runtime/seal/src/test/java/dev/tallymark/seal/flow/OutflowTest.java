@@ -35,7 +35,37 @@ class OutflowTest {
     assertThat(flow.due()).isLessThan(300);
   }
 
+  @Test
+  void aSealWaitsUntilItsMessagesHaveLeft() {
+    for (int i = 0; i <= Held.WINDOW; i++) {
+      flow.send(new byte[1], 0);
+    }
+    flow.seal(new byte[1], 0);
+    flow.repeat(1_000);
+    assertThat(sent.getLast()).isEqualTo(new Forward.Probe(NAME, Held.WINDOW, 1));
+    assertThat(sent).doesNotHaveAnyElementsOfTypes(Forward.Seal.class);
+
+    flow.receive(new Reply.Ack(NAME, 1, 0, List.of(), true, new byte[0], 1), 1_100);
+    assertThat(sent.getLast()).isInstanceOf(Forward.Seal.class);
+  }
+
+  @Test
+  void aMessageIsRepeatedOnceForEachCopyThatIsShownToBeLost() {
+    flow.send(new byte[1], 0);
+    for (long now = 1_000; now <= 60_000; now += 1_000) {
+      flow.receive(lackingTheFirst(0), now);
+    }
+    assertThat(sent).filteredOn(Forward.Data.class::isInstance).hasSize(2);
+
+    flow.receive(lackingTheFirst(((Forward.Probe) sent.getLast()).number()), 61_000);
+    assertThat(sent).filteredOn(Forward.Data.class::isInstance).hasSize(3);
+  }
+
+  private static Reply.Ack lackingTheFirst(long probe) {
+    return new Reply.Ack(NAME, 0, 0, List.of(1L), true, new byte[0], probe);
+  }
+
   private static Reply.Ack ackOfSeal(long serial) {
-    return new Reply.Ack(NAME, 0, serial, List.of(), true, new byte[0]);
+    return new Reply.Ack(NAME, 0, serial, List.of(), true, new byte[0], 0);
   }
 }

@@ -1,0 +1,88 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.LineFleet.THIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.tallymark.fakes.FakeLine;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.view.SiteTrouble;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A site's line is full, and the critical alert must hardly notice (N48, N49). */
+class ThinLineTest {
+  @ParameterizedTest
+  @CsvSource({"256, 2, 40000", "256, 8, 30000", "2000, 2, 200000", "2000, 16, 100000"})
+  void aBackfillTakesWhatItsBytesNeedAndTheAlertGoesOn(int kilobits, int shards, int scans) {
+    var site = new LineFleet(2, shards, scans);
+    var spec = new FakeLine.Spec(kilobits, 250, 30);
+    site.line.change(spec);
+    long before = site.line.bytesUp();
+    long calm = site.run(10, 20);
+    long spareBytesASecond = spec.bytesASecond() - (site.line.bytesUp() - before) / 10;
+
+    Deployment old = site.deployOverHistory("old", Lane.BACKGROUND);
+    long worst = 0;
+    int seconds = 0;
+    for (; seconds < 200 && !site.hasBackfilled(old); seconds++) {
+      worst = Math.max(worst, site.run(1, 20));
+    }
+
+    assertThat(site.rows.sent()).isLessThan(site.rows.needed() * 101 / 100);
+    assertThat((long) seconds).isLessThan(3 * site.rows.needed() / spareBytesASecond / 2);
+    assertThat(worst).isLessThanOrEqualTo(calm + 300);
+  }
+
+  @Test
+  void aPassThatGetsNoRoomIsNotOrderedAgain() {
+    var site = new LineFleet(2, 2, 20_000);
+    site.line.change(THIN);
+    Deployment background = site.deployOverHistory("background", Lane.BACKGROUND);
+    site.run(8, 20);
+    var _ = site.deployOverHistory("normal", Lane.NORMAL);
+    site.run(60, 20);
+
+    assertThat(site.hasBackfilled(background)).isTrue();
+    assertThat(site.passes).as("one for each lane and twin").hasSize(8);
+  }
+
+  @Test
+  void healthNamesAFullLineAndWhoWaits() {
+    var site = new LineFleet(2, 2, 20_000);
+    site.line.change(THIN);
+    var _ = site.deployOverHistory("old", Lane.BACKGROUND);
+    site.run(18, 20);
+    assertThat(site.fleet.tally("t0").node().troubles())
+        .extracting(SiteTrouble::depot, SiteTrouble::cause)
+        .containsExactly(tuple("d000", SiteTrouble.Cause.FULL_LINE));
+    assertThat(site.fleet.member("d000-a").node().warning().orElseThrow())
+        .contains("holds back the background lane's backfills.");
+
+    site.run(25, 20);
+    assertThat(site.fleet.tally("t0").node().troubles()).isEmpty();
+  }
+
+  @Test
+  void theAlertCatchesUpOnABackupLine() {
+    var site = new LineFleet(2, 4, 0);
+    var _ = site.deployFromNow("other", Lane.NORMAL);
+    site.run(5, 20);
+    Runnable mend = site.fleet.world.network().isolate(ScriptedFleet.site("d000"));
+    site.run(60, 500);
+    site.line.change(THIN);
+    mend.run();
+    var sinceMended = new RepeatMeter();
+    site.fleet.world.network().tap(sinceMended);
+
+    int seconds = 0;
+    for (; seconds < 240 && !site.isCurrent(); seconds++) {
+      site.run(1, 20);
+    }
+
+    assertThat(sinceMended.sent()).isLessThan(sinceMended.needed() * 101 / 100);
+    assertThat(seconds).isLessThanOrEqualTo(70);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tallymark.node.line;
+
+import java.util.Arrays;
+
+/**
+ * How many bytes a site may have on their way: what the line carries in a round trip, and a short
+ * queue. It doubles in each round trip until they grow longer. From then on it shrinks or grows by
+ * as much as they are too long or too short.
+ */
+final class LineWindow {
+  /** A queue stands only if so many receipts in a row show it. Anything shorter is jitter. */
+  private static final int SAMPLES = 4;
+
+  /** Longer than the time between two closes. After that, an unused window halves each second. */
+  private static final long KEPT_MILLIS = 2_000;
+
+  private static final long HALVING_MILLIS = 1_000;
+
+  /** For so long after a queue has stood, the window is near the line's size, and grows gently. */
+  private static final long FULL_MILLIS = 3_000;
+
+  private final LineLimits limits;
+  private final long[] queues = new long[SAMPLES];
+  private int samples;
+  private long bytes;
+  private long keptUntil;
+  private long fullUntil = Long.MIN_VALUE;
+
+  LineWindow(LineLimits limits, long now) {
+    this.limits = limits;
+    bytes = limits.restingWindowBytes();
+    keptUntil = now;
+  }
+
+  /** A line that has not been filled of late may have given way to a thinner one. */
+  long bytes(long now) {
+    for (; keptUntil < now && bytes > limits.restingWindowBytes(); keptUntil += HALVING_MILLIS) {
+      bytes = Math.max(bytes / 2, limits.restingWindowBytes());
+    }
+    return bytes;
+  }
+
+  boolean isLeast() {
+    return bytes == limits.leastWindowBytes();
+  }
+
+  /**
+   * @param othersMillis the shortest queue that another node's receipt has shown meanwhile. All
+   *     share the line, so a longer one here is that of a slow node
+   */
+  void receipted(Path.Sample sample, long othersMillis, long now) {
+    queues[samples++ % SAMPLES] = sample.queueMillis();
+    samples %= SAMPLES;
+    long standing = Math.min(othersMillis, Arrays.stream(queues).min().orElseThrow());
+    long target = Math.max(limits.queueMillis(), sample.baseMillis() / 4);
+    boolean wasUsed = 2 * sample.aheadBytes() >= bytes;
+    keptUntil = wasUsed ? now + KEPT_MILLIS + sample.baseMillis() : keptUntil;
+    if (standing > target) {
+      fullUntil = now + FULL_MILLIS;
+      bytes -= sample.bytes() * (standing - target) / (standing + sample.baseMillis());
+      bytes = Math.max(bytes, limits.leastWindowBytes());
+    } else if (wasUsed && sample.queueMillis() < target) {
+      long gain = sample.bytes() * (target - sample.queueMillis()) / (target + sample.baseMillis());
+      bytes += now < fullUntil ? gain / 2 : sample.bytes();
+    }
+  }
+}
