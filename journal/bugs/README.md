@@ -373,6 +373,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N48: lost messages were sent again at every acknowledgement](n48-lost-messages-were-sent-again-at-every-acknowledgement.md)
 - [N49: a backfill filled a thin line with itself](n49-a-backfill-filled-a-thin-line-with-itself.md)
 - [Each repeat of a request brought the catalog again](each-repeat-of-a-request-brought-the-catalog-again.md)
+- [A rolled-back site on a thin line took itself for cut off](a-rolled-back-site-on-a-thin-line-took-itself-for-cut-off.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)

@@ -68,6 +68,8 @@ final class RestoreCheck {
   /** When, in {@link #waitedMillis}, it will count as cut off unless a tally node is heard. */
   private long cutOffAt = BRIEF_MILLIS;
 
+  private long catalogVersion;
+
   private final Self self;
 
   /** Is given the point that the log lacks, if there is one. */
@@ -99,6 +101,7 @@ final class RestoreCheck {
     this.done = done;
     self = session.self;
     round = session.name;
+    catalogVersion = self.catalog.current().version();
   }
 
   boolean needsEveryTwin() {
@@ -128,6 +131,11 @@ final class RestoreCheck {
             catalogIsFresh = fresh;
             finishIfAllAgree();
           });
+    }
+    if (self.catalog.current().version() != catalogVersion) {
+      // On a thin line the tally nodes' answers wait behind the news that an old disk lacks.
+      catalogVersion = self.catalog.current().version();
+      cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     }
     List<Twin> unheard = unheard();
     List<String> unheardNodes = unheardNodes();

@@ -1,0 +1,9 @@
+# A rolled-back site on a thin line took itself for cut off
+
+**How it showed.** Seed 50000010, one of the first with lines: all machines of a site behind 256 kbit/s went back to old disks, and 1.4 s later it committed on top of its old log.
+
+**Cause.** A site that hears no tally node for 1.4 s after a reboot counts as cut off, and serves. The tally nodes had answered at once. But they were also sending each of the three old disks the catalog's news, 35 kB in all, and the answers waited behind that.
+
+**Fix.** News of the catalog shows that the line is up, as an answer does. So `RestoreCheck` waits on once the catalog's version has moved.
+
+**What stays.** If the news is so long that none of it has arrived whole after 1.4 s, and every tally node's answer is behind it, the site still counts as cut off. `RestoreCheck` should hear of any byte from a tally node.
