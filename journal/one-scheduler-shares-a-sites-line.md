@@ -30,6 +30,23 @@ In the simulator, with four shards on two nodes, 256 kbit/s and 30 ms each way. 
 
 The seal's rule matters where one call's rows exceed a flow's window, as in `NarrowUplinkTest`.
 
+## On real processes
+One site of two machines and two tally nodes in network namespaces, with CUBIC, a token bucket on the way up and no added delay. Each is a single run, on eight cores of a host with a load of 55 to 150. The drivers are not in this repository.
+
+| | eae64049a | now |
+| --- | --- | --- |
+| 30,000 scans wait, and 256 kbit/s comes up | 155 s behind after 100 s | current after 45 s and 1.4 MB, twice |
+| 400,000 scans backfill over 2 Mbit/s, 8 shards | | 43 s, for 9.5 MB that take 38 s |
+| 100,000 over 256 kbit/s, 8 shards | | 97 s, for rows that take 75 s |
+
+The critical alert's wait was measured before the fourth and fifth tries of the next section were mended.
+
+| backfill | calm, p50 and worst, ms | during it | it takes |
+| --- | ---: | ---: | ---: |
+| 60,000 scans, 256 kbit/s, 2 shards | 24, 43 | 103, 164 | 47 s |
+| 400,000, 2 Mbit/s, 16 shards | 35, 54 | 85, 219 | 42 s |
+| 60,000, 256 kbit/s, 16 shards | 39, 135 | 154, 754 | 87 s |
+
 ## What failed on the way
 The figures are the simulator's worst waits during a backfill at 256 kbit/s.
 

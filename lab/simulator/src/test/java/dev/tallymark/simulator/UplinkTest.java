@@ -1,20 +1,20 @@
 package dev.tallymark.simulator;
 
-import static dev.tallymark.node.line.Precedence.BACKGROUND_BACKFILL;
-import static dev.tallymark.node.line.Precedence.CRITICAL;
-import static dev.tallymark.node.line.Precedence.NORMAL;
-import static dev.tallymark.node.line.Precedence.REPLIES;
+import static dev.tallymark.node.Precedence.BACKGROUND_BACKFILL;
+import static dev.tallymark.node.Precedence.CRITICAL;
+import static dev.tallymark.node.Precedence.NORMAL;
+import static dev.tallymark.node.Precedence.REPLIES;
 import static dev.tallymark.simulator.LineFleet.THIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeLine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.FullLine;
+import dev.tallymark.node.Line;
+import dev.tallymark.node.LineLimits;
+import dev.tallymark.node.Precedence;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.line.FullLine;
-import dev.tallymark.node.line.Line;
-import dev.tallymark.node.line.LineLimits;
-import dev.tallymark.node.line.Precedence;
 import dev.tallymark.node.line.Uplink;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;

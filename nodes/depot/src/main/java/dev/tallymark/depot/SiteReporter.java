@@ -2,10 +2,10 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.SiteClock;
+import dev.tallymark.node.FullLine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.line.FullLine;
 import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.node.link.SiteReport;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Line;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.line.Line;
-import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;

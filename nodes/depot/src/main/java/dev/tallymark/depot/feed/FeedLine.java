@@ -1,8 +1,8 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.node.Line;
+import dev.tallymark.node.Precedence;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.line.Line;
-import dev.tallymark.node.line.Precedence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

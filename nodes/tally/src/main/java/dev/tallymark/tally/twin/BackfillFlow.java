@@ -2,8 +2,8 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.fleet.LogPoint;
-import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;

@@ -1,10 +1,10 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.SiteRoster;
-import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;

@@ -2,6 +2,7 @@ package dev.tallymark.node.line;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
+import dev.tallymark.node.Precedence;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.In;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
 package dev.tallymark.node.line;
 
+import dev.tallymark.node.FullLine;
+import dev.tallymark.node.Precedence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package dev.tallymark.node.line;
 
+import dev.tallymark.node.LineLimits;
 import java.util.ArrayDeque;
 import java.util.Optional;
 

@@ -1,6 +1,10 @@
 package dev.tallymark.node.line;
 
+import dev.tallymark.node.FullLine;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Line;
+import dev.tallymark.node.LineLimits;
+import dev.tallymark.node.Precedence;
 import dev.tallymark.node.Topic;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,9 +2,9 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Line;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.line.Line;
-import dev.tallymark.node.line.LineLimits;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.FlowName;

@@ -1,7 +1,7 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.Precedence;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.line.Precedence;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 

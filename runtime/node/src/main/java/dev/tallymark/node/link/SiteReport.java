@@ -1,7 +1,7 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.FullLine;
 import dev.tallymark.node.estimate.DepotProfile;
-import dev.tallymark.node.line.FullLine;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;

@@ -1,4 +1,4 @@
-package dev.tallymark.node.line;
+package dev.tallymark.node;
 
 import dev.tallymark.seal.Invariant;
 

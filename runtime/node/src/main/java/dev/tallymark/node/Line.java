@@ -1,7 +1,5 @@
-package dev.tallymark.node.line;
+package dev.tallymark.node;
 
-import dev.tallymark.node.Network;
-import dev.tallymark.node.Topic;
 import java.util.Collection;
 
 /** The way out for a node's messages, on which they may have to wait. Any thread may use it. */

@@ -1,4 +1,4 @@
-package dev.tallymark.node.line;
+package dev.tallymark.node;
 
 /** Who goes first on a full line, from the first to the last. */
 public enum Precedence {
