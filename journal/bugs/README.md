@@ -370,6 +370,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N50: a fetch quota stopped the Kafka source](n50-a-fetch-quota-stopped-the-kafka-source.md)
 - [N50: a missing topic held a connector up in silence](n50-a-missing-topic-held-a-connector-up.md)
 - [M20: four sign-ins failed](m20-four-sign-ins-failed.md)
+- [N48: lost messages were sent again at every acknowledgement](n48-lost-messages-were-sent-again-at-every-acknowledgement.md)
+- [N49: a backfill filled a thin line with itself](n49-a-backfill-filled-a-thin-line-with-itself.md)
+- [Each repeat of a request brought the catalog again](each-repeat-of-a-request-brought-the-catalog-again.md)
+- [A rolled-back site on a thin line took itself for cut off](a-rolled-back-site-on-a-thin-line-took-itself-for-cut-off.md)
 - [Rounded seconds were stored](rounded-seconds-were-stored.md)
 - [W37 again: short dates, seconds of other years, and `where`](w37-short-dates-and-seconds-of-other-years.md)
 - [Progress stalls after edits of a sliding threshold](progress-stalls-after-edits-of-a-sliding-threshold.md)
@@ -387,3 +391,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D33: empty and old sites passed for whole ones](d33-empty-and-old-sites-passed-for-whole.md): founding tickets, the wait after two reboots, and no adoption without a record.
 - [D27: a wrong close at most depots expired fresh facts](d27-a-wrong-close-at-most-depots-expired-fresh-facts.md)
 - [The last ticks were lost while the office lagged](ticks-were-lost-while-the-office-lagged.md)
+- [W55: the console dropped warnings and called an open span complete, and forgotten quotes passed](w55-the-console-misled.md)
+- [M22: alarms blinked, stayed on, or stayed green, and `status` took silence for refusal](m22-alarms-blinked-or-stayed-green.md)

@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.CloseTrace;
+import dev.tallymark.node.FullLine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.ClosingClock;
@@ -77,6 +78,7 @@ final class Owner {
       Log log,
       Lead lead,
       Supplier<SiteHealth> health,
+      Supplier<Optional<FullLine>> line,
       Function<Lane, Readers> readers,
       Runnable releaseFeeds) {
     this.host = host;
@@ -102,6 +104,7 @@ final class Owner {
             lead,
             () -> clockSetting(log, genesis).allowanceMillis(),
             health,
+            line,
             lateness,
             new TrafficSampler(genesis, log, streams));
     pause =

@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Line;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -150,9 +151,10 @@ public final class FeedCost {
     var watchdog = new SamplingWatchdog(directory, SamplingWatchdog.Limits.usual(0), _ -> {});
     first.run(
         () -> {
+          Host host = host(first).watchedBy(watchdog);
           var _ =
               new LaneFeeds(
-                  host(first).watchedBy(watchdog),
+                  host,
                   genesis,
                   new FixedCatalog(fleet),
                   depot,
@@ -160,7 +162,8 @@ public final class FeedCost {
                   log,
                   Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])),
                   _ -> FlowTraffic.uncollected(),
-                  EntryFinder.NONE);
+                  EntryFinder.NONE,
+                  Line.direct(host.network()));
           log.tellWatcher();
         });
     // A flow with no programs is sealed once they have all been started.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
@@ -101,7 +102,7 @@ final class DepotPoll<Q, R> {
   }
 
   private static final long RETRY_MILLIS = 200;
-  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long PATIENCE_MILLIS = LineLimits.USUAL.replyMillis();
 
   /** For depots that let the last round pass, so that a silent site does not slow each question. */
   private static final long SHORT_PATIENCE_MILLIS = 800;
