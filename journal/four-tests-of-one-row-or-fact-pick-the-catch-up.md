@@ -40,6 +40,7 @@ The two losses are rows with no time that each table gives only while the other 
 | The fourth test gave a program that began yesterday all of history | It gives only what is final after the program's own `start` |
 | A count with no key shows no time, so an edit counted the whole past again: 5 more chains had two totals | The fourth test skips a row that shows an aggregate in both versions |
 | A join with no bound waits on its facts for ever, but bounds no wait. The checker lost `o(p, t)` so in 3 of 541 random chains | The fourth test also holds if the old rules can wait for ever on the fact whose clock the row shows |
+| A count with no key passed for a name, which no past deadline has. A report by shifts that became hourly skipped the hours of its open shift | An aggregate is no name |
 | The facts that an old threshold was counting were never tested | One member of it is part of each way |
 | A fact's own lateness counted as a wait, so each table on a wait for `due` read all facts a second time | Nobody waits for a fact that has come |
 

@@ -53,7 +53,6 @@ class RowsWithNoFactTest {
   }
 
   @Test
-  @KnownBug("14 v3")
   void norOneThatAFilterPicksAndThatBeginsAtAListedTime() {
     String byShift =
         """

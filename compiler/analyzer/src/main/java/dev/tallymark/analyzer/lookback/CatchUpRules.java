@@ -138,6 +138,7 @@ public final class CatchUpRules {
     private final List<RowTest> ofRow;
     private final Set<Integer> shownTimes = new TreeSet<>();
     private final Set<Integer> shownNames = new TreeSet<>();
+    private final Set<Integer> shownAggregates = new TreeSet<>();
     private final Map<String, List<List<Literal>>> ofFacts = new HashMap<>();
 
     OldOutput(Earlier version, Derivations old, String output, String prefix) {
@@ -157,7 +158,11 @@ public final class CatchUpRules {
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
       for (int column : key) {
         boolean isTime = waits.showsATime(column) || bounding.contains(row.get(column));
-        (isTime ? shownTimes : shownNames).add(column);
+        if (isTime) {
+          shownTimes.add(column);
+        } else {
+          (waits.showsAnAggregate(column) ? shownAggregates : shownNames).add(column);
+        }
       }
     }
 
@@ -166,14 +171,13 @@ public final class CatchUpRules {
       return version.ranToTheChange
           && version.edited.contains(output)
           && (shownTimes.isEmpty() || waits.waitsForEverOnAShownFact())
-          && shownNames.stream().noneMatch(this::showsAnAggregateInBoth);
+          && shownAggregates.stream().noneMatch(this::nextShowsAnAggregate);
     }
 
-    private boolean showsAnAggregateInBoth(int column) {
-      return waits.showsAnAggregate(column)
-          && next.waysOf(output)
-              .map(own -> new OpenWaits(next, own).showsAnAggregate(column))
-              .orElse(true);
+    private boolean nextShowsAnAggregate(int column) {
+      return next.waysOf(output)
+          .map(own -> new OpenWaits(next, own).showsAnAggregate(column))
+          .orElse(true);
     }
 
     List<Rule> openRows() {
