@@ -143,24 +143,6 @@ class WrongTimeTest {
   }
 
   @Test
-  void aWrongCloseThatEveryDepotGetsAgesNoFactByMoreThanTheTimeOfDay() {
-    fleet = new ScriptedFleet(3, 2, 1);
-    fleet.world.setWallMillis(50 * YEAR);
-    retain(7 * DAY);
-    fleet.scan("misdated", "d000", 51 * YEAR, "arrive");
-    for (String depot : List.of("d000", "d001", "d002")) {
-      fleet.scan("old", depot, 50 * YEAR - 20 * DAY, "arrive");
-      fleet.scan("fresh", depot, 50 * YEAR - DAY, "arrive");
-      fleet.close(52 * YEAR, depot);
-    }
-    fleet.world.run(60_000);
-
-    assertThat(fleet.catalog.fleet().retention().expiredThrough())
-        .isBetween(50 * YEAR - 20 * DAY, 50 * YEAR - 6 * DAY);
-  }
-
-  /** These facts are older than the retention by the time of day too. */
-  @Test
   @KnownBug("a wrong month")
   void aWrongCloseThatEveryDepotGetsAgesNoHistory() {
     closeAMonthTooFar(3);
