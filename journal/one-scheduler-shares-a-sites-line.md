@@ -47,6 +47,20 @@ The critical alert's wait was measured before the fourth and fifth tries of the 
 | 400,000, 2 Mbit/s, 16 shards | 35, 54 | 85, 219 | 42 s |
 | 60,000, 256 kbit/s, 16 shards | 39, 135 | 154, 754 | 87 s |
 
+With the final code, the last row had 25 and 41 ms when calm, and 146 and 698 during the backfill, which took 81 s. The worst was the first close, as the lane opened its 64 flows. So that case misses calm + 300 ms.
+
+## What it costs on fast lines
+Four backfills of a million scans, 21 MB each, one after another in one fleet with four shards. The builds ran in turn, three times each, at a load of 80 to 115, so only large differences mean anything. Times are in seconds, and the first run's are whole.
+
+| line | eae64049a | now |
+| --- | --- | --- |
+| no delay, cold JVMs | 9, 4.2, 6.2 | 15, 9.4, 4.9 |
+| no delay | 5, 2.9, 8.1 | 5, 2.6, 2.0 |
+| 100 Mbit/s, whose delay has just risen from 0 to 40 ms each way | 7, 14.3, 3.3 | 12, 12.5, 10.6 |
+| 100 Mbit/s and 20 to 40 ms, after that | 3, 10.9, 2.8 | 4, 3.3, 3.4 |
+
+The third row is probably a real loss. A line that has become longer looks full until it is timed again, which can be 10 s away. Timing it as soon as the window has fallen to its least should mend that, and has not been tried.
+
 ## What failed on the way
 The figures are the simulator's worst waits during a backfill at 256 kbit/s.
 
