@@ -197,12 +197,17 @@ class CatchUpTest {
   @Test
   void aSuspendedProgramThatEveryNodeHasLostGivesItsOldAnswersAgain() {
     Deployment program = suspendedAtHour30();
+    fleet.scan("later", "d000", 31 * HOUR, "arrive");
+    close(32);
     loseEveryDisk();
+    awaitSuspension();
 
     assertThat(ann.replace(program, MISSING.formatted(12))).isInstanceOf(ReplaceOutcome.Done.class);
     resumeAndClose();
 
-    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("first v1", "open v2");
+    assertThat(ann.now("p").history().getLast().stoppedAt()).isEqualTo(32 * HOUR);
+    assertThat(ann.rowsAt("t0", program))
+        .containsExactlyInAnyOrder("first v1", "open v2", "later v2");
   }
 
   @Test
