@@ -58,6 +58,21 @@ Each went to the author of that part, and is mended.
 | A catch-up could not be planned again after the catalog was rebuilt, so its program was suspended | the simulator |
 | A question that caught up at a table got 422 | the scripted check, the promise check |
 
+## The runs after those fixes
+
+| run | size | result |
+| --- | --- | --- |
+| everyday chains | 3,400 with 6,143 changes, and 3,400 more while facts expire | No false or lost row, second total or rewritten history |
+| the older families | 2,100 chains | The same |
+| random programs | 1,513 chains | The same, once the judge knew of wide catch-ups: two chains gave older rows, after the warning |
+| `changes_campaign.py`, seeds 1 and 2 | 48 programs, 213 edits, 65 tables and 75 faults | 3,770 of 19,320 rows caught up, and none was wrong or lost. In seed 1 three tables were refused by the guess about seconds that formats 10 drop |
+| the promise check | `calm`, `versions`, `unusual`, `starts`, `no-handover`, `late`, `retention` | Three findings: the question's 422, the version of a streamed row, and one suspension after all tally disks were emptied, which fits a fix of that hour and did not recur in one run |
+
+While facts expired, 829 of 6,141 changes were refused. Their texts read all history, such as `u <= x` with no beginning, or list a wait that is longer than facts are kept.
+The judge gained that second rule for one of these chains.
+
+Planning takes most of the time. A chain of `TurnFamilies` costs about 2 s of CPU, so a run of 700 was stopped unfinished, and the long check draws 100.
+
 ## Wrong guesses
 
 - The ceiling at first allowed nearly every past row in 25 shapes, and no test failed. `UpperBounds` gave up after too few rounds, and a fact was taken for a member of any aggregate, with no bound.

@@ -1,3 +1,5 @@
+Replaced by [A change is judged by goals](changes-are-judged-by-goals.md).
+
 # Versions are judged by the facts of each derivation
 
 The oracle and the checkers here were model-written, apart from the code that divides versions and at the same time.
