@@ -6,4 +6,8 @@
 
 **Fix.** News of the catalog shows that the line is up, as an answer does. So `RestoreCheck` waits on once the catalog's version has moved.
 
-**What stays.** If the news is so long that none of it has arrived whole after 1.4 s, and every tally node's answer is behind it, the site still counts as cut off. `RestoreCheck` should hear of any byte from a tally node.
+**The second fix.** News that was long enough still held up every answer for 1.4 s. So a connection to a tally node now counts too. It is made before anything can queue on it. Behind the fault proxy there is none, and only messages count.
+
+**What failed.** One wait of 15 s for every silence would be simpler. But a site that starts while it is cut off then refuses scans for that long, which four cases of `RestoredSiteTest` forbid.
+
+**Test.** `RestoredSiteTest#rolledBackMachinesDoNotTakeASlowLineForNone`, with a mutant.

@@ -30,6 +30,7 @@ public final class FakeNetwork {
 
   private final World world;
   private final RandomGenerator random;
+  private final Map<Link, Long> lastSent = new HashMap<>();
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
   private final List<Predicate<Envelope>> cuts = new ArrayList<>();
   private final List<ToLongFunction<Envelope>> delays = new ArrayList<>();
@@ -133,6 +134,7 @@ public final class FakeNetwork {
 
       return;
     }
+    lastSent.put(new Link(message.from(), message.to()), world.now());
     for (FakeLine line : lines) {
       if (line.carries(message)) {
         line.send(message, () -> passThroughWeather(message));
@@ -181,6 +183,11 @@ public final class FakeNetwork {
     if (fires(weather.duplicate(), Fault.DUPLICATED)) {
       arrive(inOrder + holdBack(), message);
     }
+  }
+
+  /** Whether a message has set out since then, past every cut. It would have a connection. */
+  boolean hasSentSince(long time, String from, String to) {
+    return lastSent.getOrDefault(new Link(from, to), Long.MIN_VALUE) > time;
   }
 
   /** A process has ended. The nodes that it has talked to see its sockets close. */

@@ -217,6 +217,7 @@ public final class Machine<T> {
     private final Deque<Runnable> held = new ArrayDeque<>();
     // Steady clocks of different processes have nothing to do with each other.
     private final long steadyOffset = random.nextLong(1_000_000) - world.now();
+    private final long startedAt = world.now();
     private @Nullable T node;
     private boolean paused;
 
@@ -263,6 +264,11 @@ public final class Machine<T> {
       if (running == this) {
         world.network().send(new Envelope(name, to, topic, body));
       }
+    }
+
+    @Override
+    public boolean hasReached(String peer) {
+      return world.network().hasSentSince(startedAt, peer, name);
     }
 
     @Override

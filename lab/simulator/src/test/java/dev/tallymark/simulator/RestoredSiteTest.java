@@ -627,6 +627,26 @@ class RestoredSiteTest {
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
   }
 
+  @Test
+  void rolledBackMachinesDoNotTakeASlowLineForNone() {
+    FakeDisk.Copy old = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.world.run(3_000);
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.catalog.setCutOff(member, true));
+    fleet
+        .world
+        .network()
+        .delay(
+            message ->
+                TALLIES.contains(message.from()) && site("d000").contains(message.to())
+                    ? 8_000
+                    : 0);
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
   private void rollBackPastWhatOnlyT1HasSeen() {
     FakeDisk.Copy old = backUp();
     fleet.tally("t0").crash();

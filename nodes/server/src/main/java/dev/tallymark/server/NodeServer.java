@@ -5,6 +5,7 @@ import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Membership;
@@ -201,7 +202,17 @@ final class NodeServer {
     return new Supervisor<>(
         self.name(),
         loop,
-        transport::send,
+        new Supervisor.Sender() {
+          @Override
+          public void send(String to, Topic topic, byte[] body) {
+            transport.send(to, topic, body);
+          }
+
+          @Override
+          public boolean hasReached(String peer) {
+            return transport.isConnectedTo(peer);
+          }
+        },
         new RocksPlace(
             data,
             settings,

@@ -39,4 +39,12 @@ public interface Network {
    * the node may still run, and one that has lost its power closes nothing.
    */
   default void watchHangUps(Consumer<String> watcher) {}
+
+  /**
+   * Whether this process has got through to a peer, though its messages may still be on their way.
+   * It tells a slow line from none. False means only that it is not known.
+   */
+  default boolean hasReached(String peer) {
+    return false;
+  }
 }

@@ -137,6 +137,11 @@ final class RestoreCheck {
       catalogVersion = self.catalog.current().version();
       cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     }
+    if (cutOffAt == BRIEF_MILLIS
+        && self.catalog.current().tallies().stream().anyMatch(self.host.network()::hasReached)) {
+      // So may the first piece of that news.
+      cutOffAt = waitedMillis + CUT_OFF_MILLIS;
+    }
     List<Twin> unheard = unheard();
     List<String> unheardNodes = unheardNodes();
     Optional<LogPoint> lacking =

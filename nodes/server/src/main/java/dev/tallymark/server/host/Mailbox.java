@@ -54,6 +54,11 @@ final class Mailbox implements Network {
     hangUpWatchers.add(watcher);
   }
 
+  @Override
+  public boolean hasReached(String peer) {
+    return sender.hasReached(peer);
+  }
+
   void hungUp(String node) {
     life.enter(() -> hangUpWatchers.forEach(watcher -> watcher.accept(node)));
   }

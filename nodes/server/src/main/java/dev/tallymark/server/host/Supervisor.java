@@ -34,6 +34,11 @@ public final class Supervisor<R> {
   @FunctionalInterface
   public interface Sender {
     void send(String to, Topic topic, byte[] body);
+
+    /** As {@link Network#hasReached}. */
+    default boolean hasReached(String peer) {
+      return false;
+    }
   }
 
   public record Running<R>(Life life, Machines<R> machines) {

@@ -38,6 +38,10 @@ final class Route {
     this.listener = listener;
   }
 
+  boolean isOpen() {
+    return current != null;
+  }
+
   /** Keeps a connection even with nothing to send, for a peer that never calls. */
   void keepOpen() {
     standing = true;

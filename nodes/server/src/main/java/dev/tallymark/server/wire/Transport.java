@@ -102,6 +102,11 @@ public final class Transport {
     }
   }
 
+  /** From any thread. A connection to the proxy says nothing of the peer. */
+  public boolean isConnectedTo(String peer) {
+    return routes.get(peer) instanceof Route route && route.isOpen();
+  }
+
   /** Keeps a connection to a peer that does not know this node's address. */
   public void stayReachableBy(String peer) {
     route(proxied ? PROXY : peer).keepOpen();

@@ -154,10 +154,13 @@ class TransportTest {
     Peer b = listed("b", "s");
     var hungUp = new CopyOnWriteArrayList<String>();
     a.loop.execute(() -> a.transport.watchHangUps(hungUp::add));
+    assertThat(a.transport.isConnectedTo("b")).isFalse();
     a.reach("b", b);
+    assertThat(a.transport.isConnectedTo("b")).isTrue();
 
     b.loop.vertx().close().await();
     until(() -> !hungUp.isEmpty());
+    assertThat(a.transport.isConnectedTo("b")).isFalse();
     assertThat(hungUp).containsOnly("b");
   }
 
