@@ -316,3 +316,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
+- [Trials from outside of keys, claims, times, sums and tickets](trials-from-outside-of-keys-claims-times-sums-and-tickets.md)

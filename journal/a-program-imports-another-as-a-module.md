@@ -17,5 +17,5 @@ Nothing here was timed.
 - The importer gets the stored sections of that program's modules, and not their newest versions. Else it would not mean what the program does. If it also imports a newer version itself, it is refused as `two-versions`.
 - A module wins over a program of the same name, so that no existing text changes its meaning.
 - The caller must be allowed to read the program, also for a draft or a question.
-- The imported text is part of a new program, so its sums have [today's meaning](a-sum-adds-up-facts.md), and its `.late` holds for the whole importer.
+- The imported text is part of a new program, so its sums have [today's meaning](a-sum-adds-up-facts.md), and its `.late` holds for the whole importer. [No other may change it](bugs/a-lateness-changed-an-imported-program.md).
 - Linking runs on the thread that serves calls. So each version is parsed once, and kept for as long as the catalog keeps its text.

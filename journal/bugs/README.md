@@ -393,3 +393,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The last ticks were lost while the office lagged](ticks-were-lost-while-the-office-lagged.md)
 - [W55: the console dropped warnings and called an open span complete, and forgotten quotes passed](w55-the-console-misled.md)
 - [M22: alarms blinked, stayed on, or stayed green, and `status` took silence for refusal](m22-alarms-blinked-or-stayed-green.md)
+- [An importer showed restricted rules](an-importer-showed-restricted-rules.md)
+- [A lateness changed an imported program](a-lateness-changed-an-imported-program.md)
+- [A fleet with a history took seconds for milliseconds](a-fleet-with-a-history-took-seconds-for-milliseconds.md)

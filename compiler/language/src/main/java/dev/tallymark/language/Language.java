@@ -45,7 +45,7 @@ public final class Language {
     var findings = new Findings();
     return findings.result(
         Parser.parse(source, findings)
-            .flatMap(tree -> Imports.check(tree, findings))
+            .flatMap(tree -> Imports.check(tree, schema, findings))
             .map(tree -> program(schema, tree, findings)));
   }
 

@@ -7,6 +7,7 @@ import dev.tallymark.cli.cluster.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,25 @@ class ModuleFilesTest {
     write("p.dl", ".decl o(x: number) .output o\n" + program);
     write("m.dl", ".decl a(x: number)\n" + module);
     assertThat(explain().exits(1)).contains(place, words);
+  }
+
+  @Test
+  void noLatenessElsewhereChangesWhatAnImportedProgramCounts() throws IOException {
+    String seen = ".decl s(at: time) .output s s(t) :- scan{at: t}.";
+    String own = "\n.decl o(at: time) .output o o(t) :- usual.s(t).";
+    write("usual.dl", seen);
+    write("patient.dl", ".late scan 1h " + seen);
+    for (String head : List.of(".import usual .late scan 1h", ".import usual, patient")) {
+      write("p.dl", head + own);
+      assertThat(explain().exits(1)).contains("imported-lateness", "`usual`");
+    }
+    for (String head : List.of(".late scan 0s", ".late packed 1h")) {
+      write("p.dl", ".import usual " + head + own);
+      explain().exits(0);
+    }
+    write(
+        "p.dl", ".import patient .late scan 1h .decl o(at: time) .output o o(t) :- patient.s(t).");
+    explain().exits(0);
   }
 
   private InProcess explain() {

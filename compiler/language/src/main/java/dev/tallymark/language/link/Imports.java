@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.syntax.Name;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Checks the borders between a program and its modules. What is left is one ordinary program. */
 public final class Imports {
@@ -53,7 +55,7 @@ public final class Imports {
   }
 
   /** Empty after an error, since each use of a missing module would be another. */
-  public static Optional<Tree> check(Tree tree, Findings findings) {
+  public static Optional<Tree> check(Tree tree, Schema schema, Findings findings) {
     var linked = new LinkedText(tree.source().text());
     String own = linked.ownText();
     return findings.attempt(
@@ -65,6 +67,7 @@ public final class Imports {
           var imports = new Imports(tree, findings);
           imports.follow(PROGRAM, new ArrayList<>(), new HashSet<>());
           tree.statements().forEach(imports::check);
+          imports.requireSameLateness(tree, schema);
           return new Tree(
               tree.source(), tree.statements().stream().filter(imports::isKept).toList());
         });
@@ -97,6 +100,56 @@ public final class Imports {
       findings.add(ofModule(io));
     }
     OwnNames.usedBy(statement).forEach(name -> requireVisible(name, module));
+  }
+
+  /**
+   * A {@code .late} holds for the whole text, and must not change what an imported program means.
+   */
+  private void requireSameLateness(Tree tree, Schema schema) {
+    List<Statement.Late> unusual =
+        tree.all(Statement.Late.class).stream()
+            .filter(
+                late -> late.millis() != schema.lateness().getOrDefault(late.stream().text(), 0L))
+            .toList();
+    // Of what is imported, only programs have outputs.
+    List<String> programs =
+        tree.all(Statement.Io.class).stream()
+            .map(this::moduleOf)
+            .filter(name -> !name.equals(PROGRAM))
+            .distinct()
+            .toList();
+    for (String program : programs) {
+      var own = new HashSet<String>();
+      addWithImports(program, own);
+      Set<String> unstated =
+          tree.statements().stream()
+              .filter(one -> own.contains(moduleOf(one)))
+              .flatMap(OwnNames::usedBy)
+              .map(Name::text)
+              .collect(Collectors.toCollection(HashSet::new));
+      tree.all(Statement.Late.class).stream()
+          .filter(late -> own.contains(moduleOf(late)))
+          .forEach(late -> unstated.remove(late.stream().text()));
+      unusual.stream()
+          .filter(late -> unstated.contains(late.stream().text()))
+          .forEach(late -> findings.add(otherLateness(late, program)));
+    }
+  }
+
+  private void addWithImports(String module, Set<String> found) {
+    if (importsOf.containsKey(module) && found.add(module)) {
+      importsOf(module).keySet().forEach(next -> addWithImports(next, found));
+    }
+  }
+
+  private static Diagnostic otherLateness(Statement.Late late, String program) {
+    return Diagnostic.error(
+            "imported-lateness",
+            "this would change which facts of `%s` count for the imported `%s`"
+                .formatted(late.stream().text(), program),
+            late.span(),
+            "it holds for the whole program")
+        .help("remove this, or give `" + program + "` the same `.late` first");
   }
 
   /** The outputs of an imported program are not those of its importer. */

@@ -24,8 +24,12 @@ public final class Inputs {
     Schema schema = schema(dir.schemaFile());
     Map<String, List<byte[]>> statics = foundingStatics(schema, dir);
     FoundingDigests.require(dir, config, schema, statics);
-    return new Genesis(
-        schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
+    var genesis =
+        new Genesis(
+            schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
+    return dir.historyDepots().stream().anyMatch(config.foundingDepots()::contains)
+        ? genesis.foundedForHistory()
+        : genesis;
   }
 
   /** As one node has it: a depot may be left to be closed by its clients, whatever the clock. */

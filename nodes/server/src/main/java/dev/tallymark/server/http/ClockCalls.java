@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.SourceClaim;
 import dev.tallymark.depot.SourceState;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
@@ -169,6 +170,11 @@ record ClockCalls(
         reply -> {
           if (!(reply instanceof Depot.Sources(SourceState sources))) {
             throw Problem.unavailable("its site cannot confirm its log now");
+          }
+          if (sources.claims().containsKey(SourceClaim.HISTORY)) {
+            throw new Problem(
+                409,
+                "This depot awaits its history, and its clock would close over that. Nothing was changed. Finish `tallymark ingest --history`, or run `tallymark depot end-history` if no more is to come.");
           }
           if (!sources.claims().isEmpty()) {
             ObjectNode removal = Json.object();

@@ -13,8 +13,10 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.node.fleet.RuleModule;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
@@ -68,6 +70,32 @@ record ModuleCalls(
               .formatted(ProgramCalls.MAX_SOURCE_BYTES >> 10));
     }
     return linked;
+  }
+
+  /**
+   * A program shows its readers the rules that it imports. So it may come to import a restricted
+   * one only while it has no other readers than that has.
+   *
+   * @param held the program as it is so far, if there is one. Its readers then count
+   * @param readers those of a new program
+   */
+  static void requireNoOtherReaders(
+      Session<Tally> session, String text, Optional<Deployment> held, Optional<Groups> readers) {
+    Restrictions restrictions =
+        session.ask(machines -> machines.catalog().current().revisions().restrictions());
+    Optional<Groups> shownTo = held.map(it -> restrictions.readersOf(it.name())).orElse(readers);
+    for (String name : Parser.imports(text)) {
+      if (!restrictions.admitsAll(name, shownTo)
+          && !modules(session).byName().containsKey(name)
+          && held.stream()
+              .flatMap(it -> new LinkedText(it.source()).sections().stream())
+              .noneMatch(section -> section.module().equals(name))) {
+        throw new Problem(
+            403,
+            "This would show the rules of `%s` to others than its readers. Nothing was changed. Give this program those readers, or some of them. To share the rules, open it afterwards."
+                .formatted(name));
+      }
+    }
   }
 
   /** The very text of the program with this name keeps the versions that it was deployed with. */

@@ -270,8 +270,9 @@ final class ProgramCalls {
               new Change.AddProgram(
                       name, source.text(), Time.NEVER, given.isPresent(), exchange.bearer().name())
                   .withReaders(readers);
-          // The same call again must succeed, however full the program has made the fleet.
           Optional<Deployment> known = named(session);
+          ModuleCalls.requireNoOtherReaders(session, decode(bytes), known, readers);
+          // The same call again must succeed, however full the program has made the fleet.
           FleetProfile fleet =
               known.isPresent()
                   ? FleetProfile.UNKNOWN

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rule for a call that names no unit. A manual clock may stand anywhere, even in 1970. */
+/**
+ * The rule for a call that names no unit. A manual clock may stand anywhere, even in 1970, unless
+ * it is manual only for a history's sake.
+ */
 final class UsualTimeRule implements Supplier<TimeRule> {
   private final Genesis genesis;
   private final Supplier<CatalogWatch> catalog;
@@ -38,7 +41,7 @@ final class UsualTimeRule implements Supplier<TimeRule> {
                   .map(fleet.sites()::get)
                   .filter(site -> ClosingClock.allowanceAt(site, genesis).isPresent())
                   .isPresent();
-      rule = byWall ? TimeRule.UNKNOWN : TimeRule.MILLISECONDS;
+      rule = byWall || genesis.isFoundedForHistory() ? TimeRule.UNKNOWN : TimeRule.MILLISECONDS;
     }
     return rule;
   }

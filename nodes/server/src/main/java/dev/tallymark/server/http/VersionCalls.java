@@ -82,6 +82,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
    */
   private void replace(Session<Tally> session, Deployment program, String source) {
     Source named = ModuleCalls.link(session, new Source(program.name() + ".dl", source));
+    ModuleCalls.requireNoOtherReaders(session, source, Optional.of(program), Optional.empty());
     examine(
         session,
         program,

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
  * @param foundingAllowanceMillis the fleet's own, also at a depot that its clients close
  * @param isClosedByClients whether this node's depot is listed as one that its clients close
  * @param awaitsHistory whether it was founded or added as one whose history is still to be loaded
+ * @param isFoundedForHistory whether the fleet was, so that its times are real under any clock
  */
 public record Genesis(
     KnownSchema schemas,
@@ -27,7 +28,8 @@ public record Genesis(
     Quotas quotas,
     OptionalLong foundingAllowanceMillis,
     boolean isClosedByClients,
-    boolean awaitsHistory) {
+    boolean awaitsHistory,
+    boolean isFoundedForHistory) {
   public Genesis {
     statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
   }
@@ -54,6 +56,7 @@ public record Genesis(
         quotas,
         closeAllowanceMillis,
         false,
+        false,
         false);
   }
 
@@ -63,7 +66,16 @@ public record Genesis(
       OptionalLong closeAllowanceMillis,
       Fleet fleet,
       Quotas quotas) {
-    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis, false, false);
+    this(
+        schemas,
+        statics,
+        closeAllowanceMillis,
+        fleet,
+        quotas,
+        closeAllowanceMillis,
+        false,
+        false,
+        false);
   }
 
   /** As a depot has it that is left to be closed by its clients, whatever the fleet's clock. */
@@ -76,7 +88,8 @@ public record Genesis(
         quotas,
         foundingAllowanceMillis,
         true,
-        awaitsHistory);
+        awaitsHistory,
+        isFoundedForHistory);
   }
 
   /** As a depot has it whose log begins with the history's claim. */
@@ -89,6 +102,20 @@ public record Genesis(
         quotas,
         foundingAllowanceMillis,
         isClosedByClients,
+        true,
+        isFoundedForHistory);
+  }
+
+  public Genesis foundedForHistory() {
+    return new Genesis(
+        schemas,
+        statics,
+        closeAllowanceMillis,
+        fleet,
+        quotas,
+        foundingAllowanceMillis,
+        isClosedByClients,
+        awaitsHistory,
         true);
   }
 
@@ -102,7 +129,8 @@ public record Genesis(
         quotas,
         foundingAllowanceMillis,
         false,
-        false);
+        false,
+        isFoundedForHistory);
   }
 
   /** The newest schema that this node has heard of. It can grow between two calls. */
@@ -142,7 +170,8 @@ public record Genesis(
         quotas,
         foundingAllowanceMillis,
         isClosedByClients,
-        awaitsHistory);
+        awaitsHistory,
+        isFoundedForHistory);
   }
 
   /** The same with a schema that stays as it is now. */

@@ -19,6 +19,12 @@ public record Restrictions(SortedMap<String, Groups> readers, SortedMap<String, 
     return Optional.ofNullable(readers.get(program));
   }
 
+  /** Whether each of these groups, or everybody if there is no list, may read the program. */
+  public boolean admitsAll(String program, Optional<Groups> groups) {
+    return !(readers.get(program) instanceof Groups admitted)
+        || groups.filter(asked -> admitted.names().containsAll(asked.names())).isPresent();
+  }
+
   public Optional<Groups> grantOn(String relation) {
     return Optional.ofNullable(grants.get(relation));
   }

@@ -134,7 +134,9 @@ final class HistoryLoad {
     return "Those depots close by the clock"
         + (listed.isEmpty()
             ? "."
-            : ", but for those in config/manual-depots.txt: " + String.join(", ", listed) + ".")
+            : ", but for those with a Kafka source or in config/manual-depots.txt: "
+                + String.join(", ", listed)
+                + ".")
         + (handed.containsAll(fleet.depots())
             ? ""
             : " The others are as they were. If they have no history to come, run `tallymark depot end-history` and `tallymark depot clock` for them.");

@@ -41,6 +41,21 @@ class AwaitedHistoryIT {
   }
 
   @Test
+  void suchAFleetRefusesSecondsAlsoIfSourcesGoOnClosingIt() throws Exception {
+    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--history")) {
+      assertThat(closeAsSource(cluster.node("d000-a"))).isFalse();
+      succeed(tallymark("ingest", "--cluster", cluster.dir(), "--history", archive(9)));
+      String question = ".decl o(at: time) .output o o(t) :- scan{at: t}.";
+
+      cluster.node("t0").insist("POST", "/v1/ask?through=" + now / 1000, question).is(400);
+      cluster
+          .node("d000-a")
+          .insist("POST", "/v1/facts/scan", Cluster.scan("S", "d000", now / 1000))
+          .is(400);
+    }
+  }
+
+  @Test
   void andAtADepotThatIsAddedForItToAFleetOnTheWallClock() throws Exception {
     try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "wall")) {
       succeed(tallymark("depot", "add", "d001", "--history", "--dir", cluster.dir()));
@@ -52,6 +67,10 @@ class AwaitedHistoryIT {
           .isEqualTo("manual");
       assertThat(added.insist("GET", "/v1/sources", "").json().path("claims").has("history"))
           .isTrue();
+      Node admin = added.as(grown.adminToken());
+      assertThat(admin.insist("PUT", "/v1/clock", "{\"mode\": \"wall\"}").is(409).text())
+          .contains("depot end-history")
+          .doesNotContain("Kafka");
       assertThat(grown.node("d000-a").insist("GET", "/v1/sources", "").json().path("claims"))
           .isEmpty();
     }

@@ -116,6 +116,28 @@ class ModulesIT {
   }
 
   @Test
+  void anImporterShowsRestrictedRulesToNoOtherGroupUntilItIsOpened() throws Exception {
+    Node admin = tally.as(cluster.adminToken());
+    String hidden = ".decl h(x: number) .output h h(177).";
+    String alone = ".decl s(x: number) .output s s(1).";
+    String shown = ".import hidden .decl s(x: number) .output s s(x) :- hidden.h(x).";
+    admin.insist("PUT", "/v1/programs/hidden?readers=audit,finance", hidden).is(201);
+
+    assertThat(admin.insist("PUT", "/v1/programs/shown", shown).is(403).text())
+        .contains("`hidden`", "readers");
+    admin.insist("PUT", "/v1/programs/shown?readers=finance,sales", shown).is(403);
+    admin.insist("PUT", "/v1/programs/alone", alone).is(201);
+    admin.insist("PUT", "/v1/programs/alone?replace=true", shown).is(403);
+    assertThat(tally.insist("GET", "/v1/programs/alone", "").is(200).text())
+        .doesNotContain("h(177)");
+
+    admin.insist("PUT", "/v1/programs/shown?readers=finance", shown).is(201);
+    admin.insist("PUT", "/v1/programs/shown/readers", "{\"groups\": null}").is(200);
+    admin.insist("PUT", "/v1/programs/shown?replace=true", shown + " s(2).").is(200);
+    tally.insist("GET", "/v1/programs/shown", "").is(200);
+  }
+
+  @Test
   void onlyItsAuthorOrAnAdminChangesAModuleAndNoLateTryDoes() throws Exception {
     String path = "/v1/modules/own";
     Node admin = tally.as(cluster.adminToken());
