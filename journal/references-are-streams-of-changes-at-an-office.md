@@ -12,7 +12,7 @@ An alert could not show its customer. Tables stop at 4 MiB and each change makes
 | **a stream of changes** | all of those work as they are |
 
 It has three hidden columns: `_deleted`, `_request` and the owner `_office`. A row is a change, and a deletion is a row.
-The checker lowers `account{...} @ t` to "a change before `t`, no later one before `t`, and not a deletion". So types, privacy, needs, proofs and grants see ordinary rules. The oracle does not share that: `naive/ReferenceTable` keeps a sorted map.
+The checker lowers `account{...} @ t` to "a change before `t`, no later one before `t`, and not a deletion". So types, privacy, needs, proofs and grants see ordinary rules. The oracle does not share that: `naive/ReferenceTable` plays the changes into a map.
 
 The planner then replaces the negation by the greatest clock for each key and time that is asked (`rewrite/ReferenceReads`), since the negation is quadratic in a key's changes.
 A reference is always arranged, whole, by its key's first symbol. So no reader guards it by its own `since`, and all find the same copy.
@@ -44,6 +44,23 @@ A later snapshot holds a claim, as a source does, and all its rows take one time
 
 `ReferenceCampaignTest` draws 23 shapes of reader under faults, against the oracle. It found [one bug](bugs/ticks-were-lost-while-the-office-lagged.md).
 `OfficeTest` has a script for each rule of the office, and ten mutants named `office:` break them one by one.
+
+## Ten million rows and 100 readers
+
+One run, on eight cores of a machine that was busy with other work: two depots, the office, and one shard on two tally nodes with 2 GB of heap each. The wall clock's allowance was 2 s.
+
+| what | result |
+| --- | --- |
+| the first snapshot, a sorted CSV of 399 MB | 6 min 26 s. The command grew to 1.2 GB |
+| the office's disk, at each member | 469 MB |
+| a tally node's disk, with 100 readers | 284 MB, in one arrangement |
+| bytes from the sites, for the first reader and for the last | 489 MB, and none |
+| 100 changes and 20 bookings a second, for 40 s | a batch of ten changes took 5 ms at the median, and 18 ms at most. Progress was under 2.9 s behind the clock |
+| answers | each reader gave just the 769 rows that a model-written script expected |
+| one more reader, until its progress passed its deployment | 3.2 s |
+
+The first reader's backfill, a later snapshot of that size and an unsorted one were not timed.
+The marks were at first indexed by their hash alone, and the office then spent the load in random reads. They now follow the row's key. The two loads ran beside different work, so the gain is not known.
 
 ## Purging is designed, and not built
 
