@@ -51,8 +51,14 @@ final class BoundedMinima {
   /** Those of {@link MinWaits#FOR_PLAIN_FIRST_FACT}. */
   private final Set<Aggregate> plain = new HashSet<>();
 
-  /** Those that only {@link MinWaits#FOR_FIRST_FACT} takes. They are not among the candidates. */
+  /** Those that {@link MinWaits#FOR_FIRST_FACT_IN_A_SPAN} adds to the candidates. */
   private final Set<Aggregate> ofBusyKeys = new HashSet<>();
+
+  /** Those that only {@link MinWaits#FOR_FIRST_FACT} takes. */
+  private final Set<Aggregate> ofAnySpan = new LinkedHashSet<>();
+
+  /** Those whose pairs the engine must be able to skip. */
+  private final Set<Aggregate> byMember = new HashSet<>();
 
   private final Map<Aggregate, Rule> ruleOf = new HashMap<>();
 
@@ -64,28 +70,39 @@ final class BoundedMinima {
           && least.fold() == Literal.Fold.MIN
           && Linear.isInteger(least.result().type())
           && rule.body().contains(least)
-          && !isOnACycle(rule)) {
-        boolean isPlain = isPlain(least);
-        if ((isPlain
-                || (takesMore()
+          && !isOnACycle(rule)
+          && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))) {
+        consider(rule, least, need);
+      }
+    }
+  }
+
+  private void consider(Rule rule, Aggregate least, List<Wait> need) {
+    boolean isPlain = isPlain(least);
+    boolean mayBePaired =
+        (isPlain
+                || (takes(MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT)
                     && isCheapToBound(least, need)
                     && isOfOneSubject(rule, least)
-                    && !looksOnlyBack(rule, least)
-                    && hasConstantSpan(rule, least)))
-            && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
-            && !isAwaitedAnyway(rule, need)
-            && settlesSooner(least)) {
-          candidates.add(least);
-          if (isPlain) {
-            plain.add(least);
-          }
-          ruleOf.put(least, rule);
-        } else if (isNextOfAnyKey(rule, least)
-            && (feedsAnOutput.test(rule.head().relation()) || showsItsTime(rule, least))
-            && settlesSooner(least)) {
-          ofBusyKeys.add(least);
-        }
-      }
+                    && !looksOnlyBack(rule, least)))
+            && !isAwaitedAnyway(rule, need);
+    if ((!mayBePaired && !isNextOfAnyKey(rule, least)) || !settlesSooner(least)) {
+      return;
+    }
+    if ((mayBePaired && isPlain) || hasConstantSpan(rule, least)) {
+      (mayBePaired ? candidates : ofBusyKeys).add(least);
+    } else if (takes(MinWaits.FOR_FIRST_FACT)) {
+      ofAnySpan.add(least);
+    } else {
+      return;
+    }
+    if (!mayBePaired) {
+      byMember.add(least);
+      return;
+    }
+    ruleOf.put(least, rule);
+    if (isPlain) {
+      plain.add(least);
     }
   }
 
@@ -104,7 +121,7 @@ final class BoundedMinima {
     Function<Set<Aggregate>, Optional<Analysis>> with =
         some -> tried.computeIfAbsent(some, _ -> analyze.apply(rewritten(some)));
     Set<Aggregate> chosen = candidates;
-    if (with.apply(chosen).isEmpty() && takesMore()) {
+    if (with.apply(chosen).isEmpty() && takes(MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT)) {
       chosen = with.apply(plain).isPresent() ? plain : Set.of();
       for (Aggregate least : candidates.stream().limit(MOST_SINGLE_TRIES).toList()) {
         var more = new HashSet<>(chosen);
@@ -116,25 +133,35 @@ final class BoundedMinima {
                 : chosen;
       }
     }
-    var all = new HashSet<>(chosen);
-    if (all.addAll(ofBusyKeys) && with.apply(all).orElse(null) instanceof Analysis soonest) {
-      return Optional.of(soonest.withEarlyMinima(analysis, MinWaits.FOR_FIRST_FACT));
-    }
     MinWaits way =
         chosen.equals(plain) ? MinWaits.FOR_PLAIN_FIRST_FACT : MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT;
-    return with.apply(chosen).map(sooner -> sooner.withEarlyMinima(analysis, way));
+    var all = new HashSet<>(chosen);
+    if (all.addAll(ofBusyKeys) && with.apply(all).isPresent()) {
+      chosen = all;
+      way = MinWaits.FOR_FIRST_FACT_IN_A_SPAN;
+    }
+    Stream<Set<Aggregate>> singles = ofAnySpan.stream().limit(MOST_SINGLE_TRIES).map(Set::of);
+    for (Set<Aggregate> some : Stream.concat(Stream.of(ofAnySpan), singles).toList()) {
+      var more = new HashSet<>(chosen);
+      if (more.addAll(some) && with.apply(more).isPresent()) {
+        chosen = more;
+        way = MinWaits.FOR_FIRST_FACT;
+      }
+    }
+    return with.apply(chosen).orElse(null) instanceof Analysis sooner
+        ? Optional.of(sooner.withEarlyMinima(analysis, way))
+        : Optional.empty();
   }
 
-  private static boolean takesMore() {
-    return MinWaits.current().compareTo(MinWaits.FOR_PLAIN_FIRST_FACT) > 0;
+  private static boolean takes(MinWaits way) {
+    return MinWaits.current().compareTo(way) >= 0;
   }
 
   /** A lateness splits the negation in two, and candidates would pile up before the first. */
   private boolean isNextOfAnyKey(Rule rule, Aggregate least) {
-    return MinWaits.current() == MinWaits.FOR_FIRST_FACT
+    return takes(MinWaits.FOR_FIRST_FACT_IN_A_SPAN)
         && NextOfAKey.of(rule, least, analysis.needs()).isPresent()
-        && !LateUnions.areIn(program)
-        && hasConstantSpan(rule, least);
+        && !LateUnions.areIn(program);
   }
 
   private boolean isPlain(Aggregate least) {
@@ -147,7 +174,7 @@ final class BoundedMinima {
     List<Rule> rules =
         program.rules().stream()
             .map(rule -> withRefutations(rule, chosen))
-            .map(rule -> EarliestByNegation.rewrite(rule, chosen, ofBusyKeys))
+            .map(rule -> EarliestByNegation.rewrite(rule, chosen, byMember))
             .toList();
     return new Program(
         program.schema(), program.relations(), rules, program.outputs(), program.directives());
@@ -211,7 +238,7 @@ final class BoundedMinima {
     for (Literal literal : rule.body()) {
       if (literal instanceof Aggregate least
           && chosen.contains(least)
-          && !ofBusyKeys.contains(least)) {
+          && !byMember.contains(least)) {
         analysis
             .needs()
             .upperBounds(tests, Set.copyOf(least.outer()), negated(least.result()))
@@ -255,7 +282,7 @@ final class BoundedMinima {
         .anyMatch(one -> analysis.needs().proves(least.body(), least.target().orElseThrow(), one));
   }
 
-  /** The rewrite joins a row with a member. With no such span, a new table would lose that pair. */
+  /** Whether constants bound the time between a row and its members. Earlier plans ask for that. */
   private boolean hasConstantSpan(Rule rule, Aggregate least) {
     List<Literal> both =
         Stream.concat(

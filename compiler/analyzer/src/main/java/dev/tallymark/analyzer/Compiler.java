@@ -135,7 +135,8 @@ public final class Compiler {
                         made.plan.stating(
                             RangeEnds.mustBeStated(run.analysis.program()),
                             run.own.minWaits().flags().early(),
-                            run.own.minWaits().flags().more()),
+                            run.own.minWaits().flags().more(),
+                            run.own.minWaits().flags().anySpan()),
                         made.lookBack,
                         made.mayWaitLonger),
                     List.of()));

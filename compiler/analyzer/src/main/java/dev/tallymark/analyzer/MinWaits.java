@@ -20,11 +20,14 @@ public enum MinWaits {
   /** As in earlier plans of format 9, which wait for the bound if the key is a route or a depot. */
   FOR_FIRST_FACT_OF_A_SUBJECT,
 
+  /** As in the last plans of format 9, which wait for a bound such as {@code due}. */
+  FOR_FIRST_FACT_IN_A_SPAN,
+
   /** Until the depots have closed up to the fact that it found. */
   FOR_FIRST_FACT;
 
   /** How a plan states its way. */
-  public record Flags(boolean early, boolean more) {}
+  public record Flags(boolean early, boolean more, boolean anySpan) {}
 
   private static final ScopedValue<MinWaits> CURRENT = ScopedValue.newInstance();
 
@@ -32,27 +35,30 @@ public enum MinWaits {
     return CURRENT.orElse(FOR_FIRST_FACT);
   }
 
-  /** A build that does not know the last pair plans the next run with longer waits. */
   public Flags flags() {
     return switch (this) {
-      case FOR_BOUND -> new Flags(false, false);
-      case FOR_PLAIN_FIRST_FACT -> new Flags(true, false);
-      case FOR_FIRST_FACT_OF_A_SUBJECT -> new Flags(true, true);
-      case FOR_FIRST_FACT -> new Flags(false, true);
+      case FOR_BOUND -> new Flags(false, false, false);
+      case FOR_PLAIN_FIRST_FACT -> new Flags(true, false, false);
+      case FOR_FIRST_FACT_OF_A_SUBJECT -> new Flags(true, true, false);
+      case FOR_FIRST_FACT_IN_A_SPAN -> new Flags(false, true, false);
+      case FOR_FIRST_FACT -> new Flags(false, false, true);
     };
   }
 
   public static MinWaits of(Flags flags) {
-    return Arrays.stream(values())
-        .filter(way -> way.flags().equals(flags))
-        .findFirst()
-        .orElseThrow();
+    return flags.anySpan
+        ? FOR_FIRST_FACT
+        : Arrays.stream(values())
+            .filter(way -> way.flags().equals(flags))
+            .findFirst()
+            .orElseThrow();
   }
 
   /** The way before this one. {@link #FOR_BOUND} has none. */
   public MinWaits longer() {
     return switch (this) {
-      case FOR_FIRST_FACT -> FOR_FIRST_FACT_OF_A_SUBJECT;
+      case FOR_FIRST_FACT -> FOR_FIRST_FACT_IN_A_SPAN;
+      case FOR_FIRST_FACT_IN_A_SPAN -> FOR_FIRST_FACT_OF_A_SUBJECT;
       case FOR_FIRST_FACT_OF_A_SUBJECT -> FOR_PLAIN_FIRST_FACT;
       case FOR_PLAIN_FIRST_FACT -> FOR_BOUND;
       case FOR_BOUND -> throw new IllegalStateException("no minimum waits beyond its bound");

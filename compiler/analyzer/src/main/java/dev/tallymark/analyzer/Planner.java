@@ -202,6 +202,7 @@ public final class Planner {
         dependsOnEmptyGroups(stages, ticks),
         false,
         false,
+        false,
         false);
   }
 

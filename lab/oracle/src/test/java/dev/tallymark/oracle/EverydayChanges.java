@@ -45,9 +45,9 @@ final class EverydayChanges {
   private final Map<String, Long> pickups = new LinkedHashMap<>();
   private final Map<String, Long> dues = new LinkedHashMap<>();
 
-  private EverydayChanges(long seed) {
+  private EverydayChanges(long seed, List<EverydayShapes.Shape> shapes) {
     random = new SplittableRandom(seed);
-    shape = EverydayShapes.ALL.get((int) (seed % EverydayShapes.ALL.size()));
+    shape = shapes.get((int) (seed % shapes.size()));
     options.put("text", shape.texts());
     options.put("$W", List.of("12", "24", "36"));
     options.put("$G", List.of("0", "6", "24"));
@@ -59,7 +59,11 @@ final class EverydayChanges {
   }
 
   static ChangeChain of(long seed) {
-    return new EverydayChanges(seed).chain();
+    return of(seed, EverydayShapes.ALL);
+  }
+
+  static ChangeChain of(long seed, List<EverydayShapes.Shape> shapes) {
+    return new EverydayChanges(seed, shapes).chain();
   }
 
   /** Facts outlast every wait that a text bounds, but not those for a parcel's own deadline. */

@@ -80,7 +80,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("before the deadline is closed")
   void soDoesOneUpToADeadlineOfItsRow() {
     Deployment program =
         fleet.deploy(

@@ -13,6 +13,7 @@ import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.analyzer.rewrite.NumberFacts;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
@@ -36,6 +37,9 @@ class PlanConventionsTest {
       .decl next(parcel: symbol, at: time) .output next
       next(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 10h }.
       """;
+
+  private static final String NEXT_BY_DUE =
+      NEXT_SCAN.replace("at: t},", "at: t, due: due},").replace("t + 10h", "due");
 
   @Test
   void aResumedRunLosesNoMinimumThatWasWaitingForItsBound() {
@@ -76,7 +80,7 @@ class PlanConventionsTest {
               switch (before) {
                 case FOR_BOUND -> 0;
                 case FOR_PLAIN_FIRST_FACT -> 1;
-                case FOR_FIRST_FACT_OF_A_SUBJECT, FOR_FIRST_FACT -> 2;
+                case FOR_FIRST_FACT_OF_A_SUBJECT, FOR_FIRST_FACT_IN_A_SPAN, FOR_FIRST_FACT -> 2;
               });
 
       var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
@@ -100,7 +104,8 @@ class PlanConventionsTest {
       fleet.scan("P", "d000", 1, "arrive");
       fleet.scan("Q", "d001", HOUR, "arrive");
       fleet.close(2 * HOUR, "d000", "d001");
-      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 1 : 0);
+      assertThat(fleet.answers("t0", program))
+          .hasSize(before.compareTo(MinWaits.FOR_FIRST_FACT_IN_A_SPAN) >= 0 ? 1 : 0);
 
       var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
       fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
@@ -109,6 +114,64 @@ class PlanConventionsTest {
       assertThat(fleet.answers("t0", program)).containsExactly(List.of("r", HOUR));
       assertIsPlannedAlike(program, fleet.genesis());
     }
+  }
+
+  @Test
+  void norOneUpToADeadline() {
+    for (MinWaits before : MinWaits.values()) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      Deployment program = before.during(() -> ann.deploy("p", NEXT_BY_DUE));
+      pickUp(fleet, "P", 1, 10 * HOUR);
+      fleet.scan("P", "d001", HOUR, "arrive");
+      fleet.close(2 * HOUR, "d000", "d001");
+      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 1 : 0);
+
+      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
+      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
+      fleet.close(20 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program)).containsExactly(List.of("P", HOUR));
+      assertIsPlannedAlike(program, fleet.genesis());
+    }
+  }
+
+  /** At the table, one parcel's next scan has been made, and the other's is still to come. */
+  @Test
+  void aNewTableAndRestartsLoseNoMinimumUpToADeadline() {
+    for (MinWaits before : MinWaits.values()) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      var ann = new Reviser(fleet, "t0");
+      ann.putRegion("north");
+      String source = NEXT_BY_DUE.replace("due: due},", "due: due, depot: d}, region(d, _),");
+      Deployment program = before.during(() -> ann.deploy("p", source));
+      pickUp(fleet, "P", 1, 10 * HOUR);
+      pickUp(fleet, "Q", 1, 10 * HOUR);
+      fleet.scan("P", "d001", HOUR, "arrive");
+      fleet.close(2 * HOUR, "d000", "d001");
+
+      assertThat(ann.putRegion("south")).isEqualTo(Reviser.done(2 * HOUR, "p"));
+      for (String node : List.of("t0", "t1")) {
+        fleet.tally(node).crash();
+        fleet.tally(node).start();
+      }
+      fleet.scan("Q", "d001", 3 * HOUR, "arrive");
+      fleet.close(4 * HOUR, "d000", "d001");
+      fleet.world.run(30_000);
+      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 2 : 0);
+      fleet.close(20 * HOUR, "d000", "d001");
+
+      assertThat(fleet.answers("t0", program))
+          .containsExactlyInAnyOrder(List.of("P", HOUR), List.of("Q", 3 * HOUR));
+    }
+  }
+
+  private static void pickUp(ScriptedFleet fleet, String parcel, long at, long due) {
+    byte[] row = Values.encode(List.of(parcel, "d000", at, "r", "pickup", due, "a signer"));
+    fleet
+        .member(ScriptedFleet.site("d000").getFirst())
+        .call(node -> node.append(0, List.of(row), false, _ -> {}));
+    fleet.settle();
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.tallymark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.MinWaits;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +85,18 @@ class BoundedMinTest {
         "out(t + m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }.",
         "out(t) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + 1d }, m - t > 0.",
         "out(t + g) :- scan(_, d, t), g = min u - t : { scan(_, d, u), t < u, u <= t + 1d }.",
-        "out(m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }."
+        "out(m) :- scan(_, _, t), m = min u : { scan(\"P\", _, u), t < u, u <= t + 1d }.",
+        "out(m) :- scan(_, d, t), m = min u : { scan(_, d, u), t < u, u <= t + t + 1d }.",
+        """
+        .decl due(p: symbol, d: symbol, t: time, e: time)
+        due(p, d, t, t + t + 1d) :- scan(p, d, t).
+        out(m) :- due(_, d, t, e), m = min u : { scan(_, d, u), t < u, u <= e }.
+        """,
+        """
+        .decl due(p: symbol, t: time, e: time)
+        due(p, t, t + t + 1d) :- scan(p, _, t).
+        out(m) :- due(p, t, e), m = min u : { scan(p, _, u), t < u, u <= e }.
+        """
       })
   void norAreThoseOfOneThatIsGivenEarly(String rule) {
     var rig = new Rig(OUT + rule);
@@ -96,11 +109,13 @@ class BoundedMinTest {
   }
 
   @Test
-  void aJoinThatANewTableWouldCutIsNotMade() {
+  void onlyThisBuildJoinsWhereNoConstantBoundsTheSpan() {
     String rule =
         OUT + "out(m) :- scan(\"P\", _, t), m = min u : { scan(\"P\", _, u), t < u, u <= %s }.";
-    assertThat(Rig.analyze(rule.formatted("t + 1d")).earlyMinima()).isTrue();
-    assertThat(Rig.analyze(rule.formatted("t + t")).earlyMinima()).isFalse();
+    Predicate<String> isEarly = bound -> Rig.analyze(rule.formatted(bound)).earlyMinima();
+    assertThat(MinWaits.FOR_FIRST_FACT_IN_A_SPAN.during(() -> isEarly.test("t + 1d"))).isTrue();
+    assertThat(MinWaits.FOR_FIRST_FACT_IN_A_SPAN.during(() -> isEarly.test("t + t"))).isFalse();
+    assertThat(isEarly.test("t + t")).isTrue();
   }
 
   @Test

@@ -100,7 +100,8 @@ final class MarkTokens {
         plan.emptyGroups(),
         plan.lastValues(),
         plan.earlyMinima(),
-        plan.moreEarlyMinima());
+        plan.moreEarlyMinima(),
+        plan.earlyMinimaOfAnySpan());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

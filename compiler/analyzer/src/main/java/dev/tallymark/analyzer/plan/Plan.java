@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
  * @param lastValues whether its program's waits go by the last value of each range with a step.
  *     Earlier builds do not run such a plan either, since their next run would have later stamps.
- * @param earlyMinima and {@code moreEarlyMinima} are the flags of {@code MinWaits}, which say how
- *     long its bounded minima wait
+ * @param earlyMinima with {@code moreEarlyMinima} and {@code earlyMinimaOfAnySpan}, the flags of
+ *     {@code MinWaits}, which say how long its bounded minima wait
  */
 public record Plan(
     Schema schema,
@@ -30,7 +30,8 @@ public record Plan(
     boolean emptyGroups,
     boolean lastValues,
     boolean earlyMinima,
-    boolean moreEarlyMinima) {
+    boolean moreEarlyMinima,
+    boolean earlyMinimaOfAnySpan) {
 
   public Plan(
       Schema schema,
@@ -38,7 +39,7 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false, false, false, false);
+    this(schema, stages, outputs, streams, ticks, false, false, false, false, false);
   }
 
   /** Whether it waits for the office. */
@@ -57,7 +58,8 @@ public record Plan(
         emptyGroups,
         lastValues,
         earlyMinima,
-        moreEarlyMinima);
+        moreEarlyMinima,
+        earlyMinimaOfAnySpan);
   }
 
   /**
@@ -79,7 +81,8 @@ public record Plan(
   }
 
   /** With what the later runs of its program must know of its waits. */
-  public Plan stating(boolean byLastValues, boolean withEarlyMinima, boolean withMore) {
+  public Plan stating(
+      boolean byLastValues, boolean withEarlyMinima, boolean withMore, boolean ofAnySpan) {
     return new Plan(
         schema,
         stages,
@@ -89,7 +92,8 @@ public record Plan(
         emptyGroups,
         byLastValues,
         withEarlyMinima,
-        withMore);
+        withMore,
+        ofAnySpan);
   }
 
   /**

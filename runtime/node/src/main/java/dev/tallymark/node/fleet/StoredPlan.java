@@ -23,6 +23,7 @@ public final class StoredPlan {
   private static final int HAS_EARLY_MINIMA = 1 << 30;
 
   private static final int HAS_MORE_EARLY_MINIMA = 1 << 29;
+  private static final int HAS_EARLY_MINIMA_OF_ANY_SPAN = 1 << 28;
 
   private final long digest;
   private final int schemaRevision;
@@ -51,7 +52,8 @@ public final class StoredPlan {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
     int flags =
         (plan.earlyMinima() ? HAS_EARLY_MINIMA : 0)
-            | (plan.moreEarlyMinima() ? HAS_MORE_EARLY_MINIMA : 0);
+            | (plan.moreEarlyMinima() ? HAS_MORE_EARLY_MINIMA : 0)
+            | (plan.earlyMinimaOfAnySpan() ? HAS_EARLY_MINIMA_OF_ANY_SPAN : 0);
     return new StoredPlan(digestOf(encoded), plan.schema().revision(), flags, marked);
   }
 
@@ -94,7 +96,10 @@ public final class StoredPlan {
   /** The way in which this very plan is made again. A salvaged catalog has it with the digest. */
   MinWaits minWaits() {
     return MinWaits.of(
-        new MinWaits.Flags((flags & HAS_EARLY_MINIMA) != 0, (flags & HAS_MORE_EARLY_MINIMA) != 0));
+        new MinWaits.Flags(
+            (flags & HAS_EARLY_MINIMA) != 0,
+            (flags & HAS_MORE_EARLY_MINIMA) != 0,
+            (flags & HAS_EARLY_MINIMA_OF_ANY_SPAN) != 0));
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */
@@ -114,7 +119,8 @@ public final class StoredPlan {
   static StoredPlan read(In in) {
     long digest = in.fixed();
     int flagged = in.index();
-    int revision = flagged & ~(HAS_EARLY_MINIMA | HAS_MORE_EARLY_MINIMA);
+    int revision =
+        flagged & ~(HAS_EARLY_MINIMA | HAS_MORE_EARLY_MINIMA | HAS_EARLY_MINIMA_OF_ANY_SPAN);
     return new StoredPlan(digest, revision, flagged - revision, in.bytes());
   }
 
