@@ -31,12 +31,27 @@ Members that come latest first are each, for a moment, the next of every earlier
 
 **Cost.** Members that come latest first still take work for each pair, and more than the fold took.
 
+## Up to `due`
+
+**Why it had waited.** Twice we rewrote it, and twice a real fleet lost its open rows at a new table. Versions then divided the facts between them, and the rewrite's join of an old row with a new member fell to neither.
+[A change now stops the old version](../a-change-stops-the-old-version.md), and the new one reads back as far as its rows need. So that reason is gone.
+
+**Fix.** The rewrite no longer asks for a constant span, for one parcel or for the plain next scan of any key. That is a fifth way in `MinWaits`, with a third flag in the plan and beside its digest.
+The new minima are added after the earlier ways have made their choice, together or else one at a time. So a stored plan is made again as it was, and a program that had such a minimum keeps its wait in all later runs.
+
+**Tests.** `MinimaUpToDeadlinesTest` takes each row's need from the row itself, and holds chains of edits and tables against the naive evaluator, also while facts expire. Its first case and `NeedlessWaitsTest.soDoesOneUpToADeadlineOfItsRow` failed before the fix.
+`PlanConventionsTest` has a resume with a mutant, and a table with restarts, under each of the five ways. `BoundedMinTest` shows that 4,000 scans of one key form no pairs.
+Its case that no such join is made now holds for the fourth way, and demands the join of the fifth.
+
+RESULTS
+
+**Cost.** We did not measure it. The rules are those of a minimum up to `t + 30d`, whose backfill costs [two to three times as much](../a-bounded-min-waits-for-the-fact-that-it-found.md#cost) as the fold.
+
 ## What is left
 
 These still wait for their bound:
 
 - A route's or a depot's first scan of a day (`NeedlessWaitsTest`). Each depot can fold that one and send a row a day. As a join, the time of every scan would leave.
 - A minimum by route or depot with further ties to its row, beside another point, or under a lateness. Its pairs would be formed.
-- One up to `due`, unless the rule also bounds `due` by a constant after the scan. We rewrote it again, and a real fleet again lost its five open rows at a new table.
 - The minimum of a rule that must wait for its tick, and one in a recursive rule.
 - A computed target under a computed bound. We first rewrote that too, and a small program of `LookBackTest` passed the compiler's budget.
