@@ -43,7 +43,8 @@ The new minima are added after the earlier ways have made their choice, together
 `PlanConventionsTest` has a resume with a mutant, and a table with restarts, under each of the five ways. `BoundedMinTest` shows that 4,000 scans of one key form no pairs.
 Its case that no such join is made now holds for the fourth way, and demands the join of the fifth.
 
-RESULTS
+The simulator's generators have no such minimum. So we once gave them eight, in most of their windowed rules, and 300 seeds passed, with 2,339 crashes, 730 replacements and 80 tables. That patch is not kept, since it would change every seed.
+On real processes, a program of eae64049a kept its wait through the upgrade and two tables, and lost no row. The same text, added after the upgrade, gave each row at the first close after its scan.
 
 **Cost.** We did not measure it. The rules are those of a minimum up to `t + 30d`, whose backfill costs [two to three times as much](../a-bounded-min-waits-for-the-fact-that-it-found.md#cost) as the fold.
 
