@@ -48,6 +48,25 @@ class PlansOfChangesTest {
     String once = rules.formatted(4, 8);
     String twice = once + once.replaceAll("\\b(o|held|loose)\\b", "$1_again");
     assertThat(refusals(twice, between(25, 60))).isEmpty();
+    String fourTimes = twice + twice.replaceAll("\\b(o|held|loose)(_again)?\\b", "$0_more");
+    assertThat(refusals(fourTimes, between(25, 60))).isEmpty();
+  }
+
+  /** Each needs one copy, so together they need more than a recursion may make of one relation. */
+  @Test
+  void seventyRelationsMayEachHaveABlindedValueTested() {
+    var rules = new StringBuilder();
+    for (int i = 0; i < 70; i++) {
+      rules.append(
+          """
+          .decl seen%1$d, o%1$d(p: symbol, t: time) .output o%1$d
+          seen%1$d(p, t) :- pack{item: p, at: t}, !move{parcel: p, at: t + 1}.
+          o%1$d(p, t - 1) :- seen%1$d(p, t), p != "a".
+          """
+              .formatted(i));
+    }
+
+    assertThat(refusals(rules.toString(), StartPoint.BEGINNING)).isEmpty();
   }
 
   /** The program of the simulator's seed 10028180, which has a constant in every column. */

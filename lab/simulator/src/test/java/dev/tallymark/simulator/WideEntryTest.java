@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.HeapSize;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
@@ -15,7 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** One batch with a long symbol makes each program that keeps nothing evaluate it alone (P8). */
 class WideEntryTest {
-  private static final int PROGRAMS = 45;
+  /** A depot's quota is a share of this JVM's heap, and together they must need more than that. */
+  private static final long PROGRAMS = Math.max(45, 45 * HeapSize.BYTES / (3L << 30));
+
   private static final int PARCELS = 400;
 
   private final ScriptedFleet fleet =
