@@ -80,6 +80,14 @@ public final class CatchUpRules {
 
   private Program write(List<Earlier> earlier) {
     List<Derivations> olds = earlier.stream().map(one -> new Derivations(one.analysis)).toList();
+    // One tangled output spoils all, so that is found out before the others' tests are written.
+    for (int i = 0; i < earlier.size(); i++) {
+      for (String output : earlier.get(i).outputs) {
+        if (!next.needs().timeless(output) && olds.get(i).hasTooManyWays(output)) {
+          throw new TooManyWays();
+        }
+      }
+    }
     for (String output : next.program().outputs()) {
       if (next.needs().timeless(output)) {
         continue;

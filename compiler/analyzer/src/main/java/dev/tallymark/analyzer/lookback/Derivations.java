@@ -156,6 +156,34 @@ final class Derivations {
     return waysOf(relation, _ -> true);
   }
 
+  /** Whether {@link #waysOf} would be empty. It only counts them, which is far quicker. */
+  boolean hasTooManyWays(String relation) {
+    var row = new Literal.Atom(relation, RowTest.rowOf(program.relation(relation)), Span.NOWHERE);
+    return count(List.of(row), List.of()) > MAX_WAYS;
+  }
+
+  /** It stops counting once it is past the limit. */
+  private int count(List<Literal> body, List<String> within) {
+    int ways = 1;
+    for (int i = 0; i < body.size() && ways > 0 && ways <= MAX_WAYS; i++) {
+      if (body.get(i) instanceof Literal.Atom atom && isUnfolded(atom, within)) {
+        List<String> deeper = Stream.concat(within.stream(), Stream.of(atom.relation())).toList();
+        int options = deeper.size() > MAX_WAYS ? MAX_WAYS + 1 : 0;
+        for (Rule rule : needs.dependencies().rules(atom.relation())) {
+          options += options > MAX_WAYS ? 0 : count(rule.body(), deeper);
+        }
+        ways *= options;
+      } else if (body.get(i) instanceof Literal.Point threshold && isThreshold(threshold)) {
+        ways *= count(threshold.body(), within);
+      }
+    }
+    return Math.min(ways, MAX_WAYS + 1);
+  }
+
+  private boolean isUnfolded(Literal.Atom atom, List<String> within) {
+    return isDerived(atom) && Collections.frequency(within, atom.relation()) < LAPS;
+  }
+
   /** Those that may rest on no fact. */
   Optional<List<Way>> factlessWaysOf(String relation) {
     return waysOf(relation, this::mayLackFacts);
@@ -185,9 +213,7 @@ final class Derivations {
 
   private Optional<List<List<Literal>>> unfold(
       Literal literal, List<String> within, Predicate<List<Literal>> isWanted) {
-    if (!(literal instanceof Literal.Atom atom)
-        || !isDerived(atom)
-        || Collections.frequency(within, atom.relation()) == LAPS) {
+    if (!(literal instanceof Literal.Atom atom) || !isUnfolded(atom, within)) {
       var kept = new ArrayList<>(List.of(literal));
       waitsOf(literal).forEach(wait -> kept.add(new Literal.Atom(WAIT, wait, Span.NOWHERE)));
       if (!(literal instanceof Literal.Point threshold && isThreshold(threshold))) {
