@@ -319,3 +319,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [Trials from outside of keys, claims, times, sums and tickets](trials-from-outside-of-keys-claims-times-sums-and-tickets.md)
+- [Trials from outside of the main job and the office](trials-from-outside-of-the-main-job-and-the-office.md)
