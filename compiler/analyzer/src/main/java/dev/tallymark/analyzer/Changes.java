@@ -105,7 +105,9 @@ public final class Changes {
   public static long firstFactOfChange(VersionRules version, long at, TableReader tables) {
     return analyze(version, OptionalLong.empty())
         .value()
-        .map(analysis -> firstFactAfter(analysis, StartPoint.at(at), tables))
+        .map(
+            analysis ->
+                FirstFact.toBeKeptFor(analysis, bounded(analysis, StartPoint.at(at), tables)))
         .orElse(Time.NEVER);
   }
 
@@ -203,7 +205,8 @@ public final class Changes {
     var stop = new StartPoint(times.stoppedAt(), run.since());
     long first =
         earlier.stream()
-            .mapToLong(old -> firstFactAfter(old.analysis(), stop, tables))
+            .mapToLong(
+                old -> FirstFact.neededFor(old.analysis(), bounded(old.analysis(), stop, tables)))
             .reduce(times.stoppedAt() + 1, Math::min);
     long start = first < -LookBack.LAST_CLOCK ? Time.NEVER : first - 1;
     boolean editsARowWithNoTime =
@@ -226,9 +229,9 @@ public final class Changes {
                     List.of(Diagnostic.warning("wide-catch-up", WIDE, Span.NOWHERE, ""))));
   }
 
-  private static long firstFactAfter(Analysis analysis, StartPoint start, TableReader tables) {
+  private static StartPoint bounded(Analysis analysis, StartPoint start, TableReader tables) {
     RunScope scope = start.scope().with(ColumnRange.after(start.start(), analysis, tables));
-    return FirstFact.neededFor(analysis, new StartPoint(start.start(), start.since(), scope));
+    return new StartPoint(start.start(), start.since(), scope);
   }
 
   /** A minimum is taken to wait for its whole bound, as it does in the plans of some builds. */

@@ -398,6 +398,14 @@ class CatchUpTest {
   }
 
   @Test
+  void aReferenceDoesNotLengthenWhatAChangeReads() {
+    schema = SCHEMA + ".reference off(parcel: symbol blinded key, at: time clock)";
+    String rules = NAME + "o(p) :- %s, !off{parcel: p} @ t + 20, " + UNMET.formatted("t + 20");
+    assertThat(Changes.firstFactOfChange(version(rules.formatted(PICKUP)), AT, this::read))
+        .isEqualTo(81);
+  }
+
+  @Test
   void aVersionSaysHowLongItWaitsAndHowFarBackItsChangeReads() {
     table("patience", row("d0", 36L), row("d1", 50L));
     var listed =
