@@ -308,6 +308,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
 - [A merge runs the changed mutants and grouped squeezes, and real clocks go first](a-merge-runs-changed-mutants-and-grouped-squeezes.md)
 - [Two mutants survived, and their tests grew with the heap and the program](two-mutants-survived-and-their-tests-grew.md)
+- [The checks after the first changes of formats 10](the-checks-after-the-first-changes-of-formats-10.md)
 - [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
 - [Checks that changed with the fixes of formats 9](checks-that-changed-with-formats-9.md)
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)

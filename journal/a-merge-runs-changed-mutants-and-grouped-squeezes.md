@@ -28,7 +28,7 @@ Every figure here is one run on 32 cores that were busy with other work, at a lo
 | Twelve JVMs for the integration tests, slowest class first | 81 minutes / 12, and the slowest class has 4.6. Reckoned |
 | Eight threads for the seeds, and both compilers for the other simulator tests | not measured apart |
 
-That leaves about 280 CPU-minutes, or nine minutes of 32 cores. **The whole has not been timed on a quiet machine.** One run beside other work, at a load of 220 to 280, got about 11 cores, and was stopped unfinished.
+That leaves about 280 CPU-minutes, or nine minutes of 32 cores. **On a quiet machine it [later took 9:59](the-checks-after-the-first-changes-of-formats-10.md).** One run beside other work, at a load of 220 to 280, got about 11 cores, and was stopped unfinished.
 
 ## Which mutants have changed?
 
