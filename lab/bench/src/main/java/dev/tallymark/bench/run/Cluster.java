@@ -100,10 +100,10 @@ public record Cluster(
     return nodes.stream().filter(node -> node.depot.equals(Optional.of(depot))).toList();
   }
 
-  /** Each depot's two members. */
+  /** Each depot's two members. The office is no depot: it takes no scans, and has no line. */
   public SortedMap<String, List<Node>> sites() {
     return nodes.stream()
-        .filter(node -> node.depot.isPresent() && !node.spare)
+        .filter(node -> node.depot.isPresent() && !node.depot.get().equals("office") && !node.spare)
         .collect(
             Collectors.groupingBy(
                 node -> node.depot.orElseThrow(), TreeMap::new, Collectors.toList()));

@@ -15,7 +15,7 @@ final class ConditionOptions {
   @Option(
       names = "--real",
       description =
-          "The real conditions: --spares 1 --tls --line-delay 20-40 --slow-machines 20 --thin-sites 50 --pauses one. Each can be overridden.")
+          "The real conditions: --spares 1 --tls --office --line-delay 20-40 --slow-machines 20 --thin-sites 50 --pauses one. Each can be overridden.")
   private boolean real;
 
   @Option(names = "--spares", description = "Spares at each site (default: 0).")
@@ -23,6 +23,12 @@ final class ConditionOptions {
 
   @Option(names = "--tls", negatable = true, description = "TLS everywhere (default: off).")
   private @Nullable Boolean tls;
+
+  @Option(
+      names = "--office",
+      negatable = true,
+      description = "An office beside the tally nodes, which can disclose (default: off).")
+  private @Nullable Boolean office;
 
   @Option(
       names = "--line-delay",
@@ -87,6 +93,9 @@ final class ConditionOptions {
     }
     if (requireNonNullElse(tls, real)) {
       options.add("--tls");
+    }
+    if (requireNonNullElse(office, real)) {
+      options.add("--office");
     }
     if (conditions.shapesLines()) {
       options.add("--proxy");
