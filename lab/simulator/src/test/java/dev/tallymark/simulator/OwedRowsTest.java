@@ -72,11 +72,13 @@ class OwedRowsTest {
     fleet.scan("kept", "d000", 45 * HOUR, "arrive");
     expireTheFirstFacts();
 
-    var done = (ReplaceOutcome.Done) ann.replace(program, missing("1h"), 60 * HOUR);
-    close(200);
+    assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains("longer than facts are kept", "`handover=false`");
+    close(500);
 
-    assertThat(done.warnings()).singleElement().asString().contains("longer than facts are kept");
-    assertThat(ann.rowsAt("t0", program)).containsExactly("kept v2");
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("gone v1", "kept v1");
   }
 
   @Test

@@ -74,7 +74,11 @@ class TablesAfterExpiryTest {
   void andOneThatWaitsForEachFactsOwnDeadline() {
     deployAndExpire("sla(r, _), scan{parcel: p, at: t, due: e}, " + NO_OTHER + "t < u, u <= e }");
 
-    assertThat(((ReplaceOutcome.Done) putHours(9, true)).warnings())
+    assertThat(putHours(9, true))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains("longer than facts are kept", "`handover=false`");
+    assertThat(((ReplaceOutcome.Done) putHours(9, false)).warnings())
         .singleElement()
         .asString()
         .contains("longer than facts are kept", "before " + (50 * HOUR + 1));
@@ -87,7 +91,7 @@ class TablesAfterExpiryTest {
     assertThat(putHours(9, false)).isInstanceOf(ReplaceOutcome.Done.class);
     scans("late", 106);
     fleet.closeOneStream("scan", 106 * HOUR, "d000");
-    assertThat(putHours(10, true)).isInstanceOf(ReplaceOutcome.Done.class);
+    assertThat(putHours(10, false)).isInstanceOf(ReplaceOutcome.Done.class);
     fleet.closeOneStream("scan", 130 * HOUR, "d000");
     fleet.world.run(20_000);
 

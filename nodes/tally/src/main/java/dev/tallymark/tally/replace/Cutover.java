@@ -139,7 +139,12 @@ final class Cutover {
     this.catalog = catalog;
     this.revision = revision;
     this.done = done;
-    planner = new RunPlanner(context.genesis);
+    planner =
+        new RunPlanner(context.genesis)
+            .with(
+                revision.handover()
+                    ? RunPlanner.ExpiredWaits.BAR_THE_CHANGE
+                    : RunPlanner.ExpiredWaits.ARE_GIVEN_UP);
     keeping = new Alarm(context.host.clock(), this::keepFence);
     fleet = catalog.current();
     bearable = revision.at().orElse(Time.NEVER);

@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.RunPlanner.ExpiredWaits;
 import dev.tallymark.tally.replace.RunPlanner.Stranding;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ record NewRuns(
     List<String> outputs,
     VersionAnalyses analyses,
     Stranding stranding,
+    ExpiredWaits waits,
     Set<String> warnings) {
   /** A run cannot be had. The message is for whoever asked for the change. */
   static final class Refused extends RuntimeException {
@@ -75,11 +77,12 @@ record NewRuns(
     BooleanSupplier mayLeaveOut =
         () ->
             program.id() != Deployment.NO_ID
+                && (stranding == Stranding.NEVER || waits == ExpiredWaits.ARE_GIVEN_UP)
                 && waitsOnMissingFacts(version, from)
                 && readsAll(analyses.firstFactOfChange(version, from));
     Deployment run = plan(version, start, compile, mayLeaveOut, subject, "").orElseThrow();
     if (leavesOut(run)) {
-      warnOfExpiredWaits();
+      giveUpExpiredWaits();
     }
     return run.withTenure(period.tenure());
   }
@@ -106,7 +109,7 @@ record NewRuns(
             HOW_TO_GIVE_UP);
     if (run.filter(NewRuns::leavesOut).isPresent()) {
       if (waitsOnMissingFacts(old, stop)) {
-        warnOfExpiredWaits();
+        giveUpExpiredWaits();
       } else if (!analyses.haveSameRules(old, version)) {
         warnings.add(
             "`%s` catches up only on rows that need no fact from before %d, since those are gone"
@@ -130,8 +133,14 @@ record NewRuns(
     return run.startPoint().scope().keptFrom() != Time.NEVER && !run.isStranded();
   }
 
-  /** A new run cannot see a wait whose fact is gone, so that is never left unsaid. */
-  private void warnOfExpiredWaits() {
+  /** A new run cannot see a wait whose fact is gone, so only the caller may give that up. */
+  private void giveUpExpiredWaits() {
+    if (waits == ExpiredWaits.BAR_THE_CHANGE) {
+      throw new Refused(
+          ("it can wait for longer than facts are kept, and may be waiting on one from before %d."
+                  + " Those have expired. To give such rows up, make this call with `handover=false`")
+              .formatted(firstKept()));
+    }
     warnings.add(
         ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
                 + " before %d, that row is given up. Keep facts for longer than its longest wait")

@@ -119,6 +119,12 @@ public record NewTable(
       return draft;
     }
     boolean hasStopped = subject.healthy().size() < subject.program().versionRuns().size();
+    // To be suspended would cost it the very waits for whose sake it is refused.
+    if (!hasStopped
+        && plan(subject, time, fleet, planner.with(RunPlanner.ExpiredWaits.ARE_GIVEN_UP), false)
+            instanceof RunPlanner.Draft) {
+      return whole;
+    }
     if (plan(
             subject,
             time,

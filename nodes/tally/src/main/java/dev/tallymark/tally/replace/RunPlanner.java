@@ -73,6 +73,12 @@ final class RunPlanner {
     WHERE_FACTS_ARE_GONE
   }
 
+  /** What becomes of a wait that may be open on a fact which is gone. */
+  enum ExpiredWaits {
+    BAR_THE_CHANGE,
+    ARE_GIVEN_UP
+  }
+
   /** Each version that still owes answers is evaluated beside the others. */
   private static final int MAX_VERSIONS = 64;
 
@@ -91,19 +97,24 @@ final class RunPlanner {
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
 
   private final Stranding stranding;
+  private final ExpiredWaits waits;
 
   RunPlanner(Genesis genesis) {
-    this(genesis, Stranding.NEVER);
+    this(genesis, Stranding.NEVER, ExpiredWaits.BAR_THE_CHANGE);
   }
 
-  private RunPlanner(Genesis genesis, Stranding stranding) {
+  private RunPlanner(Genesis genesis, Stranding stranding, ExpiredWaits waits) {
     this.genesis = genesis;
-
     this.stranding = stranding;
+    this.waits = waits;
   }
 
   RunPlanner with(Stranding other) {
-    return new RunPlanner(genesis, other);
+    return new RunPlanner(genesis, other, waits);
+  }
+
+  RunPlanner with(ExpiredWaits other) {
+    return new RunPlanner(genesis, stranding, other);
   }
 
   /** Plans one program on a worker's thread, and calls back on the node's. */
@@ -375,7 +386,14 @@ final class RunPlanner {
 
   private NewRuns newRuns(Deployment program, Fleet fleet, VersionAnalyses analyses) {
     return new NewRuns(
-        genesis, fleet, program, outputOrder(program), analyses, stranding, new LinkedHashSet<>());
+        genesis,
+        fleet,
+        program,
+        outputOrder(program),
+        analyses,
+        stranding,
+        waits,
+        new LinkedHashSet<>());
   }
 
   private Verdict planRuns(
