@@ -398,3 +398,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A fleet with a history took seconds for milliseconds](a-fleet-with-a-history-took-seconds-for-milliseconds.md)
 - [A tangled program's catch-up took seconds to fall back](a-tangled-catch-up-took-seconds-to-fall-back.md)
 - [A reader of a reference passed for a reader of all history](a-reader-of-a-reference-passed-for-a-reader-of-all-history.md)
+- [`held` showed a second total](held-showed-a-second-total.md)

@@ -57,6 +57,47 @@ class QuestionsAcrossVersionsTest {
   }
 
   @Test
+  void heldShowsNoSecondTotalOfAKeyThatHasAnAnswer() {
+    heldShowsNoSecondTotal(true);
+  }
+
+  @Test
+  void heldShowsNoSecondTotalOfAKeyWhoseFirstIsHeld() {
+    heldShowsNoSecondTotal(false);
+  }
+
+  private static void heldShowsNoSecondTotal(boolean isFirstGiven) {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    var ann = new Reviser(fleet, "t0");
+    String report =
+        """
+        .decl o(parcel: symbol, start: time, n: number) .output o
+        o(p, t, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t <= u, u < t + %s }.
+        """;
+    ann.replace(ann.deploy("p", report.formatted("2h")), report.formatted("20h"), 10 * HOUR);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("A", "d000", 7 * HOUR, "arrive");
+    fleet.scan("A", "d000", 15 * HOUR, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    fleet.close(isFirstGiven ? 9 * HOUR : 0, "d001");
+    fleet.settle();
+    var rows = new ArrayList<>(fleet.answers("t1", ann.now("p")));
+    var replies = new ArrayList<Optional<Tally.Held>>();
+    fleet.tally("t1").call(node -> node.held(ann.now("p"), replies::add));
+    fleet.settle();
+    fleet.close(50 * HOUR, "d001");
+    fleet.settle();
+
+    Tally.Held held = replies.getFirst().orElseThrow();
+    held.rows().forEach(row -> rows.add(Values.decode(row.values())));
+    assertThat(held.complete()).isTrue();
+    assertThat(rows)
+        .containsExactlyInAnyOrder(
+            List.of("A", HOUR, 1L), List.of("A", 7 * HOUR, 1L), List.of("A", 15 * HOUR, 1L))
+        .containsExactlyInAnyOrderElementsOf(fleet.answers("t1", ann.now("p")));
+  }
+
+  @Test
   void aRowThatCaughtUpIsDerivedByTheNewVersion() {
     QuestionFleet fleet = replaced(true);
     scan(fleet, 500, "arrive");

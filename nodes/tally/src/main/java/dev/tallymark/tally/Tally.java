@@ -19,6 +19,7 @@ import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -166,6 +167,9 @@ public interface Tally {
     }
   }
 
+  /** A row that a version of a program derives, with no tokens in it. */
+  record Total(String relation, byte[] values, int version) {}
+
   record Witness(String depot, String stream, Mark mark) {}
 
   sealed interface Evidence {}
@@ -221,6 +225,14 @@ public interface Tally {
   /** The same, with what it discloses charged to the person who asks. */
   default void held(Deployment program, String asker, Consumer<Optional<Held>> done) {
     held(program, done);
+  }
+
+  /**
+   * Calls back once, with the indexes of the rows that will be no answers, because an earlier
+   * version has a total for their key: among this node's answers so far, or among these rows.
+   */
+  default void findSecondTotals(Deployment program, List<Total> rows, Consumer<BitSet> done) {
+    done.accept(new BitSet());
   }
 
   Evidence evidence(String seal);

@@ -49,6 +49,7 @@ import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -254,14 +255,28 @@ public final class TallyNode implements Tally {
                   run ->
                       run.id() == program.id() || answers.progress(program) < run.tenure().until())
               .toList();
-      HeldVersions.gather(
-          owing,
-          (run, then) ->
-              new HeldAnswers(
-                      inquiries, heldWorkers, planOf(run), run.tenure(), disclosures, asker, then)
-                  .gather(),
-          done);
+      new HeldVersions(
+              program,
+              owing,
+              (run, then) ->
+                  new HeldAnswers(
+                          inquiries,
+                          heldWorkers,
+                          planOf(run),
+                          run.tenure(),
+                          disclosures,
+                          asker,
+                          then)
+                      .gather(),
+              (rows, then) -> findSecondTotals(program, rows, then),
+              done)
+          .gather();
     }
+  }
+
+  @Override
+  public void findSecondTotals(Deployment program, List<Total> rows, Consumer<BitSet> done) {
+    answers.findSecondTotals(program, rows, done);
   }
 
   @Override

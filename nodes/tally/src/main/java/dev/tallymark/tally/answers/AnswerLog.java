@@ -244,6 +244,10 @@ final class AnswerLog {
     return !hasExpired(answer.tuple.stamp()) && !isSecondGuess(answer.tuple) && offer(answer);
   }
 
+  VersionGate gate() {
+    return gate;
+  }
+
   List<Relation> outputs() {
     return planned().plan().outputs();
   }

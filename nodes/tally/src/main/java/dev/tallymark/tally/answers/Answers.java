@@ -17,6 +17,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.disclose.DisclosureLimits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -240,6 +241,11 @@ public final class Answers {
       throw new Tally.OtherProgram(bookmark.get().program() > fleet.version());
     }
     return new Subscriber(fleetIdentity, logOf(program), bookmark, wake);
+  }
+
+  /** See {@link Tally#findSecondTotals}. */
+  public void findSecondTotals(Deployment program, List<Tally.Total> rows, Consumer<BitSet> done) {
+    new SecondTotalSearch(host.clock(), logOf(program), rows, done).step();
   }
 
   public static boolean isCursorOf(Deployment program, String cursor) {

@@ -54,8 +54,9 @@ final class FirstTotals {
     return marks.getOrDefault(report, Mark.NONE).version >= version;
   }
 
-  /** Takes a step towards that. The log must have all the answers of those versions, on disk. */
+  /** Takes a step towards that. The log must have all the answers of those versions. */
   void prepare(Report report, int version, AnswerLog log) {
+    log.save();
     Mark before = marks.getOrDefault(report, Mark.NONE);
     List<AnswerLog.Entry> entries = log.entries(before.position, log.length(), ANSWERS_A_STEP);
     var firsts = new LinkedHashMap<ByteBuffer, Integer>();
@@ -81,7 +82,17 @@ final class FirstTotals {
     disk.write(batch.put(keyOf.apply(MARKS).toBytes(), out.toBytes()));
   }
 
-  /** Only once it {@linkplain #isReady is ready}. */
+  /** Takes a step, and says whether it knows all the earlier keys that the log has so far. */
+  boolean follow(Report report, int version, AnswerLog log) {
+    Mark mark = marks.getOrDefault(report, Mark.NONE);
+    if (mark.version >= version || mark.position == log.length()) {
+      return true;
+    }
+    prepare(report, mark.version, log);
+    return marks.getOrDefault(report, Mark.NONE).position == log.length();
+  }
+
+  /** Among the answers that it has indexed. */
   boolean hasEarlierTotal(Report report, byte[] row, int version) {
     return firstVersion(keyOf(report, row)) < version;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Depots;
@@ -122,7 +123,6 @@ final class VersionGate {
     int version = period.version().number();
     for (int output = 0; output < log.outputs().size(); output++) {
       if (reportOf(period, output) instanceof Report report && !totals.isReady(report, version)) {
-        log.save();
         totals.prepare(report, version, log);
         if (!totals.isReady(report, version)) {
           return false;
@@ -130,6 +130,14 @@ final class VersionGate {
       }
     }
     return true;
+  }
+
+  /** The report that a version's row belongs to, unless no earlier version can have its key. */
+  @Nullable Report reportOf(int version, String relation) {
+    int output = log.outputs().stream().map(Relation::name).toList().indexOf(relation);
+    return output >= 0 && successors.get(version) instanceof Timeline.Period period
+        ? reportOf(period, output)
+        : null;
   }
 
   private boolean isSecondTotal(Entry answer, Timeline.Period period) {
