@@ -208,6 +208,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 
 ## One mechanism for each family of faults
 - [A bounded `min` waits for the fact that it found](a-bounded-min-waits-for-the-fact-that-it-found.md)
+- [One planner plans every run, and a plan with longer waits gives way to a new version](one-planner-plans-every-run.md)
 - [A change names the state that it means](a-change-names-the-state-that-it-means.md)
 - [A container's scan is a sighting of its contents](a-containers-scan-is-a-sighting-of-its-contents.md)
 - [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)

@@ -19,7 +19,7 @@ The rewrite is not free everywhere, so `BoundedMinima` tells these shapes apart:
 | the first event up to a row | nothing | it is final with the row |
 | one in a recursive rule | nothing | see below |
 
-**Deployed programs keep their wait.** A resumed run with earlier stamps would take a row for given that the old run was still holding. A plan with the rewrite says so, and `PlanConventions` reads that before any later run is planned.
+**Deployed programs keep their wait** (replaced by [one planner](one-planner-plans-every-run.md)). A resumed run with earlier stamps would take a row for given that the old run was still holding. A plan with the rewrite says so, and `PlanConventions` reads that before any later run is planned.
 A program that cannot be planned with the rewrite is deployed without it.
 
 ## The first attempt was withdrawn

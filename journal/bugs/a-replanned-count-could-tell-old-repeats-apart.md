@@ -11,6 +11,6 @@ An old program that was resumed after the upgrade got a plan with places, and wo
 | Keep the marks beside the log | Each member, copy and expiry would have to agree on them, for a case that only upgrades have |
 | **Give such a run no places** | Chosen |
 
-**Fix.** `PlanConventions` allows places under the newest schema, and under an older one only if the program had them under it before. A build that planned so has marked every later column. Any other run counts at the depots, as it did before the upgrade.
+**Fix.** `RunLayouts` allows places under the newest schema, and under an older one only if the program had them under it before. A build that planned so has marked every later column. Any other run counts at the depots, as it did before the upgrade.
 
-**Test.** `PlanConventionsTest`, with a mutant.
+**Test.** `PlannedAgainTest`, with a mutant.

@@ -14,19 +14,17 @@ import java.util.stream.Stream;
  * A program whose every answer can become final, and what each of its points waits for.
  *
  * @param points in the order of the rules. A point inside a waiting point is part of that one.
- * @param withBoundsAwaited present if some minimum waits for less than its bound, as {@link
- *     MinWaits} says. It is of the same rules, in which each waits for its bound.
- * @param minWaits the first way that gives these rules
+ * @param withBoundsAwaited present if some minimum waits for less than its bound. It is of the same
+ *     rules, in which each waits for its bound.
  */
 public record Analysis(
     Program program,
     Needs needs,
     Strata strata,
     List<Verdict> points,
-    Optional<Analysis> withBoundsAwaited,
-    MinWaits minWaits) {
-  Analysis withEarlyMinima(Analysis plain, MinWaits way) {
-    return new Analysis(program, needs, strata, points, Optional.of(plain), way);
+    Optional<Analysis> withBoundsAwaited) {
+  Analysis withEarlyMinima(Analysis plain) {
+    return new Analysis(program, needs, strata, points, Optional.of(plain));
   }
 
   public boolean earlyMinima() {

@@ -3,8 +3,9 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
-import dev.tallymark.analyzer.need.RangeEnds;
+import dev.tallymark.analyzer.need.SteppedRanges;
 import dev.tallymark.analyzer.need.Strata;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -50,9 +51,7 @@ public final class Analyzer {
 
   public static Result<Analysis> analyze(Program program) {
     Result<Analysis> plain = analyzeWithBounds(program);
-    if (MinWaits.current() == MinWaits.FOR_BOUND) {
-      return plain;
-    }
+
     return plain
         .value()
         .flatMap(
@@ -65,8 +64,13 @@ public final class Analyzer {
         .orElse(plain);
   }
 
+  /** As the layout wants its minima to wait. */
+  public static Result<Analysis> analyze(Program program, Layout layout) {
+    return layout.awaitsBounds() ? analyzeWithBounds(program) : analyze(program);
+  }
+
   /** Each minimum that has a bound waits for it. */
-  private static Result<Analysis> analyzeWithBounds(Program program) {
+  public static Result<Analysis> analyzeWithBounds(Program program) {
     Result<Analysis> result = analyzeByEitherRangeEnds(program);
     if (result.value().isPresent() || !LateUnions.areIn(program)) {
       return result;
@@ -78,11 +82,11 @@ public final class Analyzer {
 
   private static Result<Analysis> analyzeByEitherRangeEnds(Program program) {
     Result<Analysis> result = analyzeOrRewrite(program);
-    if (result.value().isPresent() || !RangeEnds.matterTo(program)) {
+    if (result.value().isPresent() || !SteppedRanges.areIn(program)) {
       return result;
     }
     // A rule may need the longer wait, if its window ends just before its tick.
-    Result<Analysis> retried = analyzeOrRewrite(RangeEnds.endingAtLimits(program));
+    Result<Analysis> retried = analyzeOrRewrite(SteppedRanges.endingAtLimits(program));
     return retried.value().isPresent() ? retried : result;
   }
 
@@ -154,13 +158,7 @@ public final class Analyzer {
         .map(
             order ->
                 Result.of(
-                    new Analysis(
-                        program,
-                        needs,
-                        order,
-                        List.copyOf(verdicts),
-                        Optional.empty(),
-                        MinWaits.FOR_BOUND),
+                    new Analysis(program, needs, order, List.copyOf(verdicts), Optional.empty()),
                     diagnostics))
         .orElseGet(() -> Result.refused(diagnostics));
   }

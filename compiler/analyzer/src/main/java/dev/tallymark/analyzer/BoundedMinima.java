@@ -48,13 +48,13 @@ final class BoundedMinima {
   private final Program program;
   private final Set<Aggregate> candidates = new LinkedHashSet<>();
 
-  /** Those of {@link MinWaits#FOR_PLAIN_FIRST_FACT}. */
+  /** The candidates that {@link #isPlain} holds for. */
   private final Set<Aggregate> plain = new HashSet<>();
 
-  /** Those that {@link MinWaits#FOR_FIRST_FACT_IN_A_SPAN} adds to the candidates. */
+  /** Those with a constant span whose key is a route or a depot. */
   private final Set<Aggregate> ofBusyKeys = new HashSet<>();
 
-  /** Those that only {@link MinWaits#FOR_FIRST_FACT} takes. */
+  /** Those whose span is no constant, such as up to {@code due}. */
   private final Set<Aggregate> ofAnySpan = new LinkedHashSet<>();
 
   /** Those whose pairs the engine must be able to skip. */
@@ -81,8 +81,7 @@ final class BoundedMinima {
     boolean isPlain = isPlain(least);
     boolean mayBePaired =
         (isPlain
-                || (takes(MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT)
-                    && isCheapToBound(least, need)
+                || (isCheapToBound(least, need)
                     && isOfOneSubject(rule, least)
                     && !looksOnlyBack(rule, least)))
             && !isAwaitedAnyway(rule, need);
@@ -91,10 +90,8 @@ final class BoundedMinima {
     }
     if ((mayBePaired && isPlain) || hasConstantSpan(rule, least)) {
       (mayBePaired ? candidates : ofBusyKeys).add(least);
-    } else if (takes(MinWaits.FOR_FIRST_FACT)) {
-      ofAnySpan.add(least);
     } else {
-      return;
+      ofAnySpan.add(least);
     }
     if (!mayBePaired) {
       byMember.add(least);
@@ -121,7 +118,7 @@ final class BoundedMinima {
     Function<Set<Aggregate>, Optional<Analysis>> with =
         some -> tried.computeIfAbsent(some, _ -> analyze.apply(rewritten(some)));
     Set<Aggregate> chosen = candidates;
-    if (with.apply(chosen).isEmpty() && takes(MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT)) {
+    if (with.apply(chosen).isEmpty()) {
       chosen = with.apply(plain).isPresent() ? plain : Set.of();
       for (Aggregate least : candidates.stream().limit(MOST_SINGLE_TRIES).toList()) {
         var more = new HashSet<>(chosen);
@@ -133,35 +130,25 @@ final class BoundedMinima {
                 : chosen;
       }
     }
-    MinWaits way =
-        chosen.equals(plain) ? MinWaits.FOR_PLAIN_FIRST_FACT : MinWaits.FOR_FIRST_FACT_OF_A_SUBJECT;
     var all = new HashSet<>(chosen);
     if (all.addAll(ofBusyKeys) && with.apply(all).isPresent()) {
       chosen = all;
-      way = MinWaits.FOR_FIRST_FACT_IN_A_SPAN;
     }
     Stream<Set<Aggregate>> singles = ofAnySpan.stream().limit(MOST_SINGLE_TRIES).map(Set::of);
     for (Set<Aggregate> some : Stream.concat(Stream.of(ofAnySpan), singles).toList()) {
       var more = new HashSet<>(chosen);
       if (more.addAll(some) && with.apply(more).isPresent()) {
         chosen = more;
-        way = MinWaits.FOR_FIRST_FACT;
       }
     }
     return with.apply(chosen).orElse(null) instanceof Analysis sooner
-        ? Optional.of(sooner.withEarlyMinima(analysis, way))
+        ? Optional.of(sooner.withEarlyMinima(analysis))
         : Optional.empty();
-  }
-
-  private static boolean takes(MinWaits way) {
-    return MinWaits.current().compareTo(way) >= 0;
   }
 
   /** A lateness splits the negation in two, and candidates would pile up before the first. */
   private boolean isNextOfAnyKey(Rule rule, Aggregate least) {
-    return takes(MinWaits.FOR_FIRST_FACT_IN_A_SPAN)
-        && NextOfAKey.of(rule, least, analysis.needs()).isPresent()
-        && !LateUnions.areIn(program);
+    return NextOfAKey.of(rule, least, analysis.needs()).isPresent() && !LateUnions.areIn(program);
   }
 
   private boolean isPlain(Aggregate least) {

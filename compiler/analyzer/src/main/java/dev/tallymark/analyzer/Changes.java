@@ -14,6 +14,7 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableReader;
 import dev.tallymark.analyzer.lookback.VersionRules;
+import dev.tallymark.analyzer.need.SteppedRanges;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
@@ -72,7 +73,7 @@ public final class Changes {
       Layout layout) {
     var times = new CatchUpRules.Times(earlier.getLast().at(), run.start(), requestedStart);
     var version = new VersionRules(next, run.scope().tables());
-    return Analyzer.analyze(ScopedProgram.of(next, run))
+    return Analyzer.analyze(ScopedProgram.of(next, run), layout)
         .then(
             own ->
                 stillWaiting(earlier, version, run, tables)
@@ -125,10 +126,15 @@ public final class Changes {
         continue;
       }
       texts.add(old.rules());
-      Result<Analysis> analyzed = analyze(old, run.since());
+      Result<Analysis> analyzed =
+          analyze(
+              one.mayWaitLonger()
+                  ? new VersionRules(SteppedRanges.endingAtLimits(old.rules()), old.tables())
+                  : old,
+              run.since());
       if (analyzed.value().orElse(null) instanceof Analysis analysis) {
         if (ranToTheChange || LastWaits.of(analysis, one.at(), tables) > stoppedAt) {
-          found.add(compare(old, analysis, texts.getFirst(), next, ranToTheChange));
+          found.add(compare(one, analysis, texts.getFirst(), next, ranToTheChange));
         }
       } else if (ranToTheChange) {
         return Result.refused(analyzed.diagnostics());
@@ -139,11 +145,12 @@ public final class Changes {
 
   /** A version that an earlier change stopped counts only where this one edits the rules again. */
   private static CatchUpRules.Earlier compare(
-      VersionRules old,
+      VersionRules.Stopped stopped,
       Analysis analysis,
       Program last,
       VersionRules next,
       boolean ranToTheChange) {
+    VersionRules old = stopped.version();
     var outputs = new TreeSet<>(next.rules().outputs());
     outputs.retainAll(old.rules().outputs());
     var edited = new TreeSet<>(outputs);
@@ -155,6 +162,7 @@ public final class Changes {
     outputs.removeIf(
         output ->
             !edited.contains(output)
+                && !stopped.mayWaitLonger()
                 && dependencies.beneath(List.of(output), _ -> false).stream()
                     .allMatch(
                         name -> Objects.equals(old.tables().get(name), next.tables().get(name))));
@@ -234,10 +242,10 @@ public final class Changes {
     return new StartPoint(start.start(), start.since(), scope);
   }
 
-  /** A minimum is taken to wait for its whole bound, as it does in the plans of some builds. */
+  /** A minimum is taken to wait for its whole bound, as it does in some plans. */
   private static Result<Analysis> analyze(VersionRules version, OptionalLong since) {
-    return Analyzer.analyze(ScopedProgram.of(version.rules(), startOf(version, Time.NEVER, since)))
-        .then(rules -> Result.of(rules.withBoundsAwaited().orElse(rules), List.of()));
+    return Analyzer.analyzeWithBounds(
+        ScopedProgram.of(version.rules(), startOf(version, Time.NEVER, since)));
   }
 
   private static StartPoint startOf(VersionRules version, long start, OptionalLong since) {

@@ -13,7 +13,6 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
@@ -106,7 +105,7 @@ public final class Compiler {
   /** The same schema, source and layout give the same plan on every node. */
   public static Result<Plan> compile(Schema schema, Source source, Layout layout) {
     return Language.check(schema, source)
-        .then(Analyzer::analyze)
+        .then(program -> Analyzer.analyze(program, layout))
         .then(analysis -> Planner.plan(analysis, layout));
   }
 
@@ -120,7 +119,7 @@ public final class Compiler {
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
     return Language.check(schema, source)
-        .then(program -> analyze(program, startPoint))
+        .then(program -> analyze(program, layout, startPoint))
         .then(run -> planToStore(run, layout, startPoint));
   }
 
@@ -132,19 +131,15 @@ public final class Compiler {
                 Result.of(
                     new Compiled(
                         made.analysis,
-                        made.plan.stating(
-                            RangeEnds.mustBeStated(run.analysis.program()),
-                            run.own.minWaits().flags().early(),
-                            run.own.minWaits().flags().more(),
-                            run.own.minWaits().flags().anySpan()),
+                        layout.awaitsBounds() ? made.plan.awaitingBounds() : made.plan,
                         made.lookBack,
                         made.mayWaitLonger),
                     List.of()));
   }
 
   /** The rules of one run. */
-  static Result<Run> analyze(Program program, StartPoint startPoint) {
-    return Analyzer.analyze(ScopedProgram.of(program, startPoint))
+  static Result<Run> analyze(Program program, Layout layout, StartPoint startPoint) {
+    return Analyzer.analyze(ScopedProgram.of(program, startPoint), layout)
         .then(own -> scoped(own, startPoint));
   }
 
@@ -188,7 +183,7 @@ public final class Compiler {
       Result<Program> checked, Layout layout, StartPoint startPoint) {
 
     Result<Analysis> written =
-        checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint)));
+        checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint), layout));
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))

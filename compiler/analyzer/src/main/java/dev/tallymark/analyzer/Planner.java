@@ -68,9 +68,9 @@ public final class Planner {
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
-            && layout instanceof Layout.Fleet(int shards, LocalWork asked)
-            && asked.offloads()
-        ? plan(analysis, new Layout.Fleet(shards), isAccepted)
+            && layout instanceof Layout.Fleet fleet
+            && fleet.localWork().offloads()
+        ? plan(analysis, fleet.with(LocalWork.AT_DEPOTS), isAccepted)
         : plan;
   }
 
@@ -200,9 +200,6 @@ public final class Planner {
             .toList(),
         ticks,
         dependsOnEmptyGroups(stages, ticks),
-        false,
-        false,
-        false,
         false);
   }
 

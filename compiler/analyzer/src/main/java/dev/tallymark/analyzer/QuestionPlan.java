@@ -36,14 +36,14 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
    */
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(program, asked)
+    return Compiler.analyze(program, layout, asked)
         .then(run -> plan(run, layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
   /** The same for rules that are parts of an accepted program, which may be rewritten further. */
   public static Result<QuestionPlan> ofProbe(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(parts, asked)
+    return Compiler.analyze(parts, layout, asked)
         .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }
 

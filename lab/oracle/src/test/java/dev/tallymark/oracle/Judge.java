@@ -1,10 +1,12 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -25,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -66,9 +69,14 @@ final class Judge {
   }
 
   static Result<Plan> compile(Case subject, Layout layout) {
+    return compile(subject, layout, Analyzer::analyze);
+  }
+
+  static Result<Plan> compile(
+      Case subject, Layout layout, Function<Program, Result<Analysis>> analyzer) {
     Schema schema = Language.schema(new Source("schema.dl", subject.schema())).orElseThrow();
     return Language.check(schema, new Source("program.dl", subject.program()))
-        .then(program -> Analyzer.analyze(LateUnions.since(program, subject.since())))
+        .then(program -> analyzer.apply(LateUnions.since(program, subject.since())))
         .then(analysis -> Planner.plan(analysis, layout));
   }
 
@@ -78,7 +86,7 @@ final class Judge {
     judge.play(
         switch (layout) {
           case Layout.OneProcess _ -> new OneProcess(subject, plan, judge.random, judge::answer);
-          case Layout.Fleet(int shards, _) ->
+          case Layout.Fleet(int shards, _, _, _) ->
               new Fleet(subject, plan, shards, judge.random, judge::answer);
         });
     judge.checkModel();

@@ -2,7 +2,7 @@ package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.MinWaits;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
@@ -30,7 +30,7 @@ class KnownNeedsTest {
       var known = new KnownNeed(seed);
       Case subject = RandomCases.around(known.program(), seed);
       try {
-        compared += MinWaits.FOR_BOUND.during(() -> compare(known, subject, layout, seed));
+        compared += compare(known, subject, layout, seed);
         if (known.program().contains("min ")) {
           compareWithEarlyMinima(known, subject, layout, seed);
         }
@@ -44,7 +44,7 @@ class KnownNeedsTest {
   }
 
   private static int compare(KnownNeed known, Case subject, Layout layout, long seed) {
-    Plan plan = Judge.compile(subject, layout).orElseThrow();
+    Plan plan = Judge.compile(subject, layout, Analyzer::analyzeWithBounds).orElseThrow();
     var fleet = Cut.level(new Roster(subject.depots()), plan.schema().streams().size(), Time.NEVER);
     List<Answer> answers = Judge.check(subject, plan, layout, seed);
     for (Answer answer : answers) {

@@ -50,6 +50,24 @@ record Reviser(ScriptedFleet fleet, String node) {
         CompiledProgram.compile(
                 fleet.genesis().atRevision(0).schema(), 1, new Source(name, source), start)
             .orElseThrow();
+    add(name, source, compiled);
+  }
+
+  Deployment deploy(String name, String source, CompiledProgram compiled) {
+    add(name, source, compiled);
+    return now(name);
+  }
+
+  /** As a resume does for a program that cannot go on from its progress. */
+  ReplaceOutcome restart(Deployment program) {
+    var outcome = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally(node)
+        .call(tally -> tally.replacements().restart(fleet.catalogOf(node), program, outcome::add));
+    return finish(outcome);
+  }
+
+  private void add(String name, String source, CompiledProgram compiled) {
     Change.AddProgram add = new Change.AddProgram(name, source, 0, true).with(compiled);
     fleet.tally(node).call(tally -> tally.add(fleet.catalogOf(node), add, _ -> {}));
     fleet.settle();

@@ -4,19 +4,15 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.ProgramRangeEnds;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * Earlier builds stamped the count of a sliding window up to a step after its end. A program that
- * they planned keeps those stamps, and every other has the early ones in all its runs.
- */
+/** The count of a sliding window comes when it ends. Earlier builds gave it up to a step later. */
 class SlidingWindowStampsTest {
   private static final String BUSY =
       """
@@ -41,10 +37,10 @@ class SlidingWindowStampsTest {
   void anOldProgramThatIsResumedBetweenTheTwoStampsLosesNoCount() {
     Deployment old = waitingOldProgram(BUSY);
 
-    resume(old);
+    assertThat(ann.restart(old)).isInstanceOf(ReplaceOutcome.Done.class);
 
     fleet.close(9 * HOUR, "d000", "d001");
-    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v1", HOUR + " v1");
+    assertThat(ann.rowsAt("t0", ann.now("busy"))).containsExactlyInAnyOrder("0 v2", HOUR + " v2");
   }
 
   @Test
@@ -106,12 +102,11 @@ class SlidingWindowStampsTest {
 
   /** A catalog that was salvaged from the depots has only the digests of its plans. */
   @Test
-  void eitherKindOfPlanIsFoundAgainFromItsDigest() {
+  void eitherKindOfPlanIsKnownFromItsDigest() {
     for (Deployment program : List.of(deployAsEarlier(BUSY), ann.deploy("new", BUSY))) {
-      assertThat(Planned.of(program.forDepots(), fleet.genesis()).unusable()).isEmpty();
-      assertThat(ProgramRangeEnds.of(program.forDepots(), fleet.genesis()))
-          .isEqualTo(ProgramRangeEnds.of(program, fleet.genesis()));
+      assertThat(program.forDepots().mayWaitLonger()).isEqualTo(program.name().equals("busy"));
     }
+    assertThat(Planned.of(ann.now("new").forDepots(), fleet.genesis()).unusable()).isEmpty();
   }
 
   /** The shortest wait would end a millisecond before the tick, and so be refused. */
@@ -138,7 +133,7 @@ class SlidingWindowStampsTest {
   }
 
   private Deployment deployAsEarlier(String rules) {
-    return RangeEnds.AT_LIMIT.during(() -> ann.deploy("busy", rules));
+    return ann.deploy("busy", rules, EarlierPlanner.compile(fleet.genesis(), rules));
   }
 
   private Deployment waitingOldProgram(String rules) {

@@ -3,7 +3,6 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -34,8 +33,8 @@ import dev.tallymark.node.estimate.StoredRows;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.EnumMap;
@@ -276,12 +275,11 @@ public final class CompilingExaminer implements Examiner {
       LocalWork localWork,
       FleetProfile fleet,
       Runnable poll) {
-    PlanConventions conventions =
+    Layout.Fleet layout =
         earlierRun
-            .map(run -> PlanConventions.of(run, allRevisions))
-            .orElse(PlanConventions.OF_NEW_PROGRAM);
-    Verdict verdict =
-        verdict(conventions.during(() -> compile(genesis, source, startPoint, localWork, poll)));
+            .map(run -> RunLayouts.of(run, allRevisions, run.schemaRevision(), localWork))
+            .orElseGet(() -> new Layout.Fleet(genesis.fleet().shards().size(), localWork));
+    Verdict verdict = verdict(compile(genesis, source, startPoint, layout, poll));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());
     }
@@ -335,24 +333,20 @@ public final class CompilingExaminer implements Examiner {
    */
   public static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
-    return compile(genesis, source, startPoint, LocalWork.AT_DEPOTS, poll);
+    return compile(
+        genesis, source, startPoint, new Layout.Fleet(genesis.fleet().shards().size()), poll);
   }
 
   private static Result<Accepted> compile(
-      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis, Source source, StartPoint startPoint, Layout.Fleet layout, Runnable poll) {
     try {
-      Supplier<Result<Accepted>> passes =
-          () -> acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
-      Result<Accepted> result = passes.get();
+      Result<Accepted> result = acceptAsItsDraft(genesis, source, startPoint, layout, poll);
       // Rules that settle a minimum sooner can take more planning, or more rows off site.
-      if (result.value().isPresent()
-          || MinWaits.current() == MinWaits.FOR_BOUND
-          || !source.text().contains("min")) {
-        return result;
-      }
-      return longerWaits(genesis.schema(), source, poll)
-          .map(way -> way.during(() -> compile(genesis, source, startPoint, localWork, poll)))
-          .orElse(result);
+      return result.value().isEmpty()
+              && !layout.awaitsBounds()
+              && maySettleMinimaSooner(genesis.schema(), source, poll)
+          ? acceptAsItsDraft(genesis, source, startPoint, layout.awaitingBounds(), poll)
+          : result;
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -371,31 +365,29 @@ public final class CompilingExaminer implements Examiner {
    * which has none. So a program that is anywhere near the limits is judged as a draft first.
    */
   private static Result<Accepted> acceptAsItsDraft(
-      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis, Source source, StartPoint startPoint, Layout.Fleet layout, Runnable poll) {
     if (startPoint.equals(StartPoint.BEGINNING)) {
-      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, localWork, poll);
+      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, layout, poll);
     }
-    Result<Accepted> small =
-        acceptWithin(SMALL_PERCENT, genesis, source, startPoint, localWork, poll);
+    Result<Accepted> small = acceptWithin(SMALL_PERCENT, genesis, source, startPoint, layout, poll);
     if (!isTooLarge(small)) {
       return small;
     }
     Result<Accepted> draft =
-        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, localWork, poll);
+        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, layout, poll);
     return draft.value().isEmpty()
         ? draft
-        : acceptWithin(percentFor(startPoint), genesis, source, startPoint, localWork, poll);
+        : acceptWithin(percentFor(startPoint), genesis, source, startPoint, layout, poll);
   }
 
-  /** The next way to try, unless each would give the same rules. */
-  private static Optional<MinWaits> longerWaits(Schema schema, Source source, Runnable poll) {
+  private static boolean maySettleMinimaSooner(Schema schema, Source source, Runnable poll) {
+    if (!source.text().contains("min")) {
+      return false;
+    }
     Result<Analysis> analysis =
         new CompileBudget(CompileBudget.STEPS, poll)
             .limit(source, () -> Language.check(schema, source).then(Analyzer::analyze));
-    if (isTooLarge(analysis) && MinWaits.current().compareTo(MinWaits.FOR_PLAIN_FIRST_FACT) > 0) {
-      return Optional.of(MinWaits.current().longer());
-    }
-    return analysis.value().filter(Analysis::earlyMinima).map(early -> early.minWaits().longer());
+    return isTooLarge(analysis) || analysis.value().filter(Analysis::earlyMinima).isPresent();
   }
 
   private static boolean isTooLarge(Result<?> result) {
@@ -414,27 +406,26 @@ public final class CompilingExaminer implements Examiner {
       Genesis genesis,
       Source source,
       StartPoint startPoint,
-      LocalWork localWork,
+      Layout.Fleet layout,
       Runnable poll) {
     var startup =
         new StartupCost(
             genesis, source, new CompileBudget(StartupCost.STEPS / 100 * percent, poll));
     return new CompileBudget(CompileBudget.STEPS / 100 * percent, poll)
-        .limit(source, () -> accept(genesis, source, startPoint, localWork, startup));
+        .limit(source, () -> accept(genesis, source, startPoint, layout, startup));
   }
 
   private static Result<Accepted> accept(
       Genesis genesis,
       Source source,
       StartPoint startPoint,
-      LocalWork localWork,
+      Layout.Fleet layout,
       StartupCost startup) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
     if (!inputs.isEmpty()) {
       return Result.refused(inputs);
     }
-    var layout = new Layout.Fleet(genesis.fleet().shards().size(), localWork);
     return Compiler.compileAndExplain(checked, layout, startPoint)
         .then(
             both ->
@@ -448,7 +439,7 @@ public final class CompilingExaminer implements Examiner {
                                             checked.orElseThrow(),
                                             both,
                                             compiled,
-                                            localWork,
+                                            layout.localWork(),
                                             guesses,
                                             startup))));
   }

@@ -2,8 +2,8 @@ package dev.tallymark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the work of one depot runs, in a fleet with a hub, d000, and a small depot, d001. */
@@ -155,16 +154,16 @@ class CompilingExaminerTest {
    * With earlier stamps, a resumed run would take a row for given that still waits for its bound.
    */
   @ParameterizedTest
-  @EnumSource(MinWaits.class)
-  void aBoundedMinKeepsTheWaitOfTheRunBefore(MinWaits before) {
+  @ValueSource(booleans = {false, true})
+  void aBoundedMinKeepsTheWaitOfTheRunBefore(boolean awaitsBounds) {
     var source =
         new Source(
             "p",
             OUT
                 + "out(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 30d }.");
+    var layout = new Layout.Fleet(2, LocalWork.AT_DEPOTS, awaitsBounds, true);
     CompiledProgram first =
-        before.during(
-            () -> CompiledProgram.compile(SCHEMA, 2, source, StartPoint.BEGINNING).orElseThrow());
+        CompiledProgram.compile(SCHEMA, layout, source, StartPoint.BEGINNING).orElseThrow();
     Deployment run =
         new Deployment(1, "p", source.text(), Time.NEVER)
             .with(ProgramOptions.DEFAULT.withCompiled(first));
@@ -173,8 +172,7 @@ class CompilingExaminerTest {
     var fresh = (Examiner.Accepted) verdict(examiner, source);
 
     assertThat(resumed.compiled().plan()).isEqualTo(first.plan());
-    assertThat(fresh.compiled().plan().equals(first.plan()))
-        .isEqualTo(before != MinWaits.FOR_BOUND);
+    assertThat(fresh.compiled().plan().equals(first.plan())).isEqualTo(!awaitsBounds);
   }
 
   private static Examiner.Verdict verdict(Examiner chosen, Source source) {

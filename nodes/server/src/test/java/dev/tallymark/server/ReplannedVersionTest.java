@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
@@ -12,20 +11,14 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A resume or a change of priority plans a run again from its progress, through the examiner. */
 class ReplannedVersionTest {
@@ -54,31 +47,6 @@ class ReplannedVersionTest {
     var from = startOnKeptFacts();
 
     assertThat(examine(new Source("alerts", many(12)), from)).isInstanceOf(Examiner.Accepted.class);
-  }
-
-  /** The earlier stamps of this build would take the count of an open window for given. */
-  @ParameterizedTest
-  @EnumSource(RangeEnds.class)
-  void aSlidingWindowKeepsTheStampsOfTheRunBefore(RangeEnds before) {
-    String text =
-        """
-        .decl on(parcel: symbol, start: time)
-        on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 2h, 1h).
-        .decl busy(start: time, parcels: number) .output busy
-        busy(w, n) :- on(_, w), n = count : { on(_, w) }.
-        """;
-    var source = new Source("busy", text);
-    Function<StartPoint, CompiledProgram> asBefore =
-        from ->
-            before.during(() -> CompiledProgram.compile(FOUNDING, 2, source, from).orElseThrow());
-    Deployment run =
-        new Deployment(1, "busy", text, Time.NEVER)
-            .with(ProgramOptions.DEFAULT.withCompiled(asBefore.apply(StartPoint.BEGINNING)));
-    StartPoint from = run.startAfter(2 * HOUR + 5);
-
-    var examined = (Examiner.Accepted) examine(examiner.following(run), source, from);
-
-    assertThat(examined.compiled().plan()).isEqualTo(asBefore.apply(from).plan());
   }
 
   private static StartPoint startOnKeptFacts() {

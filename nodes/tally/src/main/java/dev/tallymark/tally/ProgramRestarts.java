@@ -59,7 +59,7 @@ final class ProgramRestarts {
   /** For a program whose plan this node cannot run, and that cannot just start again. */
   void replan(Deployment program) {
     if (!program.canBePlannedAgain()) {
-      mend(program);
+      mend(program, () -> {});
       return;
     }
     attempt(
@@ -84,7 +84,7 @@ final class ProgramRestarts {
    */
   void resume(Deployment program) {
     if (!program.canBePlannedAgain()) {
-      mend(program);
+      mend(program, () -> {});
       return;
     }
     Restart restart =
@@ -109,7 +109,7 @@ final class ProgramRestarts {
         () -> {});
   }
 
-  private void mend(Deployment run) {
+  private void mend(Deployment run, Runnable whenRefused) {
     attempt(
         run,
         (_, done) -> {
@@ -121,7 +121,7 @@ final class ProgramRestarts {
             done.accept(Catalog.Outcome.ALREADY_SO);
           }
         },
-        () -> {});
+        whenRefused);
   }
 
   private void findStartBeyond(Deployment program, long lost, LongConsumer then) {
@@ -147,6 +147,10 @@ final class ProgramRestarts {
         && whole.origin() == program.origin()
         && whole.tenure().version() > 1) {
       attempt(program, (progress, done) -> replacements.goBack(whole, progress, done), whenRefused);
+      return;
+    }
+    if (program.mayWaitLonger()) {
+      mend(program, whenRefused);
       return;
     }
     attempt(

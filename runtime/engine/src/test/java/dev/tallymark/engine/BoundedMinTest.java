@@ -2,7 +2,6 @@ package dev.tallymark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.MinWaits;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -109,12 +108,12 @@ class BoundedMinTest {
   }
 
   @Test
-  void onlyThisBuildJoinsWhereNoConstantBoundsTheSpan() {
+  void aMinimumIsEarlyAlsoWhereNoConstantBoundsTheSpan() {
     String rule =
         OUT + "out(m) :- scan(\"P\", _, t), m = min u : { scan(\"P\", _, u), t < u, u <= %s }.";
     Predicate<String> isEarly = bound -> Rig.analyze(rule.formatted(bound)).earlyMinima();
-    assertThat(MinWaits.FOR_FIRST_FACT_IN_A_SPAN.during(() -> isEarly.test("t + 1d"))).isTrue();
-    assertThat(MinWaits.FOR_FIRST_FACT_IN_A_SPAN.during(() -> isEarly.test("t + t"))).isFalse();
+    assertThat(isEarly.test("t + 1d")).isTrue();
+
     assertThat(isEarly.test("t + t")).isTrue();
   }
 

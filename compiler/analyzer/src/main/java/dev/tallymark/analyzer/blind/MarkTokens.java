@@ -98,10 +98,7 @@ final class MarkTokens {
         plan.streams(),
         plan.ticks(),
         plan.emptyGroups(),
-        plan.lastValues(),
-        plan.earlyMinima(),
-        plan.moreEarlyMinima(),
-        plan.earlyMinimaOfAnySpan());
+        plan.awaitsBounds());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

@@ -14,6 +14,12 @@ public record VersionRules(Program rules, SortedMap<String, String> tables) {
    * A version that a change has stopped, or now stops.
    *
    * @param at it gives no answer that is final later
+   * @param mayWaitLonger whether its plan was of a build whose ranges ended at their limits, or
+   *     whose minima waited for their bounds. Then even the same rules must catch up.
    */
-  public record Stopped(VersionRules version, long at) {}
+  public record Stopped(VersionRules version, long at, boolean mayWaitLonger) {
+    public Stopped(VersionRules version, long at) {
+      this(version, at, false);
+    }
+  }
 }

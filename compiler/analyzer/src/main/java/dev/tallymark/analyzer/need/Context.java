@@ -156,7 +156,7 @@ final class Context {
             .map(step -> Linear.of(ranges.exact(step)))
             .map(step -> step.isConstant() ? step.constant() : 0)
             .orElseGet(() -> -Order.excess(from, to));
-    if (RangeEnds.spanOf(range, from, to).orElse(null) instanceof Long span) {
+    if (SteppedRanges.spanOf(range, from, to).orElse(null) instanceof Long span) {
       atMost(from, Math.min(span, 0), value);
       atMost(value, -Math.max(span, 0), from);
     } else if (direction > 0) {

@@ -16,11 +16,9 @@ import java.util.stream.Stream;
  * @param ticks whether it reads a tick
  * @param emptyGroups whether its stages must agree on what follows from a wait that names no depot.
  *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
- * @param lastValues whether its program's waits go by the last value of each range with a step.
- *     Earlier builds do not run such a plan either, since their next run would have later stamps.
- * @param earlyMinima with {@code moreEarlyMinima} and {@code earlyMinimaOfAnySpan}, the flags of
- *     {@code MinWaits}, which say how long its bounded minima wait
+ * @param awaitsBounds as its {@link Layout} says. The later runs of its program must do the same.
  */
+@RetiredFlags({"lastValues", "earlyMinima", "moreEarlyMinima", "earlyMinimaOfAnySpan"})
 public record Plan(
     Schema schema,
     List<Stage> stages,
@@ -28,10 +26,7 @@ public record Plan(
     List<String> streams,
     boolean ticks,
     boolean emptyGroups,
-    boolean lastValues,
-    boolean earlyMinima,
-    boolean moreEarlyMinima,
-    boolean earlyMinimaOfAnySpan) {
+    boolean awaitsBounds) {
 
   public Plan(
       Schema schema,
@@ -39,7 +34,7 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false, false, false, false, false);
+    this(schema, stages, outputs, streams, ticks, false, false);
   }
 
   /** Whether it waits for the office. */
@@ -49,17 +44,7 @@ public record Plan(
 
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
-    return new Plan(
-        schema,
-        otherStages,
-        outputs,
-        streams,
-        ticks,
-        emptyGroups,
-        lastValues,
-        earlyMinima,
-        moreEarlyMinima,
-        earlyMinimaOfAnySpan);
+    return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups, awaitsBounds);
   }
 
   /**
@@ -80,20 +65,8 @@ public record Plan(
         .toList();
   }
 
-  /** With what the later runs of its program must know of its waits. */
-  public Plan stating(
-      boolean byLastValues, boolean withEarlyMinima, boolean withMore, boolean ofAnySpan) {
-    return new Plan(
-        schema,
-        stages,
-        outputs,
-        streams,
-        ticks,
-        emptyGroups,
-        byLastValues,
-        withEarlyMinima,
-        withMore,
-        ofAnySpan);
+  public Plan awaitingBounds() {
+    return new Plan(schema, stages, outputs, streams, ticks, emptyGroups, true);
   }
 
   /**

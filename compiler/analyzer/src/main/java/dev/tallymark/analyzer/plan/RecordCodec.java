@@ -9,6 +9,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class RecordCodec implements ValueCodec {
 
   private final Class<?> type;
   private final SortedMap<Integer, Field> fields = new TreeMap<>();
+  private final Map<Integer, ValueCodec> retired = new HashMap<>();
   private final Constructor<?> constructor;
 
   RecordCodec(Class<?> type) {
@@ -50,6 +52,11 @@ final class RecordCodec implements ValueCodec {
       accessor.setAccessible(true);
       var field = new Field(fields.size(), accessor, codecs.apply(component.getGenericType()));
       ValueCodec.putByName(fields, component.getName(), field);
+    }
+    if (type.getAnnotation(RetiredFlags.class) instanceof RetiredFlags flags) {
+      for (String name : flags.value()) {
+        ValueCodec.putByName(retired, name, codecs.apply(boolean.class));
+      }
     }
   }
 
@@ -77,8 +84,13 @@ final class RecordCodec implements ValueCodec {
     fields.values().forEach(_ -> values.add(Optional.empty()));
     context.enter();
     for (int left = in.index(); left > 0; left--) {
-      Field field = ValueCodec.byTag(fields, in.index());
-      values.set(field.position, Optional.of(field.codec.read(in, context)));
+      int tag = in.index();
+      if (retired.get(tag) instanceof ValueCodec dropped) {
+        var _ = dropped.read(in, context);
+      } else {
+        Field field = ValueCodec.byTag(fields, tag);
+        values.set(field.position, Optional.of(field.codec.read(in, context)));
+      }
     }
     context.leave();
     Object[] arguments = new Object[values.size()];

@@ -25,7 +25,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -39,8 +38,6 @@ import java.util.stream.Stream;
  */
 public final class NumberFacts {
   private static final String NUMBERED = "/numbered facts";
-
-  private static final ScopedValue<Integer> FIRST_REVISION = ScopedValue.newInstance();
 
   private final Namespace names;
   private final LocalWork localWork;
@@ -57,17 +54,10 @@ public final class NumberFacts {
     written = new HashMap<>(draft.written());
   }
 
-  /**
-   * Runs passes of the compiler that number facts only under this revision of the schema or a later
-   * one.
-   */
-  public static <T> T fromRevision(int first, Supplier<T> passes) {
-    return ScopedValue.where(FIRST_REVISION, first).call(passes::get);
-  }
-
   public static Draft apply(Draft draft, Layout layout, Namespace names) {
-    if (!(layout instanceof Layout.Fleet(_, LocalWork localWork) && localWork.offloads())
-        || names.schema().revision() < FIRST_REVISION.orElse(0)) {
+    if (!(layout instanceof Layout.Fleet(_, LocalWork localWork, _, boolean mayNumber)
+        && mayNumber
+        && localWork.offloads())) {
       return draft;
     }
     var pass = new NumberFacts(draft, localWork, names);

@@ -3,7 +3,6 @@ package dev.tallymark.analyzer.place;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
@@ -137,10 +136,11 @@ class StoreReadsTest {
     String next =
         OUT
             + "out(p, l) :- dispatch{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 1d }, ";
-    assertThat(MinWaits.FOR_BOUND.during(() -> lookups(next + "l - t > 9h.")))
+    Layout awaitingBounds = new Layout.Fleet(4).awaitingBounds();
+    assertThat(lookups(next + "l - t > 9h.", awaitingBounds))
         .singleElement()
         .matches(ArrangedRead.Lookup::negated);
-    assertThat(MinWaits.FOR_BOUND.during(() -> lookups(next + "l - t < 9h."))).isEmpty();
+    assertThat(lookups(next + "l - t < 9h.", awaitingBounds)).isEmpty();
 
     // Found sooner, it has that search besides the one for an earlier member.
     assertThat(lookups(next + "l - t > 9h."))
@@ -264,7 +264,11 @@ class StoreReadsTest {
   }
 
   private static List<ArrangedRead.Lookup> lookups(String text) {
-    return reads(Plans.plan(text, Plans.SHARDED)).stream()
+    return lookups(text, Plans.SHARDED);
+  }
+
+  private static List<ArrangedRead.Lookup> lookups(String text, Layout layout) {
+    return reads(Plans.plan(text, layout)).stream()
         .flatMap(read -> read.triggers().stream())
         .flatMap(trigger -> trigger.lookups().stream())
         .toList();

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,18 +57,41 @@ class EarlierBuildsTest {
     assertThat(isReadByAnEarlierBuild(IDLE.formatted("d = \"d000\","))).isTrue();
   }
 
-  /** Its next run of the program would stamp the counts later, and so give some of them twice. */
+  record PlanOfFormats9(
+      Schema schema,
+      List<Stage> stages,
+      List<Relation> outputs,
+      List<String> streams,
+      boolean ticks,
+      boolean emptyGroups,
+      boolean lastValues,
+      boolean earlyMinima,
+      boolean moreEarlyMinima,
+      boolean earlyMinimaOfAnySpan) {}
+
   @Test
-  void norOneThatEndsASlidingWindowAtItsLastStep() {
-    String rules =
-        """
-        .decl on(parcel: symbol, start: time)
-        on(p, w) :- scan{parcel: p, at: t}, w = %s.
-        .decl busy(start: time, parcels: number) .output busy
-        busy(w, n) :- on(_, w), n = count : { on(_, w) }.
-        """;
-    assertThat(isReadByAnEarlierBuild(rules.formatted("hop(t, 2h, 1h)"))).isFalse();
-    assertThat(isReadByAnEarlierBuild(rules.formatted("bucket(t, 1h)"))).isTrue();
+  void aPlanThatStatesItsPlannersWaitsIsStillRead() {
+    Plan plan =
+        Compiler.compile(
+                Analyzed.SCHEMA, new Source("rules", STILL.formatted("_")), new Layout.Fleet(2))
+            .orElseThrow();
+    var old =
+        new PlanOfFormats9(
+            plan.schema(),
+            plan.stages(),
+            plan.outputs(),
+            plan.streams(),
+            plan.ticks(),
+            plan.emptyGroups(),
+            true,
+            true,
+            true,
+            true);
+    Out out = new Out().natural(PlanCodec.VERSION);
+    ValueCodecs.of(PlanOfFormats9.class).write(old, out, new ValueCodec.Context(plan.schema()));
+
+    assertThat(PlanCodec.encode(PlanCodec.decode(out.toBytes(), plan.schema())))
+        .isEqualTo(PlanCodec.encode(plan));
   }
 
   private static boolean isReadByAnEarlierBuild(String rules) {

@@ -46,7 +46,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 boolean stopped =
                     !usage.stops().isEmpty()
                         || ProgramCalls.summary(session, program).has("suspended");
-                if (stopped && program.hasOverlaps() && !program.isStranded()) {
+                if (stopped && program.resumesAsANewVersion() && !program.isStranded()) {
                   beginAgain(session, program, quotas.orElse(program.quotas()));
                   return;
                 }
@@ -80,7 +80,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         });
   }
 
-  /** Stored overlaps cannot go on from a progress, so a new version takes their place. */
+  /** Some stored plans cannot go on from a progress, so a new version takes their place. */
   private void beginAgain(Session<Tally> session, Deployment program, int multiple) {
     session.<ReplaceOutcome>await(
         (machines, done) ->
@@ -194,6 +194,9 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
   }
 
   private static String advice(Deployment run, String adviceOnExpiry) {
+    if (run.mayWaitLonger()) {
+      return "Its plan is of an earlier build. First replace it by its text with a comment added.";
+    }
     return run.tenure().until() == Time.FOR_EVER && run.canBePlannedAgain()
         ? adviceOnExpiry
         : "It also reads for the rows that earlier versions were still waiting on. To give those up,"

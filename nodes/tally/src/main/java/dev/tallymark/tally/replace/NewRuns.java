@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
@@ -276,7 +277,7 @@ record NewRuns(
   }
 
   private Layout layoutOf(ProgramVersion version) {
-    return new Layout.Fleet(fleet.shards().size(), version.localWork());
+    return RunLayouts.of(program, genesis, version.schemaRevision(), version.localWork());
   }
 
   private static String timeText(long time) {

@@ -179,7 +179,7 @@ public record NewSource(
     return (handover || hasNothingToGiveUp(program))
         && subject.healthy().size() == program.versionRuns().size()
         && !program.isStranded()
-        && !program.hasOverlaps()
+        && !program.resumesAsANewVersion()
         && Math.max(program.sourceInForceFrom(), program.requestedStart().start()) <= next.from()
         && planner.isSame(next, program, fleet);
   }

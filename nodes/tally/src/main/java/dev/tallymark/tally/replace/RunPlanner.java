@@ -2,12 +2,10 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -22,7 +20,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Handover;
-import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableVersions;
@@ -87,7 +84,7 @@ final class RunPlanner {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
-  private record Text(String source, int schemaRevision, RangeEnds ends, MinWaits minima) {}
+  private record Text(String source, int schemaRevision) {}
 
   /** {@code reads} are the static relations that its answers depend on. */
   private record Traits(
@@ -174,23 +171,18 @@ final class RunPlanner {
     Predicate<ProgramVersion> isNew =
         version ->
             program.id() == Deployment.NO_ID || version.number() > program.tenure().version();
-    return asBefore(
-        program,
-        () -> {
-          Timeline planned =
-              timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one);
-          List<Timeline.Period> owing = owing(planned, start);
-          // Those that run already are not the caller's doing, and must not bar the next table.
-          Set<Integer> haveRuns =
-              running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
-          long inForce =
-              owing.stream().filter(one -> !haveRuns.contains(one.version().number())).count();
-          return inForce > MAX_VERSIONS
-              ? new Failure(
-                  "%d versions of it would run at once, and %d may. Give a later `start`"
-                      .formatted(inForce, MAX_VERSIONS))
-              : planRuns(newRuns(program, fleet, analyses), planned, owing, running, start);
-        });
+    Timeline planned =
+        timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one);
+    List<Timeline.Period> owing = owing(planned, start);
+    // Those that run already are not the caller's doing, and must not bar the next table.
+    Set<Integer> haveRuns =
+        running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
+    long inForce = owing.stream().filter(one -> !haveRuns.contains(one.version().number())).count();
+    return inForce > MAX_VERSIONS
+        ? new Failure(
+            "%d versions of it would run at once, and %d may. Give a later `start`"
+                .formatted(inForce, MAX_VERSIONS))
+        : planRuns(newRuns(program, fleet, analyses), planned, owing, running, start);
   }
 
   /** Whether it needs a catch-up is known only once that has been planned. */
@@ -213,6 +205,7 @@ final class RunPlanner {
             catchesUp && start < version.from(),
             Collections.unmodifiableSortedMap(dividedAt),
             analyses.keys(version),
+            program.runs().anyMatch(Deployment::mayWaitLonger),
             Handover.Overlap.NONE));
   }
 
@@ -230,24 +223,18 @@ final class RunPlanner {
     Set<Integer> haveRuns =
         program.runs().map(run -> run.tenure().version()).collect(Collectors.toSet());
     long start = Math.max(progress, program.requestedStart().start());
-    return asBefore(
-        program,
-        () -> {
-          Timeline timeline =
-              new Timeline(program.fullHistory(fleet.revisions()))
-                  .map(
-                      one ->
-                          one.handover().isPlanned() ? one : withHandover(one, program, analyses));
-          var chosen = new ArrayList<Timeline.Period>();
-          for (Timeline.Period period : owing(timeline, start)) {
-            if (chosen.size() < batch
-                || period.tenure().from() <= start
-                || haveRuns.contains(period.version().number())) {
-              chosen.add(period);
-            }
-          }
-          return planRuns(newRuns(program, fleet, analyses), timeline, chosen, running, start);
-        });
+    Timeline timeline =
+        new Timeline(program.fullHistory(fleet.revisions()))
+            .map(one -> one.handover().isPlanned() ? one : withHandover(one, program, analyses));
+    var chosen = new ArrayList<Timeline.Period>();
+    for (Timeline.Period period : owing(timeline, start)) {
+      if (chosen.size() < batch
+          || period.tenure().from() <= start
+          || haveRuns.contains(period.version().number())) {
+        chosen.add(period);
+      }
+    }
+    return planRuns(newRuns(program, fleet, analyses), timeline, chosen, running, start);
   }
 
   /** A new run like a catch-up whose plan or facts are lost, unless there can be none. */
@@ -258,7 +245,7 @@ final class RunPlanner {
       return timeline.versions().stream()
           .filter(version -> version.number() == lost.tenure().version())
           .findAny()
-          .flatMap(version -> asBefore(program, () -> fresh.catchUp(timeline, version)));
+          .flatMap(version -> fresh.catchUp(timeline, version));
     } catch (NewRuns.Refused _) {
       return Optional.empty();
     }
@@ -290,18 +277,8 @@ final class RunPlanner {
             .equals(program.options().plan());
   }
 
-  /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
-  private <T> T asBefore(Deployment program, Supplier<T> passes) {
-    return PlanConventions.of(program, genesis).during(passes);
-  }
-
   /** Why the program cannot have this next version, if that could give an expired answer again. */
   Optional<Failure> repeatsExpiredAnswers(
-      Deployment program, ProgramVersion next, long expiredThrough) {
-    return asBefore(program, () -> findRepeat(program, next, expiredThrough));
-  }
-
-  private Optional<Failure> findRepeat(
       Deployment program, ProgramVersion next, long expiredThrough) {
     long start = program.requestedStart().start();
     var judged = new HashSet<>(Set.of(next.source()));
@@ -344,16 +321,11 @@ final class RunPlanner {
    */
   long lastWait(Deployment program, long newest, Revisions revisions) {
     var analyses = new VersionAnalyses(genesis, revisions);
-    return asBefore(
-        program,
-        () -> {
-          long last = newest;
-          for (ProgramVersion version : program.fullHistory(revisions)) {
-            last =
-                last == Time.FOR_EVER ? last : Math.max(last, analyses.lastWait(version, newest));
-          }
-          return last;
-        });
+    long last = newest;
+    for (ProgramVersion version : program.fullHistory(revisions)) {
+      last = last == Time.FOR_EVER ? last : Math.max(last, analyses.lastWait(version, newest));
+    }
+    return last;
   }
 
   /**
@@ -363,8 +335,7 @@ final class RunPlanner {
   OptionalLong lookBackOfChange(Deployment program, long at, Revisions revisions) {
     var analyses = new VersionAnalyses(genesis, revisions);
     LongUnaryOperator firstFact =
-        time ->
-            asBefore(program, () -> analyses.firstFactOfChange(program.history().getLast(), time));
+        time -> analyses.firstFactOfChange(program.history().getLast(), time);
     long first = firstFact.applyAsLong(at);
     if (first < -LookBack.LAST_CLOCK / 2) {
       return OptionalLong.empty();
@@ -466,9 +437,7 @@ final class RunPlanner {
   }
 
   private Optional<Traits> traitsOf(ProgramVersion version) {
-    var text =
-        new Text(
-            version.source(), version.schemaRevision(), RangeEnds.current(), MinWaits.current());
+    var text = new Text(version.source(), version.schemaRevision());
     if (traits.get(text) instanceof Optional<Traits> known) {
       return known;
     }
@@ -491,7 +460,8 @@ final class RunPlanner {
     return new Traits(
         ScopedProgram.staticsReadBy(analysis),
         program.outputs().stream().map(program::relation).toList(),
-        ExactStamps.holdFor(analysis),
+        ExactStamps.holdFor(analysis)
+            && analysis.withBoundsAwaited().stream().allMatch(ExactStamps::holdFor),
         analysis.points().stream()
             .flatMap(
                 point ->

@@ -62,12 +62,18 @@ public final class VersionAnalyses {
         earlier.add(
             new VersionRules.Stopped(
                 new VersionRules(rules.orElseThrow(), period.version().tables()),
-                Math.min(period.tenure().until(), version.stoppedAt())));
+                Math.min(period.tenure().until(), version.stoppedAt()),
+                mayHaveWaitedLonger(period.version(), timeline)));
       }
     }
     return earlier.isEmpty()
         ? Result.of(Optional.empty(), List.of())
         : check(version).then(next -> Changes.catchUp(next, run, earlier, start, tables, layout));
+  }
+
+  private static boolean mayHaveWaitedLonger(ProgramVersion old, Timeline timeline) {
+    return timeline.versions().stream()
+        .anyMatch(later -> later.number() > old.number() && later.handover().followsLongerWaits());
   }
 
   /** For each output that is a report, the columns of its key. */

@@ -17,7 +17,6 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -43,7 +42,7 @@ import java.util.function.Supplier;
  *
  * @param facts the {@code since} and the static tables that the program sees
  * @param allowed what the program itself lets leave the depots
- * @param conventions makes the probes stamp a row as the program does
+ * @param layout of the program, so that the probes stamp and count as it does
  */
 record Probes(
     Caller caller,
@@ -52,12 +51,12 @@ record Probes(
     StartPoint facts,
     HiddenValues hidden,
     SentValues allowed,
-    PlanConventions conventions) {
+    Layout.Fleet layout) {
   /** So many rows of a relation may leave with values that the program keeps at the depots. */
   static final int FEW_ROWS = 50;
 
   Probes over(StartPoint other) {
-    return new Probes(caller, program, source, other, hidden, allowed, conventions);
+    return new Probes(caller, program, source, other, hidden, allowed, layout);
   }
 
   /**
@@ -76,26 +75,25 @@ record Probes(
   private record Settings(
       StartPoint facts,
       long expiredThrough,
-      PlanConventions conventions,
+      Layout.Fleet ofProgram,
       boolean hasLooseTicks,
       Map<String, Integer> samples,
       Optional<SentValues> trial) {
     Settings asTrialAgainst(SentValues allowed) {
       return new Settings(
-          facts, expiredThrough, conventions, hasLooseTicks, samples, Optional.of(allowed));
+          facts, expiredThrough, ofProgram, hasLooseTicks, samples, Optional.of(allowed));
     }
 
-    Result<QuestionPlan> plan(Program probe, Layout layout) {
+    Result<QuestionPlan> plan(Program probe, Layout asked) {
+      Layout layout =
+          asked instanceof Layout.Fleet fleet ? ofProgram.with(fleet.localWork()) : asked;
       if (expiredThrough != Time.NEVER) {
         // It gets a start, whose guards copy its rules as they do a version's.
         CompileBudget.allow(CompiledProgram.STEPS_FOR_A_VERSION);
       }
-      return conventions
-          .during(
-              () ->
-                  hasLooseTicks
-                      ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
-                      : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
+      return (hasLooseTicks
+              ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
+              : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
           .then(plan -> Result.of(limited(plan.sampling(samples)), List.of()));
     }
 
@@ -113,14 +111,18 @@ record Probes(
 
   /** A plan that is only looked at, within {@link #compute}. Empty if the compiler refuses it. */
   Optional<Plan> draft(Program probe) {
-    return QuestionPlan.withLooseTicks(probe, new Layout.Fleet(1, localWork()), facts, Time.NEVER)
+    return QuestionPlan.withLooseTicks(
+            probe,
+            new Layout.Fleet(1, localWork(), layout.awaitsBounds(), layout.numbersFacts()),
+            facts,
+            Time.NEVER)
         .value()
         .map(made -> made.compiled().plan());
   }
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
-    return caller.compute(source, () -> Result.of(conventions.during(work), List.of()));
+    return caller.compute(source, () -> Result.of(work.get(), List.of()));
   }
 
   /**
@@ -129,8 +131,7 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings =
-        new Settings(facts, expiredThrough, conventions, false, Map.of(), Optional.empty());
+    var settings = new Settings(facts, expiredThrough, layout, false, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -141,15 +142,13 @@ record Probes(
       LocalWork where,
       long expiredThrough,
       Predicate<ProbeRows> enough) {
-    var settings =
-        new Settings(facts, expiredThrough, conventions, false, samples, Optional.empty());
+    var settings = new Settings(facts, expiredThrough, layout, false, samples, Optional.empty());
     return run(probe, settings, Optional.of(where), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings =
-        new Settings(facts, expiredThrough, conventions, true, Map.of(), Optional.empty());
+    var settings = new Settings(facts, expiredThrough, layout, true, Map.of(), Optional.empty());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 

@@ -19,8 +19,8 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.PlanConventions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.Caller;
@@ -99,12 +99,15 @@ public final class Why {
         caller
             .compute(source, () -> Language.check(schema, source).then(Analyzer::analyze))
             .program();
-    var conventions = PlanConventions.of(deployment, caller.genesis());
-    SentValues allowed =
-        caller.compute(
-            source, () -> Result.of(conventions.during(() -> sentBy(written)), List.of()));
+    Layout.Fleet layout =
+        RunLayouts.of(
+            deployment,
+            caller.genesis(),
+            version.schemaRevision(),
+            deployment.options().localWork());
+    SentValues allowed = caller.compute(source, () -> Result.of(sentBy(written), List.of()));
     var hidden = new HiddenValues(caller, deployment);
-    probes = new Probes(caller, deployment, source, covered, hidden, allowed, conventions);
+    probes = new Probes(caller, deployment, source, covered, hidden, allowed, layout);
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
     analyses = new VersionAnalyses(caller.genesis(), fleet.revisions());
@@ -287,11 +290,7 @@ public final class Why {
     FactTimes times = timesOf(period, output, row, byText);
     long from = period.tenure().from();
     return times.first() <= Math.max(period.tenure().until(), period.replacedAt())
-        && (from < times.last()
-            || from
-                < probes
-                    .conventions()
-                    .during(() -> analyses.lastWait(period.version(), times.last())));
+        && (from < times.last() || from < analyses.lastWait(period.version(), times.last()));
   }
 
   private FactTimes timesOf(

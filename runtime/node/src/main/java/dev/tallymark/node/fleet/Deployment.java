@@ -9,6 +9,7 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +47,8 @@ public record Deployment(
   /** Why such a run is suspended, and what its author can do. */
   public static final String WHY_STRANDED =
       "it could not go on under its new table, for facts that are gone. Replace it, with `handover=false` and if need be with rules that look back less, or add it again with a `since`";
+
+  private static final Pattern ONCE_WAITED_LONGER = Pattern.compile("\\b(min|hop|range)\\b");
 
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
@@ -112,7 +115,23 @@ public record Deployment(
 
   /** If not, its stored plan can run again, but only a new version can begin from its progress. */
   public boolean canBePlannedAgain() {
-    return startPoint().scope().catchUp().isEmpty() && !startPoint().scope().isDivided();
+    return startPoint().scope().catchUp().isEmpty()
+        && !startPoint().scope().isDivided()
+        && !mayWaitLonger();
+  }
+
+  /**
+   * Whether its stored plan may hold a row back for longer than this build's would. A new plan must
+   * not go on from its progress, since it would take that row for given.
+   */
+  public boolean mayWaitLonger() {
+    return options.plan().filter(plan -> !plan.hasPresentStamps()).isPresent()
+        && ONCE_WAITED_LONGER.matcher(source).find();
+  }
+
+  /** Whether only a new version can go on from its progress. */
+  public boolean resumesAsANewVersion() {
+    return hasOverlaps() || versionRuns().stream().anyMatch(Deployment::mayWaitLonger);
   }
 
   /**

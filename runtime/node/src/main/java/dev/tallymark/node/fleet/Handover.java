@@ -19,6 +19,8 @@ import java.util.function.Function;
  * @param hasCatchUpRun whether any such row is possible, so that a run must look for them
  * @param dividedAt for people: the time of the change, by output
  * @param keys for each output that is a report, the columns that say which total a row is
+ * @param followsLongerWaits whether an earlier version had a plan that {@linkplain
+ *     Deployment#mayWaitLonger may wait longer}
  */
 public record Handover(
     long stoppedAt,
@@ -26,6 +28,7 @@ public record Handover(
     boolean hasCatchUpRun,
     SortedMap<String, Long> dividedAt,
     SortedMap<String, List<Integer>> keys,
+    boolean followsLongerWaits,
     Overlap overlap) {
   /**
    * In formats 4 to 9, old versions went on beside the new one. Their stored plans still do, until
@@ -45,6 +48,7 @@ public record Handover(
   private static final int DIVIDED_AT_TAG = 2;
   private static final int KEYS_TAG = 3;
   private static final int OVERLAP_TAG = 4;
+  private static final int LONGER_WAITS_TAG = 5;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -54,6 +58,7 @@ public record Handover(
         false,
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
+        false,
         Overlap.NONE);
   }
 
@@ -63,7 +68,7 @@ public record Handover(
   }
 
   public Handover withCatchUpRun(boolean has) {
-    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, overlap);
+    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap);
   }
 
   void write(Out out) {
@@ -83,6 +88,7 @@ public record Handover(
                         to.text(one.getKey())
                             .list(one.getValue(), (column, last) -> last.natural(column))))
         .put(OVERLAP_TAG, overlap, (it, o) -> o.signed(it.previousUntil).signed(it.olderUntil))
+        .put(LONGER_WAITS_TAG, followsLongerWaits, (follows, o) -> o.flag(follows))
         .write(out);
   }
 
@@ -100,6 +106,7 @@ public record Handover(
         fields
             .get(KEYS_TAG, all -> byOutput(all, one -> List.copyOf(one.list(In::index))))
             .orElse(NONE.keys),
+        fields.get(LONGER_WAITS_TAG, In::flag).orElse(false),
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
             .orElse(Overlap.NONE));
@@ -116,6 +123,7 @@ public record Handover(
         false,
         clocks,
         NONE.keys,
+        false,
         overlap);
   }
 

@@ -1,9 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanRenaming;
@@ -34,14 +32,12 @@ final class PlanLoader {
   private final Genesis allRevisions;
   private final Genesis genesis;
   private final Source source;
-  private final Layout.Fleet layout;
 
   PlanLoader(Deployment program, Genesis genesis) {
     this.program = program;
     allRevisions = genesis;
     this.genesis = genesis.atRevision(program.schemaRevision());
     source = new Source(program.name(), program.source());
-    layout = new Layout.Fleet(genesis.fleet().shards().size(), program.options().localWork());
   }
 
   Planned load() {
@@ -61,14 +57,10 @@ final class PlanLoader {
 
   private Planned plannedAgain(Optional<Plan> untrusted) {
     OptionalInt shardStages = untrusted.stream().mapToInt(old -> old.stages().size() - 1).findAny();
-    if (!program.canBePlannedAgain()) {
+    if (!canPlanFrom(program.startPoint())) {
       return unusable(Planned.Unusable.OTHER_VERSION, Optional.empty(), shardStages);
     }
-    // One that never had a plan starts again from its beginning, so it may have any stamps.
-    Result<CompiledProgram> again =
-        program.options().plan().isEmpty()
-            ? compile(program.startPoint(), PlanConventions.OF_NEW_PROGRAM)
-            : compile(program.startPoint());
+    Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {
       return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty(), shardStages);
     }
@@ -78,7 +70,7 @@ final class PlanLoader {
         .value()
         .map(CompiledProgram::plan)
         .filter(own -> isStored(own) || untrusted.filter(old -> isRenamed(own, old)).isPresent())
-        .or(this::storedPlanByLastValues)
+        .or(this::storedPlanWithNumbering)
         .map(
             own ->
                 runnable(
@@ -86,21 +78,14 @@ final class PlanLoader {
         .orElseGet(() -> unusable(Planned.Unusable.OTHER_VERSION, again.value(), shardStages));
   }
 
-  /** The whole of the stored plan, if this build makes just that when it goes by last values. */
-  Optional<StoredPlan> storedPlanByLastValues() {
-    return storedPlanWith(
-        new PlanConventions(
-            RangeEnds.AT_LAST_VALUE_AS_BEFORE,
-            program.options().plan().map(StoredPlan::minWaits).orElse(MinWaits.FOR_BOUND),
-            0));
-  }
-
-  /** The whole of the stored plan, if this build makes just that in this way. */
-  Optional<StoredPlan> storedPlanWith(PlanConventions conventions) {
-    return compile(program.startPoint(), conventions)
-        .value()
-        .map(CompiledProgram::plan)
-        .filter(this::isStored);
+  /** A digest does not say whether its plan numbers facts. */
+  private Optional<StoredPlan> storedPlanWithNumbering() {
+    return layout().numbersFacts()
+        ? Optional.empty()
+        : compile(program.startPoint(), layout().numberingFacts())
+            .value()
+            .map(CompiledProgram::plan)
+            .filter(this::isStored);
   }
 
   private boolean isRenamed(StoredPlan own, Plan old) {
@@ -113,29 +98,38 @@ final class PlanLoader {
 
   /** Only tests and benchmarks, whose nodes are all of one build, add a program as bare source. */
   private Planned compiledHere() {
-    Plan plan = Compiler.compile(genesis.schema(), source, layout).orElseThrow();
+    Plan plan = Compiler.compile(genesis.schema(), source, layout()).orElseThrow();
     return runnable(plan, FindExtracts.in(plan));
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
-    return compile(startPoint, PlanConventions.of(program, allRevisions));
+    return compile(startPoint, layout());
   }
 
-  private Result<CompiledProgram> compile(StartPoint startPoint, PlanConventions conventions) {
-    if (startPoint.scope().catchUp().isPresent() || startPoint.scope().isDivided()) {
+  private Layout.Fleet layout() {
+    return RunLayouts.of(
+        program, allRevisions, program.schemaRevision(), program.options().localWork());
+  }
+
+  private Result<CompiledProgram> compile(StartPoint startPoint, Layout.Fleet layout) {
+    if (!canPlanFrom(startPoint)) {
       return Result.refused(List.of());
     }
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
-              source,
-              () ->
-                  conventions.during(
-                      () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint)));
+              source, () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
     }
+  }
+
+  /** The start that its author gave is no progress, so any plan may begin there. */
+  private boolean canPlanFrom(StartPoint startPoint) {
+    return startPoint.scope().catchUp().isEmpty()
+        && !startPoint.scope().isDivided()
+        && (!program.mayWaitLonger() || startPoint.start() <= program.requestedStart().start());
   }
 
   private static String firstError(Result<?> refused) {

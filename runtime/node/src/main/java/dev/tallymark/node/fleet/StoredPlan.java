@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.language.core.Schema;
@@ -19,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * digest, so two of these are equal if their digests are.
  */
 public final class StoredPlan {
-  /** Added to the schema's revision. */
-  private static final int HAS_EARLY_MINIMA = 1 << 30;
+  /** The flags are stored above the schema's revision. Formats 7 to 9 used the top three. */
+  private static final int REVISION_BITS = (1 << 26) - 1;
 
-  private static final int HAS_MORE_EARLY_MINIMA = 1 << 29;
-  private static final int HAS_EARLY_MINIMA_OF_ANY_SPAN = 1 << 28;
+  private static final int AWAITS_BOUNDS = 1 << 26;
+  private static final int HAS_PRESENT_STAMPS = 1 << 27;
 
   private final long digest;
   private final int schemaRevision;
@@ -50,10 +49,7 @@ public final class StoredPlan {
    */
   static StoredPlan ofThisBuild(byte[] encoded, Plan plan) {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
-    int flags =
-        (plan.earlyMinima() ? HAS_EARLY_MINIMA : 0)
-            | (plan.moreEarlyMinima() ? HAS_MORE_EARLY_MINIMA : 0)
-            | (plan.earlyMinimaOfAnySpan() ? HAS_EARLY_MINIMA_OF_ANY_SPAN : 0);
+    int flags = HAS_PRESENT_STAMPS | (plan.awaitsBounds() ? AWAITS_BOUNDS : 0);
     return new StoredPlan(digestOf(encoded), plan.schema().revision(), flags, marked);
   }
 
@@ -93,13 +89,14 @@ public final class StoredPlan {
     return new StoredPlan(digest, schemaRevision, flags, new byte[0]);
   }
 
-  /** The way in which this very plan is made again. A salvaged catalog has it with the digest. */
-  MinWaits minWaits() {
-    return MinWaits.of(
-        new MinWaits.Flags(
-            (flags & HAS_EARLY_MINIMA) != 0,
-            (flags & HAS_MORE_EARLY_MINIMA) != 0,
-            (flags & HAS_EARLY_MINIMA_OF_ANY_SPAN) != 0));
+  /** Known from the digest alone too, which is all that a salvaged catalog has. */
+  boolean awaitsBounds() {
+    return (flags & AWAITS_BOUNDS) != 0;
+  }
+
+  /** False for a plan of formats 1 to 9, whose planner may have stamped some rows later. */
+  boolean hasPresentStamps() {
+    return (flags & HAS_PRESENT_STAMPS) != 0;
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */
@@ -119,8 +116,7 @@ public final class StoredPlan {
   static StoredPlan read(In in) {
     long digest = in.fixed();
     int flagged = in.index();
-    int revision =
-        flagged & ~(HAS_EARLY_MINIMA | HAS_MORE_EARLY_MINIMA | HAS_EARLY_MINIMA_OF_ANY_SPAN);
+    int revision = flagged & REVISION_BITS;
     return new StoredPlan(digest, revision, flagged - revision, in.bytes());
   }
 

@@ -4,7 +4,6 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -12,7 +11,6 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
-import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Source;
@@ -20,18 +18,19 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A program that an earlier build planned is planned again in that build's way. */
-class PlanConventionsTest {
+/** A program that is planned again loses no row that its stored plan was still holding back. */
+class PlannedAgainTest {
   private static final String NEXT_SCAN =
       """
       .decl next(parcel: symbol, at: time) .output next
@@ -41,110 +40,86 @@ class PlanConventionsTest {
   private static final String NEXT_BY_DUE =
       NEXT_SCAN.replace("at: t},", "at: t, due: due},").replace("t + 10h", "due");
 
+  private static final String NEXT_OF_ROUTE =
+      NEXT_SCAN
+          + "next(r, m) :- scan{route: r, at: t}, m = min u : { scan{route: r, at: u}, t < u, u <= t + 10h }.";
+
+  private enum Planner {
+    PRESENT,
+    AWAITING_BOUNDS,
+    EARLIER;
+
+    Deployment deploy(ScriptedFleet fleet, Reviser ann, String text) {
+      var layout = new Layout.Fleet(1, LocalWork.AT_DEPOTS, this == AWAITING_BOUNDS, true);
+      return ann.deploy(
+          "p",
+          text,
+          this == EARLIER
+              ? EarlierPlanner.compile(fleet.genesis(), text)
+              : CompiledProgram.compile(
+                      fleet.genesis().schema(), layout, new Source("p", text), StartPoint.BEGINNING)
+                  .orElseThrow());
+    }
+  }
+
   @Test
   void aResumedRunLosesNoMinimumThatWasWaitingForItsBound() {
-    for (MinWaits before : MinWaits.values()) {
-      var fleet = new ScriptedFleet(2, 2, 1);
-      var ann = new Reviser(fleet, "t0");
-      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN));
-      fleet.scan("P", "d000", 1, "arrive");
-      fleet.scan("P", "d001", HOUR, "arrive");
-      fleet.close(2 * HOUR, "d000", "d001");
-      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_BOUND ? 0 : 1);
+    for (Planner before : Planner.values()) {
+      for (String text : List.of(NEXT_SCAN, NEXT_BY_DUE, NEXT_OF_ROUTE)) {
+        var fleet = new ScriptedFleet(2, 2, 1);
+        var ann = new Reviser(fleet, "t0");
+        Deployment program = before.deploy(fleet, ann, text);
+        pickUp(fleet, "P", 1, 10 * HOUR);
+        fleet.scan("P", "d001", HOUR, "arrive");
+        fleet.close(2 * HOUR, "d000", "d001");
+        assertThat(fleet.answers("t0", program).isEmpty()).isEqualTo(before != Planner.PRESENT);
 
-      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
-      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
-      fleet.close(20 * HOUR, "d000", "d001");
+        var resumed =
+            CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
+        if (resumed.isPresent()) {
+          fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
+        } else {
+          assertThat(ann.restart(program)).isInstanceOf(ReplaceOutcome.Done.class);
+        }
+        fleet.close(20 * HOUR, "d000", "d001");
 
-      assertThat(fleet.answers("t0", program)).containsExactly(List.of("P", HOUR));
-      assertIsPlannedAlike(program, fleet.genesis());
+        assertThat(fleet.answers("t0", program))
+            .containsExactlyInAnyOrderElementsOf(
+                text.equals(NEXT_OF_ROUTE)
+                    ? List.of(List.of("P", HOUR), List.of("r", HOUR))
+                    : List.of(List.of("P", HOUR)));
+        assertThat(resumed.isEmpty()).isEqualTo(before == Planner.EARLIER);
+        assertIsPlannedAlike(ann.now("p"), fleet.genesis());
+      }
     }
   }
 
   @Test
-  void norOneThatWaitedBesideAnotherThatDidNot() {
-    String named =
-        """
-        next("named", m) :- scan{parcel: "P", at: t},
-                            m = min u : { scan{parcel: "P", at: u}, t < u, u <= t + 10h }.
-        """;
-    for (MinWaits before : MinWaits.values()) {
-      var fleet = new ScriptedFleet(2, 2, 1);
-      var ann = new Reviser(fleet, "t0");
-      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN + named));
-      fleet.scan("P", "d000", 1, "arrive");
-      fleet.scan("P", "d001", HOUR, "arrive");
-      fleet.close(2 * HOUR, "d000", "d001");
-      assertThat(fleet.answers("t0", program))
-          .hasSize(
-              switch (before) {
-                case FOR_BOUND -> 0;
-                case FOR_PLAIN_FIRST_FACT -> 1;
-                case FOR_FIRST_FACT_OF_A_SUBJECT, FOR_FIRST_FACT_IN_A_SPAN, FOR_FIRST_FACT -> 2;
-              });
+  void aPlanOfAnEarlierBuildGivesWayToTheSameRules() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    var ann = new Reviser(fleet, "t0");
+    Deployment program = Planner.EARLIER.deploy(fleet, ann, NEXT_SCAN);
+    fleet.scan("P", "d000", 1, "arrive");
+    fleet.scan("P", "d001", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
 
-      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
-      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
-      fleet.close(20 * HOUR, "d000", "d001");
+    assertThat(ann.replace(program, NEXT_SCAN + "// the same"))
+        .isEqualTo(Reviser.done(2 * HOUR, "p"));
+    fleet.close(3 * HOUR, "d000", "d001");
 
-      assertThat(fleet.answers("t0", program))
-          .containsExactlyInAnyOrder(List.of("P", HOUR), List.of("named", HOUR));
-      assertIsPlannedAlike(program, fleet.genesis());
-    }
-  }
-
-  @Test
-  void norOneOfARoute() {
-    String ofRoute =
-        "next(r, m) :- scan{route: r, at: t}, m = min u : { scan{route: r, at: u}, t < u, u <= t + 10h }.";
-    for (MinWaits before : MinWaits.values()) {
-      var fleet = new ScriptedFleet(2, 2, 1);
-      var ann = new Reviser(fleet, "t0");
-      Deployment program = before.during(() -> ann.deploy("p", NEXT_SCAN + ofRoute));
-      fleet.scan("P", "d000", 1, "arrive");
-      fleet.scan("Q", "d001", HOUR, "arrive");
-      fleet.close(2 * HOUR, "d000", "d001");
-      assertThat(fleet.answers("t0", program))
-          .hasSize(before.compareTo(MinWaits.FOR_FIRST_FACT_IN_A_SPAN) >= 0 ? 1 : 0);
-
-      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
-      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
-      fleet.close(20 * HOUR, "d000", "d001");
-
-      assertThat(fleet.answers("t0", program)).containsExactly(List.of("r", HOUR));
-      assertIsPlannedAlike(program, fleet.genesis());
-    }
-  }
-
-  @Test
-  void norOneUpToADeadline() {
-    for (MinWaits before : MinWaits.values()) {
-      var fleet = new ScriptedFleet(2, 2, 1);
-      var ann = new Reviser(fleet, "t0");
-      Deployment program = before.during(() -> ann.deploy("p", NEXT_BY_DUE));
-      pickUp(fleet, "P", 1, 10 * HOUR);
-      fleet.scan("P", "d001", HOUR, "arrive");
-      fleet.close(2 * HOUR, "d000", "d001");
-      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 1 : 0);
-
-      var resumed = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(2 * HOUR));
-      fleet.catalog.apply(new Change.ResumeProgram(program.id(), 1, resumed));
-      fleet.close(20 * HOUR, "d000", "d001");
-
-      assertThat(fleet.answers("t0", program)).containsExactly(List.of("P", HOUR));
-      assertIsPlannedAlike(program, fleet.genesis());
-    }
+    assertThat(ann.rowsAt("t0", program)).containsExactly("P v2");
+    assertThat(ann.now("p").canBePlannedAgain()).isTrue();
   }
 
   /** At the table, one parcel's next scan has been made, and the other's is still to come. */
   @Test
   void aNewTableAndRestartsLoseNoMinimumUpToADeadline() {
-    for (MinWaits before : MinWaits.values()) {
+    for (Planner before : Planner.values()) {
       var fleet = new ScriptedFleet(2, 2, 1);
       var ann = new Reviser(fleet, "t0");
       ann.putRegion("north");
       String source = NEXT_BY_DUE.replace("due: due},", "due: due, depot: d}, region(d, _),");
-      Deployment program = before.during(() -> ann.deploy("p", source));
+      Deployment program = before.deploy(fleet, ann, source);
       pickUp(fleet, "P", 1, 10 * HOUR);
       pickUp(fleet, "Q", 1, 10 * HOUR);
       fleet.scan("P", "d001", HOUR, "arrive");
@@ -158,7 +133,7 @@ class PlanConventionsTest {
       fleet.scan("Q", "d001", 3 * HOUR, "arrive");
       fleet.close(4 * HOUR, "d000", "d001");
       fleet.world.run(30_000);
-      assertThat(fleet.answers("t0", program)).hasSize(before == MinWaits.FOR_FIRST_FACT ? 2 : 0);
+      assertThat(fleet.answers("t0", program)).hasSize(before == Planner.AWAITING_BOUNDS ? 0 : 2);
       fleet.close(20 * HOUR, "d000", "d001");
 
       assertThat(fleet.answers("t0", program))
@@ -204,12 +179,15 @@ class PlanConventionsTest {
         o(p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t <= u, u <= t + 5 }.
         """);
     Genesis genesis = SmallFleet.genesis(Revisions.schema(0), 1, 0, 2, 2);
-    var layout = new Layout.Fleet(2, LocalWork.ON_SHARDS);
-    Supplier<CompiledProgram> compile =
-        () ->
-            CompiledProgram.compile(Revisions.schema(0), layout, source, StartPoint.BEGINNING)
-                .orElseThrow();
-    List<CompiledProgram> plans = List.of(compile.get(), NumberFacts.fromRevision(1, compile));
+    List<CompiledProgram> plans =
+        Stream.of(true, false)
+            .map(numbers -> new Layout.Fleet(2, LocalWork.ON_SHARDS, false, numbers))
+            .map(
+                layout ->
+                    CompiledProgram.compile(
+                            Revisions.schema(0), layout, source, StartPoint.BEGINNING)
+                        .orElseThrow())
+            .toList();
     genesis.schemas().learn(Revisions.changes(2));
 
     assertThat(plans).doesNotHaveDuplicates();
@@ -242,11 +220,10 @@ class PlanConventionsTest {
   }
 
   private static void assertIsPlannedAlike(Deployment program, Genesis genesis) {
-    for (Deployment stored : List.of(program, program.forDepots())) {
-      assertThat(
-              CompiledProgram.compile(stored, genesis, stored.startPoint())
-                  .map(CompiledProgram::plan))
-          .isEqualTo(program.options().plan());
-    }
+    assertThat(
+            CompiledProgram.compile(program, genesis, program.startPoint())
+                .map(CompiledProgram::plan))
+        .isEqualTo(program.options().plan());
+    assertThat(Planned.of(program.forDepots(), genesis).unusable()).isEmpty();
   }
 }
