@@ -1,7 +1,5 @@
 package dev.tallymark.tally;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -13,8 +11,15 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.StoredFile;
+import dev.tallymark.tally.TwinState.Copying;
+import dev.tallymark.tally.TwinState.Damaged;
+import dev.tallymark.tally.TwinState.Running;
+import dev.tallymark.tally.TwinState.Searching;
+import dev.tallymark.tally.TwinState.Unplaced;
+import dev.tallymark.tally.TwinState.Unreadable;
 import dev.tallymark.tally.copy.CopyLimits;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
@@ -35,14 +40,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The place on this node for the twin of one lane of a shard. It starts the twin from its own
  * checkpoint, from another node's, or from nothing; lends what it has; and sees a move of the shard
- * through.
+ * through. {@link TwinState} lists the steps of its life.
  */
 final class TwinSlot {
   private static final Logger LOG = LoggerFactory.getLogger(TwinSlot.class);
@@ -63,14 +67,6 @@ final class TwinSlot {
   /** Under steady deploys a twin may be good for only one part of each second, so looks drift. */
   private static final long MOVING_MILLIS = 900;
 
-  /** A copy that had no room is tried again after a pause, which doubles while the want lasts. */
-  private static final long FIRST_NO_ROOM_MILLIS = 15_000;
-
-  private static final long LAST_NO_ROOM_MILLIS = 120_000;
-
-  /** The pause ends once the disk has so much more room. */
-  private static final long MORE_ROOM_BYTES = 16 << 20;
-
   private final Host host;
   private final LaneShard shard;
   private final BiFunction<Fleet, TwinStore, Twin> start;
@@ -85,33 +81,16 @@ final class TwinSlot {
   private final TwinElection election;
   private final TwinRepair repair;
   private final Alarm look;
+  private final NoRoomPause noRoom = new NoRoomPause();
 
   /** Says that the node is alive while it has no twin, or a long copy would get it replaced. */
   private final Map<String, Outlink> greetings = new LinkedHashMap<>();
 
   private Fleet fleet;
-  private boolean placed;
-  private @Nullable Twin twin;
-  private @Nullable TwinFetch fetch;
-  private @Nullable TurnToGoBack goingBack;
-
-  /** It started from nothing, and a copy may yet save it from reading the depots' logs again. */
-  private boolean hasty;
-
-  /** The checkpoint on the disk is one that this build cannot read. */
-  private boolean unreadable;
-
-  /** Its twin has stopped for a file that may be damaged. */
-  private boolean damaged;
-
+  private TwinState state = new Unplaced();
   private long lastUndamagedAt;
-
-  private long noRoomMillis = FIRST_NO_ROOM_MILLIS;
-  private long noRoomUntil = Long.MIN_VALUE;
-  private long tooLittleFreeBytes;
-
   private long warnings;
-  private long startedAt;
+
   private volatile boolean wasGood;
   private volatile boolean wasOutOfRoom;
   private volatile Optional<String> awaitedCopy = Optional.empty();
@@ -147,7 +126,7 @@ final class TwinSlot {
   }
 
   Optional<Twin> twin() {
-    return Optional.ofNullable(twin);
+    return state instanceof Running running ? Optional.of(running.twin) : Optional.empty();
   }
 
   /** As of a second ago at most. Any thread may ask. */
@@ -167,20 +146,21 @@ final class TwinSlot {
 
   void follow(Fleet newer) {
     fleet = newer;
-    boolean before = placed;
-    placed = twins().contains(host.name());
-    if (!placed) {
-      stop();
-    } else if (twin != null) {
-      twin.follow(fleet);
-      if (!twin.isSettled()) {
+    if (!twins().contains(host.name())) {
+      stop(new Unplaced());
+    } else if (state instanceof Running running) {
+      running.twin.follow(fleet);
+      if (!running.twin.isSettled()) {
         repair.stop(); // the write-off may choose this twin's state
       }
-    } else if (!before && store.holdings().isPresent()) {
-      start();
-    } else if (!before) {
-      search.restart();
-      look.within(0);
+    } else if (state instanceof Unplaced) {
+      enter(new Searching());
+      if (store.holdings().isPresent()) {
+        start();
+      } else {
+        search.restart();
+        look.within(0);
+      }
     }
     look.within(isUnsettled() ? 0 : LOOK_MILLIS);
   }
@@ -190,26 +170,17 @@ final class TwinSlot {
       case Note.Ask(long name) when store.isDamaged() ->
           new Note.Damaged(name).send(host, from, shard);
       case Note.Damaged reply -> search.heard(from, reply);
-      case Note.Ask(long name) ->
-          new Note.Offer(
-                  name,
-                  fleet.version(),
-                  isGood(),
-                  store.holdings().orElse(new byte[0]),
-                  twin != null && !twin.refusesSomebody(),
-                  goingBack != null && goingBack.isClaimed(),
-                  twin != null
-                      && !twin.lacks().any()
-                      && host.clock().steadyMillis() - startedAt >= REFUSAL_MILLIS)
-              .send(host, from, shard);
+      case Note.Ask(long name) -> offer(name).send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
         election.heard(from, offer);
         repair.heard(from, offer);
-        if (goingBack != null && goingBack.heard(from, offer)) {
-          goBackFor(goingBack.programs());
+        if (state instanceof Running running
+            && running.goingBack instanceof TurnToGoBack turn
+            && turn.heard(from, offer)) {
+          goBackFor(running, turn.programs());
         }
-        if (search.heard(from, offer) && placed && fetch == null) {
+        if (search.heard(from, offer) && isPlaced() && !(state instanceof Copying)) {
           consider(from, offer);
         }
       }
@@ -220,6 +191,20 @@ final class TwinSlot {
       }
       case Note.AboutFiles request -> store.lend(request, reply -> reply.send(host, from, shard));
     }
+  }
+
+  private Note.Offer offer(long name) {
+    Running running = state instanceof Running it ? it : null;
+    return new Note.Offer(
+        name,
+        fleet.version(),
+        isGood(),
+        store.holdings().orElse(new byte[0]),
+        running != null && !running.twin.refusesSomebody(),
+        running != null && running.goingBack != null && running.goingBack.isClaimed(),
+        running != null
+            && !running.twin.lacks().any()
+            && host.clock().steadyMillis() - running.startedAt >= REFUSAL_MILLIS);
   }
 
   /** The twin has met a damaged file in the middle of its work, so it must do no more. */
@@ -233,63 +218,66 @@ final class TwinSlot {
   }
 
   private void stopForDamage() {
-    stop();
-    damaged = true;
+    stop(isPlaced() ? new Damaged() : state);
     search.restart();
     look.within(EAGER_MILLIS);
   }
 
   private Optional<TwinFetch> fetch() {
-    return Optional.ofNullable(fetch).or(repair::fetch);
+    return state instanceof Copying(TwinFetch fetch) ? Optional.of(fetch) : repair.fetch();
   }
 
   private void look() {
     tendFiles();
-    if (!placed && !store.isEmpty() && placement.isSound(fleet, false)) {
+    if (!isPlaced() && !store.isEmpty() && placement.isSound(fleet, false)) {
       LOG.info("{} is safe on {}: erasing what is left of it here", shard, twins());
       store.erase();
     }
-    if (placed && twins().size() > 2 && placement.isSound(fleet, isGood())) {
+    if (isPlaced() && twins().size() > 2 && placement.isSound(fleet, isGood())) {
       maySettle.accept(twins());
     }
-    if (placed && twin == null && fetch == null) {
-      startIfDue();
+    switch (state) {
+      case Searching _ -> startIfDue();
+      case Unreadable _ -> replaceUnreadable();
+      case Damaged _ -> recoverFromDamage();
+      case Unplaced _, Copying _, Running _ -> {}
     }
-    if (twin != null && !twin.isSettled()) {
-      election.look(fleet, twin.durablyFenced()).ifPresent(this::copyFrom);
+    if (state instanceof Running running && !running.twin.isSettled()) {
+      election.look(fleet, running.twin.durablyFenced()).ifPresent(this::copyFrom);
     }
-    if (twin != null) {
-      mend(twin);
+    if (state instanceof Running running) {
+      mend(running);
     }
     wasGood = isGood();
-    if (!damaged && !unreadable) {
+    if (!holdsUselessCheckpoint()) {
       awaitedCopy = Optional.empty();
     }
-    wasOutOfRoom = twin != null && twin.isOutOfRoom();
+    wasOutOfRoom = twin().filter(Twin::isOutOfRoom).isPresent();
     greet();
-    if (placed || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
+    if (isPlaced() || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
       long usual = twins().size() > 2 ? MOVING_MILLIS : LOOK_MILLIS;
-      look.within((placed && twin == null) || isUnsettled() ? EAGER_MILLIS : usual);
+      look.within(lacksItsTwin() || isUnsettled() ? EAGER_MILLIS : usual);
     }
   }
 
   private void tendFiles() {
     // A checkpoint that is being copied names files that are still to come.
-    if (fetch == null || store.files().hasDamage()) {
+    if (!(state instanceof Copying) || store.files().hasDamage()) {
       store.files().scrubIfDue();
     }
-    if (twin != null
+    if (state instanceof Running running
         && (store.isDamaged()
-            || (store.files().hasDamage() && store.files().hasDamageIn(twin.filesInUse())))) {
+            || (store.files().hasDamage()
+                && store.files().hasDamageIn(running.twin.filesInUse())))) {
       stopForDamage();
     }
     if (!store.isDamaged()) {
       lastUndamagedAt = host.clock().steadyMillis();
-    } else if (!placed && (irreplaceable().isEmpty() || hasDamageLasted())) {
+    } else if (!isPlaced() && (irreplaceable().isEmpty() || hasDamageLasted())) {
       store.erase();
     }
     // An empty slot keeps its files, since the next copy may have the same ones.
-    if (!placed || twin != null || fetch != null) {
+    if (!(state instanceof Searching) && !holdsUselessCheckpoint()) {
       store.files().sweep(this::filesInUse);
     }
   }
@@ -310,12 +298,12 @@ final class TwinSlot {
       return;
     }
     if (store.holdings().isPresent() && !store.isDamaged()) {
-      damaged = false;
+      enter(new Searching());
       start();
     } else if (store.holdings().isEmpty()
         || irreplaceable().isEmpty()
         || (hasDamageLasted() && search.haveReplied(fleet.tallies()))) {
-      damaged = false;
+      enter(new Searching());
       store.erase();
       search.restart();
     } else {
@@ -341,14 +329,6 @@ final class TwinSlot {
   }
 
   private void startIfDue() {
-    if (damaged) {
-      recoverFromDamage();
-      return;
-    }
-    if (unreadable) {
-      replaceUnreadable();
-      return;
-    }
     if (!search.hasHeard(fleet.tallies()) && search.millis() < PATIENCE_MILLIS) {
       search.ask(fleet.tallies());
       return;
@@ -362,20 +342,23 @@ final class TwinSlot {
       copyFrom(best.get());
     } else {
       start();
-      hasty = true;
+      if (state instanceof Running running) {
+        running.hasty = true;
+      }
     }
   }
 
-  private void mend(Twin running) {
+  private void mend(Running running) {
+    Twin twin = running.twin;
     if (repair.isFillingALack()) {
       search.restart(); // nothing is given up on the word of earlier offers
       return;
     }
-    Lacks lacks = running.lacks();
+    Lacks lacks = twin.lacks();
     boolean nothingToCopy =
         search.hasHeard(twins())
             && search.offers().values().stream().noneMatch(TwinSlot::hasPrograms);
-    hasty &= !nothingToCopy && !running.hasRebuiltItsState();
+    running.hasty &= !nothingToCopy && !twin.hasRebuiltItsState();
     if (lacks.any()) {
       search.restartUnlessFor(lacks.news());
       Verdict verdict = search.verdict(fleet);
@@ -388,7 +371,7 @@ final class TwinSlot {
             search.offers().keySet());
       }
     }
-    if (hasty || lacks.any()) {
+    if (running.hasty || lacks.any()) {
       search.ask(fleet.tallies());
     }
     lacks.lasting(host.clock().steadyMillis()).ifPresent(proveNeedless);
@@ -397,35 +380,37 @@ final class TwinSlot {
         .filter(run -> MissingFacts.ofRun(fleet, run).orElseThrow().areWrittenOff())
         .forEach(resume);
     repair.look(
-        running.isSettled() ? running.suspendedAlone() : List.of(),
-        running.isSettled() && running.refusesSomebody(),
+        twin.isSettled() ? twin.suspendedAlone() : List.of(),
+        twin.isSettled() && twin.refusesSomebody(),
         twins());
     List<Long> overdue = repair.takeOverdue();
     Losses.cures(fleet, overdue).forEach(propose);
     Losses.withMissingFacts(fleet, overdue).forEach(resume);
-    List<Long> kept = running.keptInCheckpoint();
+    List<Long> kept = twin.keptInCheckpoint();
     List<Long> wanted = kept.stream().filter(overdue::contains).toList();
     if (!wanted.isEmpty()) {
-      goingBack =
+      running.goingBack =
           new TurnToGoBack(host, shard, wanted, Holdings.decode(store.holdings().orElseThrow()));
     }
-    if (goingBack != null && goingBack.programs().stream().anyMatch(kept::contains)) {
-      goingBack.ask(twins());
+    if (running.goingBack instanceof TurnToGoBack turn
+        && turn.programs().stream().anyMatch(kept::contains)) {
+      turn.ask(twins());
     } else {
-      goingBack = null;
+      running.goingBack = null;
     }
   }
 
   /** Starts the twin again from its kept checkpoint, which still has these programs. */
-  private void goBackFor(List<Long> wanted) {
-    goingBack = null;
-    if (twin == null || !twin.mayGoBack() || store.isLent() || repair.fetch().isPresent()) {
+  private void goBackFor(Running running, List<Long> wanted) {
+    running.goingBack = null;
+    if (!running.twin.mayGoBack() || store.isLent() || repair.fetch().isPresent()) {
       return;
     }
-    List<Long> programs = twin.keptInCheckpoint().stream().filter(wanted::contains).toList();
+    List<Long> programs =
+        running.twin.keptInCheckpoint().stream().filter(wanted::contains).toList();
     if (liftVerdicts(programs)) {
       LOG.warn("{} goes back to its checkpoint, to run {} again", shard, programs);
-      stop();
+      stop(new Searching());
       store.installKept();
       start();
     }
@@ -445,39 +430,39 @@ final class TwinSlot {
 
   private void consider(String from, Note.Offer offer) {
     if (offer.summary().length > 0 && isWorthCopying(offer)) {
-      if ((damaged || mayCopyThisTwin(from, offer)) && repair.fillALackFrom(from)) {
+      if ((state instanceof Damaged || mayCopyThisTwin(from, offer))
+          && repair.fillALackFrom(from)) {
         LOG.info("copying {} from {}, beside the twin's own state", shard, from);
         search.restart();
       } else {
         copyFrom(from);
       }
-    } else if (twin == null && !unreadable && !damaged && search.hasHeard(fleet.tallies())) {
+    } else if (state instanceof Searching && search.hasHeard(fleet.tallies())) {
       startIfDue();
     }
   }
 
   /** Whether both might erase what cannot be had again, each for the sake of the other's copy. */
   private boolean mayCopyThisTwin(String lender, Note.Offer offer) {
-    return twin != null
-        && twin.isSettled()
+    return twin().filter(Twin::isSettled).isPresent()
         && !offer.good()
         && twins().contains(lender)
         && !irreplaceable().isEmpty();
   }
 
   private boolean isWorthCopying(Note.Offer offer) {
-    if (twin != null && twin.lacks().any()) {
-      return twin.lacks().areEasedBy(holdingsOf(offer));
+    if (!(state instanceof Running running)) {
+      return offer.good() || (state instanceof Damaged && mayReplaceDamaged(offer));
     }
-    if (twin == null) {
-      return offer.good() || (damaged && mayReplaceDamaged(offer));
+    if (running.twin.lacks().any()) {
+      return running.twin.lacks().areEasedBy(holdingsOf(offer));
     }
     // Two hasty twins may copy each other at once, so neither gives up what cannot be had again.
     boolean hasNothingToLose =
         irreplaceable().isEmpty()
             || store.holdings().map(Holdings::decode).stream()
                 .allMatch(own -> own.programs().isEmpty());
-    return hasty && offer.good() && hasPrograms(offer) && hasNothingToLose;
+    return running.hasty && offer.good() && hasPrograms(offer) && hasNothingToLose;
   }
 
   /** The other twin may be good only after a write-off or a restore, which wait for this one. */
@@ -492,15 +477,13 @@ final class TwinSlot {
   }
 
   private void copyFrom(String lender) {
-    if (twin == null
-        && host.clock().steadyMillis() < noRoomUntil
-        && freeBytes() - MORE_ROOM_BYTES < tooLittleFreeBytes) {
+    if (!(state instanceof Running) && noRoom.lasts(host.clock().steadyMillis(), freeBytes())) {
       return;
     }
     LOG.info("copying {} from {}", shard, lender);
-    stop();
+    stop(new Searching());
     store.beginCopy();
-    fetch = new TwinFetch(copying, lender, new Installer());
+    enter(new Copying(new TwinFetch(copying, lender, new Installer())));
   }
 
   private long freeBytes() {
@@ -509,18 +492,17 @@ final class TwinSlot {
 
   private void startFromStaged() {
     twin().map(Twin::suspendedAlone).ifPresent(this::liftVerdicts);
-    stop();
+    stop(new Searching());
     store.installStaged();
     start();
   }
 
   private void start() {
     try {
-      twin = start.apply(fleet, store);
-      startedAt = host.clock().steadyMillis();
+      enter(new Running(start.apply(fleet, store), host.clock().steadyMillis()));
     } catch (Blob.Unreadable e) {
       LOG.error("this build cannot read the checkpoint of {}", shard, e);
-      unreadable = true;
+      enter(new Unreadable());
       search.restart();
       look.within(0);
     } catch (DamagedFile e) {
@@ -536,7 +518,7 @@ final class TwinSlot {
   private void replaceUnreadable() {
     if (irreplaceable().isEmpty()) {
       store.erase();
-      unreadable = false;
+      enter(new Searching());
       start();
       return;
     }
@@ -562,37 +544,48 @@ final class TwinSlot {
         .toList();
   }
 
-  private void stop() {
+  /** Ends the twin or the copy, if there is one. Part of a copy is of no use. */
+  private void stop(TwinState next) {
     repair.stop();
-    if (twin != null) {
-      twin.stop();
-    }
-    if (fetch != null) {
+    twin().ifPresent(Twin::stop);
+    if (state instanceof Copying(TwinFetch fetch)) {
       fetch.stop();
       store.erase();
     }
-    twin = null;
-    fetch = null;
-    goingBack = null;
-    hasty = false;
-    unreadable = false;
-    damaged = false;
     wasGood = false;
+    enter(next);
+  }
+
+  private void enter(TwinState next) {
+    Invariant.check(state.mayBecome(next), "a twin's life has only the listed transitions");
+    state = next;
+  }
+
+  private boolean isPlaced() {
+    return !(state instanceof Unplaced);
+  }
+
+  private boolean lacksItsTwin() {
+    return isPlaced() && !(state instanceof Running);
+  }
+
+  private boolean holdsUselessCheckpoint() {
+    return state instanceof Damaged || state instanceof Unreadable;
   }
 
   private void greet() {
     Link.keepOnly(
         greetings,
-        placed && twin == null ? fleet.tallies() : List.of(),
+        lacksItsTwin() ? fleet.tallies() : List.of(),
         node -> new Outlink(host, node, shard.to(Route.ANSWERS), new NothingYet()));
   }
 
   private boolean isUnsettled() {
-    return twin != null && !twin.isSettled();
+    return state instanceof Running running && !running.twin.isSettled();
   }
 
   private boolean isGood() {
-    return twin != null && twin.isGood();
+    return twin().filter(Twin::isGood).isPresent();
   }
 
   private List<String> twins() {
@@ -626,25 +619,23 @@ final class TwinSlot {
     @Override
     public void lacksRoom() {
       LOG.warn("the disk has no room for a copy of {}", shard);
-      noRoomUntil = host.clock().steadyMillis() + noRoomMillis;
-      noRoomMillis = Math.min(2 * noRoomMillis, LAST_NO_ROOM_MILLIS);
-      tooLittleFreeBytes = freeAtFirst;
+      noRoom.begin(host.clock().steadyMillis(), freeAtFirst);
       search.restart();
-      stop();
+      stop(new Searching());
       store.files().sweep(TwinSlot.this::filesInUse);
     }
 
     @Override
     public void ended(boolean whole) {
-      TwinFetch done = requireNonNull(fetch);
-      fetch = null;
+      TwinFetch done = ((Copying) state).fetch();
+      enter(new Searching());
       search.restart();
       if (whole) {
         long millis = host.clock().steadyMillis() - since;
         LOG.info(
             "copied {} from {}: {} bytes in {} ms", shard, done.lender(), done.bytes(), millis);
         store.finishCopy();
-        noRoomMillis = FIRST_NO_ROOM_MILLIS;
+        noRoom.copied();
         start();
       } else {
         LOG.warn("the copy of {} from {} broke off", shard, done.lender());

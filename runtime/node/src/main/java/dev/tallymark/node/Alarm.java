@@ -38,6 +38,10 @@ public final class Alarm {
     }
   }
 
+  public boolean isSet() {
+    return due != UNSET;
+  }
+
   /** Takes back what has been asked for. */
   public void cancel() {
     moveTo(UNSET);

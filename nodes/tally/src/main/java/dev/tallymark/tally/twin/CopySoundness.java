@@ -1,0 +1,139 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.exchange.Inbox;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Says how far a twin can be relied on as a copy of its shard (I8).
+ *
+ * <ol>
+ *   <li>It has <em>caught up</em> once its programs have worked through what the depots have.
+ *   <li>It is <em>served by all</em> once every sender has accepted it, and it lacks nothing.
+ *   <li>It is <em>whole</em> while both hold.
+ *   <li>It is <em>good</em> once a checkpoint is durable that began after it was whole, and for as
+ *       long as nothing casts doubt on its state.
+ * </ol>
+ */
+final class CopySoundness {
+  /** For so many heartbeats it waits even for programs that are in their first backfill. */
+  private static final int PATIENT_BEATS = 5;
+
+  /** The parts of the twin that have a say. */
+  record Parts(
+      Frontier frontier,
+      Inbox inbox,
+      Evaluations evaluations,
+      ProgramBudgets budgets,
+      Lacks lacks,
+      WriteOffFence fence,
+      Savings savings,
+      TwinStore store) {}
+
+  private final Parts twin;
+  private final LongPredicate isSuspendedEverywhere;
+  private final EstablishedPrograms established = new EstablishedPrograms();
+
+  private boolean caughtUp;
+  private int beatsBehind;
+
+  CopySoundness(Parts twin, LongPredicate isSuspendedEverywhere) {
+    this.twin = twin;
+    this.isSuspendedEverywhere = isSuspendedEverywhere;
+  }
+
+  EstablishedPrograms established() {
+    return established;
+  }
+
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  /** A program has been added. */
+  void fallBehind() {
+    caughtUp = false;
+  }
+
+  /** Says whether it has just caught up. The last cut must have every seal. */
+  boolean catchUp() {
+    boolean catchesUp =
+        !caughtUp
+            && twin.evaluations.areSettled()
+            && twin.frontier.refusals().isEmpty()
+            && twin.frontier.status().isCurrent(this::mayStayBehind);
+    caughtUp |= catchesUp;
+    return catchesUp;
+  }
+
+  /**
+   * At each heartbeat, takes the twin to have caught up if only programs in their first backfill
+   * are far behind. Says whether it has just done so.
+   */
+  boolean excuseFirstBackfills(ProgramSet programs, LongPredicate hasHadProgress) {
+    beatsBehind = caughtUp ? 0 : beatsBehind + 1;
+    if ((caughtUp && !established.lacksAnyOf(programs))
+        || !(twin.frontier.status().farBehind().orElse(null) instanceof ProgramSet behind)) {
+      return false;
+    }
+    established.add(programs.without(behind).filter(hasHadProgress), programs);
+    boolean catchesUp =
+        !caughtUp
+            && beatsBehind > PATIENT_BEATS
+            && twin.frontier.refusals().isEmpty()
+            && established.excuse(behind, this::mayStayBehind);
+    caughtUp |= catchesUp;
+    return catchesUp;
+  }
+
+  private boolean mayStayBehind(long program) {
+    return twin.evaluations.strains(program) || twin.budgets.waitsForMemory(program);
+  }
+
+  /** Whether it has worked through the log of every depot, with no excuse for a first backfill. */
+  boolean hasWorkedThroughEveryLog() {
+    return caughtUp
+        && twin.frontier.status().isCurrent(twin.evaluations::strains)
+        && twin.frontier.status().hasHeardEveryDepot();
+  }
+
+  /**
+   * Until then the twin may have to trade its checkpoint for a copy that is behind it elsewhere, so
+   * no sender may drop anything on its word.
+   */
+  boolean isServedByAll() {
+    return twin.frontier.status().hasHeardEveryDepot()
+        && twin.inbox.hasHeardEveryShard()
+        && isBeyondDoubt();
+  }
+
+  boolean isWhole() {
+    return caughtUp && isServedByAll();
+  }
+
+  /** Whether it counts as one of its shard's two copies. */
+  boolean isGood() {
+    return twin.savings.isGood() && !twin.store.files().isChecking() && isBeyondDoubt();
+  }
+
+  private boolean isBeyondDoubt() {
+    return !twin.lacks.any()
+        && suspendedAlone().isEmpty()
+        && twin.fence.isSettled()
+        && !twin.store.mayHaveKept();
+  }
+
+  /**
+   * The programs that it has suspended, for whatever reason, while the other twin may run them and
+   * hold the only copy of their state.
+   */
+  List<Long> suspendedAlone() {
+    return twin.evaluations.suspended().stream()
+        .map(Suspended::program)
+        .filter(program -> !isSuspendedEverywhere.test(program))
+        .toList();
+  }
+}
