@@ -77,16 +77,33 @@ class WhyOfEndedVersionsTest {
         .containsExactly(NO_CANDIDATE, NO_CANDIDATE, REFUTED);
   }
 
-  @Test
-  void aRowThatHidesTheTimeOfItsFactsIsRefutedUnderEachTable() {
-    deploy("scan{parcel: p}, region(p, r), t = 1h, !due(t).");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "scan{parcel: p}, region(p, r), t = 1h, !due(t).",
+        "seen(p, r, t), !due(t). seen(p, r, 1h) :- scan{parcel: p}, region(p, r)."
+      })
+  void aRowThatHidesTheTimeOfItsFactsIsRefutedUnderTheTablesOfThoseFacts(String body) {
+    deploy(body);
     scans(1);
     moveTo("east", 10);
     moveTo("west", 20);
     scans(21);
     close(40);
 
-    assertThat(verdicts(Map.of())).containsExactly(REFUTED, REFUTED, REFUTED);
+    assertThat(verdicts(Map.of())).containsExactly(REFUTED, NO_CANDIDATE, REFUTED);
+  }
+
+  @Test
+  void aLaterFactThatTheRowHidesMakesNoCandidateOfAnEarlierTable() {
+    deploy("scan{parcel: p, at: t}, scan{parcel: p, at: u}, u > t, region(p, r), !due(t).");
+    scans(1);
+    moveTo("east", 10);
+    scans(12);
+    moveTo("west", 20);
+    close(40);
+
+    assertThat(verdicts(Map.of("at", HOUR))).containsExactly(NO_CANDIDATE, REFUTED, NO_CANDIDATE);
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +31,7 @@ final class Candidates {
   /**
    * One binding of a phase that got no further.
    *
+   * @param output the probe's, which has the key as a row
    * @param witnessed the negations that have a witness
    * @param failed whether what the next phase adds has turned out not to hold
    * @param awaits empty if it is refuted
@@ -41,6 +41,7 @@ final class Candidates {
   record Fate(
       Rule rule,
       Phase phase,
+      String output,
       Map<Variable, Term> key,
       List<Literal.Negation> witnessed,
       boolean failed,
@@ -50,28 +51,36 @@ final class Candidates {
     Fate withValues(UnaryOperator<Term> valueOf) {
       var values = new LinkedHashMap<>(key);
       values.replaceAll((_, value) -> valueOf.apply(value));
-      return new Fate(rule, phase, values, witnessed, failed, awaits, waitsThrough, mayWaitLonger);
+      return new Fate(
+          rule, phase, output, values, witnessed, failed, awaits, waitsThrough, mayWaitLonger);
+    }
+
+    /** The latest of the clocks that its key shows. */
+    long shownClock(Subject subject) {
+      return rule.body().stream()
+          .flatMap(literal -> subject.clockOf(literal).stream())
+          .map(term -> key.getOrDefault(term, term))
+          .mapToLong(term -> term instanceof Term.Numeric time ? time.bits() : Time.NEVER)
+          .reduce(Time.NEVER, Math::max);
+    }
+
+    long shownStamp(Subject subject) {
+      return Math.max(shownClock(subject), waitsThrough);
     }
   }
 
   private final Rule rule;
   private final List<PhaseRows> phases = new ArrayList<>();
-  private final Subject subject;
-  private final VersionSpan span;
-  private final Set<VersionSpan.Place> places = EnumSet.noneOf(VersionSpan.Place.class);
 
   /** Adds what it has to know to the probe. */
   Candidates(
       Subject subject,
       TickArithmetic ticks,
       ProbeProgram probe,
-      VersionSpan span,
       Rule rule,
       boolean inWindows,
       Set<Variable> withheld) {
     this.rule = rule;
-    this.subject = subject;
-    this.span = span;
     for (Phase phase : phasesOf(subject, ticks, rule, withheld)) {
       Phase searched =
           inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
@@ -87,7 +96,7 @@ final class Candidates {
     return all.size() > 1 || !all.getFirst().negations().isEmpty() ? all : List.of();
   }
 
-  /** The fates of the version's own candidates, by a probe that is complete under these closes. */
+  /** The fates of its candidates, by a probe that is complete under these closes. */
   List<Fate> judge(ProbeRows rows, Cut closes) {
     if (phases.isEmpty()) {
       return List.of();
@@ -98,15 +107,12 @@ final class Candidates {
       parentKey = phase.phase.key().size();
     }
 
-    var fates = new ArrayList<>(fates(0, List.of(), Set.of(), closes));
-    fates.forEach(fate -> places.add(span.placeOf(subject, rule, fate)));
-    fates.removeIf(fate -> span.placeOf(subject, rule, fate) != VersionSpan.Place.WITHIN);
-    return fates;
+    return fates(0, List.of(), Set.of(), closes);
   }
 
-  /** Where {@link #judge} has found candidates. */
-  Set<VersionSpan.Place> places() {
-    return places;
+  /** The probe's outputs that have the bindings of each phase. */
+  Stream<String> bindings() {
+    return phases.stream().map(phase -> phase.bindings);
   }
 
   /** The times that a binding has had to wait for, up to this phase. */
@@ -160,7 +166,9 @@ final class Candidates {
     long through = waitsOf(number, key).filter(it -> it != Time.FOR_EVER).max().orElse(Time.NEVER);
     List<Fate> refuted =
         failed || !witnessed.isEmpty()
-            ? List.of(new Fate(rule, phase, key, witnessed, failed, Set.of(), through, false))
+            ? List.of(
+                new Fate(
+                    rule, phase, rows.bindings, key, witnessed, failed, Set.of(), through, false))
             : List.of();
     if (phase.exact() && !refuted.isEmpty()) {
       return refuted;
@@ -178,7 +186,9 @@ final class Candidates {
       boolean mayWaitLonger =
           waitsOf(number, key).anyMatch(it -> it == Time.FOR_EVER)
               || phases.stream().skip(number + 1L).flatMap(PhaseRows::waits).findAny().isPresent();
-      fates.add(new Fate(rule, phase, key, List.of(), false, awaits, through, mayWaitLonger));
+      fates.add(
+          new Fate(
+              rule, phase, rows.bindings, key, List.of(), false, awaits, through, mayWaitLonger));
     } else {
       // If it awaits nothing and is not refuted, its facts came while the probe was ending.
       fates.addAll(refuted);

@@ -40,6 +40,10 @@ public record Explanation(
   /** These depots have yet to close a stream through a time. */
   public record Awaited(String stream, long through, List<String> depots) {}
 
+  Explanation with(Verdict other, List<Reason> roots) {
+    return new Explanation(other, version, roots, more, awaits, unreachable, covered, tooLate);
+  }
+
   /** The leaves that decide the verdict. They are static rows only if no fact is among them. */
   public List<Reason> facts() {
     List<Reason> facts = leaves(Reason.Kind.FACT);

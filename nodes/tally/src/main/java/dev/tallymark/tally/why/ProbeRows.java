@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** What a probe has given so far, by output. Each value is a constant term. */
@@ -27,18 +28,23 @@ final class ProbeRows {
       };
 
   private final Map<String, List<List<Term>>> byOutput = new HashMap<>();
-  private final Map<String, Long> stamps = new HashMap<>();
+  private final Map<String, Map<List<Term>, Long>> stamps = new HashMap<>();
   private int size;
 
   void add(String output, List<Term> row, long stamp) {
-    stamps.merge(output, stamp, Math::max);
+    stamps.computeIfAbsent(output, _ -> new HashMap<>()).put(row, stamp);
     byOutput.computeIfAbsent(output, _ -> new ArrayList<>()).add(row);
     size++;
   }
 
   /** The latest among the rows of an output. */
   long stamp(String output) {
-    return stamps.getOrDefault(output, Time.NEVER);
+    return stamps.getOrDefault(output, Map.of()).values().stream().reduce(Time.NEVER, Math::max);
+  }
+
+  /** Empty unless the output has the row. */
+  Optional<Long> stamp(String output, List<Term> row) {
+    return Optional.ofNullable(stamps.getOrDefault(output, Map.of()).get(row));
   }
 
   int mostOfOneOutput() {
@@ -57,8 +63,18 @@ final class ProbeRows {
     return byOutput.getOrDefault(output, List.of()).stream().sorted(ORDER).toList();
   }
 
+  /** The change keeps the order of the rows. */
   void replaceAll(UnaryOperator<List<List<Term>>> change) {
-    byOutput.replaceAll((_, rows) -> change.apply(rows));
+    byOutput.replaceAll(
+        (output, rows) -> {
+          List<List<Term>> changed = change.apply(rows);
+          var stamped = new HashMap<List<Term>, Long>();
+          for (int i = 0; i < rows.size(); i++) {
+            stamped.put(changed.get(i), stamp(output, rows.get(i)).orElseThrow());
+          }
+          stamps.put(output, stamped);
+          return changed;
+        });
   }
 
   static Map<Term.Variable, Term> binding(List<Term.Variable> columns, List<Term> row) {

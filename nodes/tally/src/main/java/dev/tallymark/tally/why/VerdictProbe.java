@@ -26,7 +26,6 @@ import java.util.Set;
  */
 final class VerdictProbe {
   private final Subject subject;
-  private final VersionSpan span;
   private final List<String> answers = new ArrayList<>();
   private final List<List<Literal>> answerBodies = new ArrayList<>();
   private final List<Rule> alternatives = new ArrayList<>();
@@ -43,12 +42,10 @@ final class VerdictProbe {
   VerdictProbe(
       Subject subject,
       TickArithmetic ticks,
-      VersionSpan span,
       String relation,
       Map<Integer, Term> row,
       boolean inWindows) {
     this.subject = subject;
-    this.span = span;
     List<Variable> columns = subject.freshColumns(relation);
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
     var given = new ArrayList<Literal>();
@@ -62,8 +59,7 @@ final class VerdictProbe {
     alternatives.addAll(new Unfolding(subject, subject::mayBeUndecided).rulesOf(asked, given));
     this.inWindows = inWindows;
     alternatives.forEach(
-        rule ->
-            candidates.add(new Candidates(subject, ticks, probe, span, rule, inWindows, Set.of())));
+        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, Set.of())));
     if (!subject.isDerived(relation)) {
       alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
     }
@@ -72,7 +68,6 @@ final class VerdictProbe {
 
   private VerdictProbe(VerdictProbe exact, TickArithmetic ticks, Set<Variable> withheld) {
     subject = exact.subject;
-    span = exact.span;
     askedRow = exact.askedRow;
     inWindows = exact.inWindows;
     alternatives.addAll(exact.alternatives);
@@ -80,8 +75,7 @@ final class VerdictProbe {
     List<Variable> columns = List.copyOf(Variables.of(askedRow.getFirst()));
     exact.answerBodies.forEach(body -> answers.add(probe.output(columns, body)));
     alternatives.forEach(
-        rule ->
-            candidates.add(new Candidates(subject, ticks, probe, span, rule, inWindows, withheld)));
+        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, withheld)));
     program = probe.build();
   }
 
@@ -124,9 +118,10 @@ final class VerdictProbe {
     return program;
   }
 
-  /** Whether it has found a candidate there. Call it after judging. */
-  boolean hasCandidates(VersionSpan.Place place) {
-    return candidates.stream().anyMatch(one -> one.places().contains(place));
+  /** The same with only the candidates, and not what becomes of them. */
+  Program programOfCandidates() {
+    List<String> outputs = candidates.stream().flatMap(Candidates::bindings).toList();
+    return new Program(program.schema(), program.relations(), program.rules(), outputs);
   }
 
   /** The same without the candidates. */

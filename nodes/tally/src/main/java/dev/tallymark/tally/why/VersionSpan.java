@@ -1,7 +1,5 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 
 /**
@@ -24,16 +22,11 @@ record VersionSpan(long from, long until, boolean hasEnded) {
     return stamp == Time.NEVER || (from < stamp && stamp <= until);
   }
 
-  Place placeOf(Subject subject, Rule rule, Candidates.Fate fate) {
-    long clock =
-        rule.body().stream()
-            .flatMap(literal -> subject.clockOf(literal).stream())
-            .map(term -> fate.key().getOrDefault(term, term))
-            .mapToLong(term -> term instanceof Term.Numeric time ? time.bits() : Time.NEVER)
-            .reduce(Time.NEVER, Math::max);
-    long stamp = Math.max(clock, fate.waitsThrough());
+  /** As far as the candidate's key shows it. */
+  Place placeOf(Subject subject, Candidates.Fate fate) {
+    long stamp = fate.shownStamp(subject);
     if (stamp > until || (hasEnded && fate.mayWaitLonger())) {
-      return clock > until ? Place.AFTER : Place.OPEN_AT_END;
+      return fate.shownClock(subject) > until ? Place.AFTER : Place.OPEN_AT_END;
     }
     return stamp == Time.NEVER || from < stamp || fate.mayWaitLonger()
         ? Place.WITHIN

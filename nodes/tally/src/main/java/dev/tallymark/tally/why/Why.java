@@ -45,6 +45,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Explains one row of a program's output. It is for one call, on the thread of its caller. */
@@ -149,6 +151,10 @@ public final class Why {
     if (answers.isEmpty()) {
       return probeEachVersion(output, row, log);
     }
+    return logged(output, answers, log);
+  }
+
+  private Explanation logged(Relation output, List<List<Term>> answers, LoggedAnswers log) {
     return deployment.fullHistory(fleet.revisions()).stream()
         .filter(other -> other.number() == log.version())
         .findAny()
@@ -188,7 +194,8 @@ public final class Why {
       Why why = by(period);
       Optional<Explanation> found =
           why.probe(spanOf(period, log), output, row, log, mayRefute)
-              .filter(one -> mayDerive || one.verdict() != Verdict.DERIVED);
+              .filter(one -> mayDerive || one.verdict() != Verdict.DERIVED)
+              .map(one -> withoutSecondTotals(one, period, output, row));
       if (found.isPresent() && !isRuledOut(found.get())) {
         return found.get();
       }
@@ -211,7 +218,10 @@ public final class Why {
     }
     if (refuted.isEmpty() && heir.orElse(null) instanceof Timeline.Period period) {
       var whole = new VersionSpan(Time.NEVER, period.tenure().until(), false);
-      Optional<Explanation> caughtUp = by(period).probe(whole, output, row, log, true);
+      Optional<Explanation> caughtUp =
+          by(period)
+              .probe(whole, output, row, log, true)
+              .map(one -> withoutSecondTotals(one, period, output, row));
       if (caughtUp.filter(one -> one.verdict() != Verdict.NO_CANDIDATE).isPresent()) {
         return caughtUp.get();
       }
@@ -234,6 +244,41 @@ public final class Why {
                     : new QuestionFailed(
                         QuestionFailed.Kind.EXPIRED,
                         "This row is of the time of a version that is no longer remembered."));
+  }
+
+  private Explanation withoutSecondTotals(
+      Explanation found, Timeline.Period period, Relation output, Map<Integer, Term> row) {
+    return period.tenure().from() > deployment.requestedStart().start()
+            && period.version().handover().keys().get(output.name()) instanceof List<Integer> key
+        ? new SecondTotals(output, key, given -> firstTotal(output, given, period))
+            .removeFrom(found, row)
+        : found;
+  }
+
+  /** What the versions before one have given for a key, or may yet give. */
+  private Optional<Explanation> firstTotal(
+      Relation output, SortedMap<Integer, Term> key, Timeline.Period later) {
+    var log = new LoggedAnswers(caller, deployment, output.name(), key);
+    List<List<Term>> answers = log.find(Long.MAX_VALUE, MAX_ANSWERS + 1);
+    if (!answers.isEmpty() && log.version() < later.version().number()) {
+      return Optional.of(logged(output, answers, log));
+    }
+    long start = deployment.requestedStart().start();
+    for (Timeline.Period period : new Timeline(judgingVersions()).periods()) {
+      long until = period.tenure().until();
+      if (period.tenure().from() < later.tenure().from()
+          && start < until
+          && (log.progress() < until || mayHaveUnloggedRows(period, log))) {
+        VersionSpan span = spanOf(period, log);
+        var given = new VersionSpan(Math.max(start, span.from()), until, span.hasEnded());
+        Optional<Explanation> first =
+            by(period).probe(given, output, key, log, false).filter(one -> !isRuledOut(one));
+        if (first.isPresent()) {
+          return first;
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** The first version is there once for each set of tables that came before its own. */
@@ -360,8 +405,7 @@ public final class Why {
     List<List<Term>> answers;
     try {
       VerdictProbe exact =
-          probes.compute(
-              () -> new VerdictProbe(subject, ticks, span, output.name(), row, inWindows));
+          probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row, inWindows));
       asked = exact.asked();
       Guesses guesses = probes.compute(() -> guessesOf(exact));
       // A second try makes the same guesses.
@@ -386,10 +430,20 @@ public final class Why {
         ran = probes.runWithLooseTicks(probe.program(), expired, enough);
       }
       Probes.Outcome outcome = ran;
+      boolean hasLooseTicks = looseTicks.isPresent();
       answers = probe.answers(outcome.rows());
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
       if (!answers.isEmpty() && !isItsOwn.test(outcome.rows())) {
-        ProbeRows own = ownAnswers(probe, span, looseTicks.isPresent());
+        // The first probe has shown only the derivation that it met first.
+        ProbeRows own =
+            probeBetween(
+                    span.from(),
+                    span.until(),
+                    probe.programOfAnswers(),
+                    hasLooseTicks,
+                    Time.NEVER,
+                    probe::isDerived)
+                .rows();
         answers = probe.answers(own);
         if (probe.isDerived(own)) {
           derivedAt = probe.stamp(own);
@@ -411,14 +465,12 @@ public final class Why {
         boolean mayLackRows = outcome.mayWaitLonger() || looseTicks.isPresent();
         answers = hasSeenAllFacts() && !mayLackRows ? List.of() : log.find(Long.MAX_VALUE, 1);
         if (answers.isEmpty()) {
-          if (!probe.canJudgeByTokens(outcome.rows())) {
-            outcome.rows().replaceAll(probes.hidden()::disclose);
-          }
-          var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
+          var byPlace = judge(probe, span, outcome.rows(), logs, hasLooseTicks, expired);
+          var fates = byPlace.getOrDefault(VersionSpan.Place.WITHIN, List.of());
           boolean derivesEarlier = derivedAt != Time.NEVER && derivedAt <= span.from();
-          leavesEarlier = derivesEarlier || probe.hasCandidates(VersionSpan.Place.BEFORE);
+          leavesEarlier = derivesEarlier || byPlace.containsKey(VersionSpan.Place.BEFORE);
           leavesLater =
-              derivedAt > span.until() || probe.hasCandidates(VersionSpan.Place.OPEN_AT_END);
+              derivedAt > span.until() || byPlace.containsKey(VersionSpan.Place.OPEN_AT_END);
           if (fates.isEmpty() && probe.isDerived(outcome.rows()) && unreachable.isEmpty()) {
             return Optional.empty();
           }
@@ -464,17 +516,56 @@ public final class Why {
             QuestionFailed.Kind.REFUSED, doubt + " It is not among the answers that are kept.");
   }
 
-  /** The first probe has shown only the derivation that it met first. */
-  private ProbeRows ownAnswers(VerdictProbe probe, VersionSpan span, boolean hasLooseTicks) {
-    Program rules = probe.programOfAnswers();
-    var own =
-        new StartPoint(
-            span.from(), covered.since(), new RunScope(span.until(), version.tables(), List.of()));
-    var guarded = probes.over(own);
-    return (hasLooseTicks
-            ? guarded.runWithLooseTicks(rules, Time.NEVER, probe::isDerived)
-            : guarded.run(rules, Time.NEVER, probe::isDerived))
-        .rows();
+  /** The fates of a complete probe's candidates, by where they lie in time. */
+  private Map<VersionSpan.Place, List<Candidates.Fate>> judge(
+      VerdictProbe probe,
+      VersionSpan span,
+      ProbeRows rows,
+      DepotLogs logs,
+      boolean hasLooseTicks,
+      long expired) {
+    boolean needsValues = !probe.canJudgeByTokens(rows);
+    UnaryOperator<ProbeRows> comparable =
+        some -> {
+          if (needsValues) {
+            some.replaceAll(probes.hidden()::disclose);
+          }
+          return some;
+        };
+    var places =
+        new CandidatePlaces(
+            subject,
+            span,
+            comparable.apply(rows),
+            after -> {
+              Probes.Outcome own =
+                  probeBetween(
+                      after,
+                      span.until(),
+                      probe.programOfCandidates(),
+                      hasLooseTicks,
+                      expired,
+                      some -> some.size() > MAX_VERDICT_ROWS);
+              unreachable.addAll(own.logs().orElseThrow(() -> tooMany("candidates")).silent());
+              return comparable.apply(own.rows());
+            });
+    return probes.compute(() -> probe.judge(rows, logs.closes())).stream()
+        .collect(Collectors.groupingBy(places::of));
+  }
+
+  /** Gives only the rows that have a derivation which is final after one time, and by another. */
+  private Probes.Outcome probeBetween(
+      long after,
+      long until,
+      Program rules,
+      boolean hasLooseTicks,
+      long expired,
+      Predicate<ProbeRows> enough) {
+    var scope = new RunScope(until, version.tables(), List.of());
+    Probes guarded = probes.over(new StartPoint(after, covered.since(), scope));
+    return hasLooseTicks
+        ? guarded.runWithLooseTicks(rules, expired, enough)
+        : guarded.run(rules, expired, enough);
   }
 
   /**
