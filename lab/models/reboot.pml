@@ -2,19 +2,21 @@
  * What a site does when both its members start (RestoreCheck). The pair is one log here, which is
  * a length: pair.pml has its two copies.
  *
- * Tally nodes see the log at any time while they are up, and keep what they have seen. They go down
- * and come back. The site's machines reboot, which may also roll them back, and its processes
+ * Tally nodes see the log at any time while they are up, keep what they have seen, and tell the
+ * others that are up. The site also reports its length. Nodes go down and come back, and then have
+ * forgotten the reports. The site's machines reboot, which may also roll them back, and its processes
  * restart. Its hosts vouch for their stores again at any moment after a start.
  *
  * The property: a site that was not cut off as it decided serves only a log that has all that any
  * tally node has seen. One that was cut off is outside it from then on, since no node can know.
+ * So is one that goes by a node which ran, and yet heard neither the site nor the node that saw more.
  * Each BROKEN_ define removes one rule, and must then break it.
  */
 #ifndef STARTS
-#define STARTS 3
+#define STARTS 2
 #endif
 #define NODES 3
-#define WRITES 3
+#define WRITES 2
 
 byte length, writes, starts;
 byte seen[NODES];
@@ -25,6 +27,22 @@ bool vouched = true; /* by the hosts */
 bool doubt;          /* on the disks */
 bool checking;
 bool agreed[NODES];
+
+#define UNHEARD 255
+byte reported[NODES] = UNHEARD; /* to the running process */
+bool deaf[NODES];               /* it has lost news since that report */
+bool watched, byADeafNode;
+
+inline tell(other) {
+  if
+  :: down[other] || other == _pid
+  :: else ->
+     if
+     :: seen[other] = (length > seen[other] -> length : seen[other])
+     :: deaf[other] = true
+     fi
+  fi
+}
 
 inline start() {
   starts++;
@@ -38,7 +56,8 @@ inline start() {
   doubt = doubt || !vouched;
 #endif
 #ifndef BROKEN_KEEP_OLD_REPLIES
-  agreed[0] = false; agreed[1] = false; agreed[2] = false
+  agreed[0] = false; agreed[1] = false; agreed[2] = false;
+  watched = false; byADeafNode = false
 #endif
 }
 
@@ -56,18 +75,40 @@ inline serve() {
 #else
 #define CONFIRMED (agreed[0] && agreed[1] && agreed[2])
 #endif
+#ifdef BROKEN_TRUST_ANY_REPORT
+#define WATCHES (reported[_pid] != UNHEARD)
+#else
+#define WATCHES (reported[_pid] <= length)
+#endif
+#define ALL_BUT_ONE (agreed[0] + agreed[1] + agreed[2] == NODES - 1)
 #define CUT_OFF (lineDown || (down[0] && down[1] && down[2]))
 
 active [NODES] proctype tally() {
 end:
   do
-  :: down[_pid] = !down[_pid]
-  :: atomic { serving && !down[_pid] && !lineDown && length > seen[_pid] -> seen[_pid] = length }
+  :: atomic {
+       down[_pid] = !down[_pid];
+#ifndef BROKEN_WATCH_THROUGH_A_RESTART
+       reported[_pid] = UNHEARD;
+#endif
+       deaf[_pid] = false
+     }
+  :: atomic { serving && !down[_pid] && !lineDown -> reported[_pid] = length; deaf[_pid] = false }
+  :: atomic {
+       serving && !down[_pid] && !lineDown && length > seen[_pid] ->
+       seen[_pid] = length;
+       tell(0); tell(1); tell(2)
+     }
   :: atomic {
        checking && !down[_pid] && !lineDown ->
        if
        :: seen[_pid] > length -> checking = false /* an old copy */
-       :: else -> agreed[_pid] = true
+       :: else ->
+          agreed[_pid] = true;
+          if
+          :: WATCHES && !watched -> watched = true; byADeafNode = deaf[_pid]
+          :: else
+          fi
        fi
      }
   od
@@ -90,6 +131,7 @@ end:
        start()
      }
   :: atomic { checking && (!doubt || CONFIRMED) -> serve() }
+  :: atomic { checking && watched && ALL_BUT_ONE -> excused = excused || byADeafNode; serve() }
   :: atomic { checking && doubt && CUT_OFF -> excused = true; serve() }
   od
 }

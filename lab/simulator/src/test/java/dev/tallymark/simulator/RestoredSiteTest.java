@@ -659,14 +659,85 @@ class RestoredSiteTest {
     fleet.world.run(30_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneDeadTallyNodeDoesNotStopARebootedSite(boolean diedFirst) {
+    backUp();
+    if (diedFirst) {
+      fleet.tally("t1").crash();
+      fleet.close(HOUR, "d000");
+      fleet.world.run(30_000);
+    }
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    fleet.world.run(60_000);
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
+  void twoDo() {
+    fleet = new ScriptedFleet(1, 3, 1);
+    backUp();
+    TALLIES.forEach(tally -> fleet.tally(tally).crash());
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("[t0, t1]");
+  }
+
+  @Test
+  void aTallyNodeThatHasStoodStillDoesNotSpeakForADeadOne() {
+    FakeDisk.Copy old = backUp();
+    fleet.tally("t0").pause();
+    Runnable mend = fleet.world.network().lose(message -> message.to().equals("t0"));
+    fleet.close(2 * HOUR, "d000");
+    fleet.world.run(15_000);
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    fleet.world.run(1_000);
+    mend.run();
+    fleet.tally("t0").resume();
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  /** The twin's word of the close never comes, so only the site's own report shows it. */
+  @Test
+  void norDoesOneThatWasToldOfMoreThanTheLogHas() {
+    fleet = new ScriptedFleet(1, 3, 1);
+    FakeDisk.Copy old = backUp();
+    fleet.tally("t0").crash();
+    fleet.world.network().cut(List.of("t1"), List.of("t0", "t2"));
+    fleet.close(2 * HOUR, "d000");
+    fleet.world.run(7_000);
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    fleet.tally("t0").start();
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  /** As when the power fails at the centre too. */
+  private void rebootTheSiteAndRestart(List<String> tallies) {
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    tallies.forEach(tally -> fleet.tally(tally).crash());
+    fleet.world.run(1_000);
+    tallies.forEach(tally -> fleet.tally(tally).start());
+    site("d000").forEach(member -> fleet.member(member).start());
+  }
+
   @Test
   void withNoQuorumARebootedSiteAlsoWaitsForANodeThatOnlyTheOthersKnowOf() {
     backUp();
     site("d000").forEach(member -> fleet.catalog.setCutOff(member, true));
     fleet.catalog.apply(new Change.AddTally("t2"));
     fleet.world.run(1_000);
-    site("d000").forEach(member -> fleet.member(member).powerCut());
-    site("d000").forEach(member -> fleet.member(member).start());
+    rebootTheSiteAndRestart(TALLIES);
 
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
     assertThat(health("d000-a")).asString().contains("[t2]");
@@ -676,8 +747,7 @@ class RestoredSiteTest {
   void aSiteThatWaitsAfterARebootServesOnceItIsCutOff() {
     backUp();
     fleet.tally("t1").crash();
-    site("d000").forEach(member -> fleet.member(member).powerCut());
-    site("d000").forEach(member -> fleet.member(member).start());
+    rebootTheSiteAndRestart(List.of("t0"));
     fleet.world.run(5_000);
     assertThat(health("d000-a")).asString().contains("[t1]");
 
@@ -692,6 +762,8 @@ class RestoredSiteTest {
     fleet.tally("t1").crash();
     fleet.member("d000-a").powerCut();
     fleet.member("d000-b").crash();
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
     site("d000").forEach(member -> fleet.member(member).start());
 
     assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);

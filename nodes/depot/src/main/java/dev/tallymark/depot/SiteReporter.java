@@ -73,6 +73,7 @@ final class SiteReporter {
                 health.get(),
                 lateness.recent(),
                 traffic.profile(),
+                lead.lastCommitted(),
                 line.get())
             .encode();
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));

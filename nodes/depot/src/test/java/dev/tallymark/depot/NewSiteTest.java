@@ -4,7 +4,9 @@ import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.node.Permit;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
@@ -79,15 +81,15 @@ class NewSiteTest {
         .isEmpty();
   }
 
-  /** The operator has given the founding permits a second time, and nothing else is left. */
+  /** The founding tickets are still good, and only the spare, which is down, knows better. */
   @Test
-  @KnownBug("a second log")
   void norIfTheCatalogWasRolledBackToBeforeTheyFirstServed() {
     loseEveryTraceOfTheLog();
     List.of(rig.a, rig.b).forEach(member -> member.disk().grant(Permit.FOUNDING));
     rig.world.run(20_000);
 
     assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+    assertThat(rig.a.node().health().toString()).contains(rig.spare().name());
   }
 
   @Test
@@ -125,10 +127,24 @@ class NewSiteTest {
   }
 
   @Test
-  void aNewSiteServesWhileItsSpareIsDown() {
+  void aFirstSiteServesOnceItsSpareHasBeenHeard() {
     rig.spare().crash();
+    rig.world.run(20_000);
+    rig.spare().start();
 
     assertThat(rig.serving().append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
+  }
+
+  @Test
+  void aSiteThatIsAddedToAWholeCatalogServesWhileItsSpareIsDown() {
+    rig.serving();
+    List<String> nodes = SmallFleet.nodes("d001", 1);
+    rig.catalog.apply(new Change.AddSite("d001", nodes, "a hash"));
+    rig.startSite("d001", nodes.subList(0, 2));
+    nodes.subList(0, 2).forEach(node -> rig.machine(node).disk().grant(Permit.FOUNDING));
+    rig.world.run(20_000);
+
+    assertThat(rig.listed("d001").log()).isPresent();
   }
 
   @Test

@@ -19,7 +19,15 @@ class RebootModelTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"FIRST_NODE", "MAJORITY", "TRUST_A_REBOOT", "FORGET_DOUBT", "KEEP_OLD_REPLIES"})
+      strings = {
+        "FIRST_NODE",
+        "MAJORITY",
+        "TRUST_A_REBOOT",
+        "FORGET_DOUBT",
+        "KEEP_OLD_REPLIES",
+        "TRUST_ANY_REPORT",
+        "WATCH_THROUGH_A_RESTART"
+      })
   void withoutAnyOneRuleItDoes(String rule) {
     assertThat(Spin.check("reboot.pml", "BROKEN_" + rule).report())
         .contains("assertion violated (", "errors: 1");

@@ -212,7 +212,7 @@ public final class TallyNode implements Tally {
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
-    new SharedPoints(machine, catalog);
+    new SharedPoints(machine, catalog, sites::committedAsReportedSince);
     new TwinStandby(host, catalog, answers, sharesMachine);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));

@@ -4,10 +4,12 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Pace;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -132,6 +134,11 @@ public final class Lead extends Session {
    */
   public long outageMillis() {
     return outageMillis;
+  }
+
+  public LogPoint lastCommitted() {
+    Point point = log.point(log.committed());
+    return new LogPoint(point.position(), point.digest());
   }
 
   public String replica() {

@@ -35,11 +35,31 @@ final class NewLogGuard {
         && !self.hasHadALog();
   }
 
+  /**
+   * Members that are installed afresh may get founding tickets again, and a silent spare may be the
+   * only one that knows of their log. So until it has answered they count as moved machines, for
+   * which the catalog must be sure.
+   */
   Permit pairsPermit() {
+    return awaitsSpare() ? Permit.MOVED : membersPermit();
+  }
+
+  private Permit membersPermit() {
     return ownPermit().and(peers.get(self.partner()).permit);
   }
 
+  private boolean awaitsSpare() {
+    return membersPermit() == Permit.FOUNDING && !peers.allAnswered();
+  }
+
   String reason() {
+    if (awaitsSpare() && self.site().mayBeginLog(Permit.FOUNDING, self.catalog.current())) {
+      return "both members' disks are empty, and it waits for %s to confirm that the depot is new; start or remove that spare, or run `tallymark %s %s` on this machine to begin an empty log"
+          .formatted(
+              peers.all().stream().filter(peer -> !peer.answered).map(peer -> peer.name).toList(),
+              Permit.COMMAND,
+              self.name());
+    }
     return "both members' disks are empty, and it has heard of no log of the depot; bring a disk back, restore the backups of the catalog and the site, or run `tallymark %s %s` on this machine to begin an empty log. If the depot is new, run `tallymark up --found` on both members' machines instead"
         .formatted(Permit.COMMAND, self.name());
   }

@@ -42,7 +42,8 @@ final class RestoreCheck {
     FIRST_TWIN,
     /**
      * Both machines have rebooted, or were rolled back. A site must serve while it is cut off. But
-     * if it hears some tally node, a silent one may be the only one that knows better.
+     * if it hears some tally node, a silent one may be the only one that knows better. One silent
+     * node is left out if another has watched the site, and so was told what that one saw.
      */
     EVERY_NODE_UNLESS_CUT_OFF,
     /** The log was restored. */
@@ -90,6 +91,9 @@ final class RestoreCheck {
 
   /** The catalog in a backup is old too, and may name other twins. */
   private boolean catalogIsFresh;
+
+  /** Some node has run without a break since the site reported a point that this log has. */
+  private boolean isWatched;
 
   private boolean asking;
   private boolean finished;
@@ -185,6 +189,7 @@ final class RestoreCheck {
     cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     if (!finished && seen.round() == round && !mayYetTakeATail()) {
       namedNodes.addAll(seen.tallies());
+      isWatched |= seen.watchedFrom().filter(point -> !self.oldCopies.isLacking(point)).isPresent();
       weigh(List.of(seen.of(self.depot)), () -> agreedNodes.add(from));
       finishIfAllAgree();
     }
@@ -197,9 +202,10 @@ final class RestoreCheck {
   }
 
   private boolean lacksANode() {
+    int mayBeSilent = isWatched && waitedMillis >= BRIEF_MILLIS ? 1 : 0;
     return scope == Scope.EVERY_NODE_UNLESS_CUT_OFF
         && waitedMillis < cutOffAt
-        && !unheardNodes().isEmpty();
+        && unheardNodes().size() > mayBeSilent;
   }
 
   private void weigh(List<LogPoint> points, Runnable agree) {

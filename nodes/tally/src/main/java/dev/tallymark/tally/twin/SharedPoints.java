@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SeenPoints;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,13 +21,28 @@ public final class SharedPoints {
   /** Makes up for lost messages, and finds out a site that went back while this node was away. */
   private static final long REPEAT_MILLIS = 10_000;
 
+  /** A timer this late shows that the process stood still, and so may have missed some news. */
+  private static final long BREAK_MILLIS = 1_000;
+
+  /** What the sites have themselves said of their logs. */
+  public interface Reports {
+    Optional<LogPoint> committedSince(String depot, long steadyMillis);
+  }
+
+  private final Reports reports;
   private final Host host;
   private final Catalog catalog;
 
   /** Every twin tells of the same points, and only the first need reach the disk. */
   private final Map<String, Long> highest = new HashMap<>();
 
-  public SharedPoints(Host host, Catalog catalog) {
+  // Steady times.
+  private long unbrokenSince;
+  private long repeatDue;
+
+  public SharedPoints(Host host, Catalog catalog, Reports reports) {
+    this.reports = reports;
+    unbrokenSince = repeatDue = host.clock().steadyMillis();
     this.host = host;
     this.catalog = catalog;
     host.network().listen(Topic.SEEN, this::receive);
@@ -42,7 +58,14 @@ public final class SharedPoints {
     fleet.sites().values().stream()
         .filter(site -> !site.isWrittenOff() && all.of(site.depot()).position() > 0)
         .forEach(site -> tell(site.owner(), site, SeenPoints.UNASKED));
+    unbrokenSince = unbrokenSince();
+    repeatDue = host.clock().steadyMillis() + REPEAT_MILLIS;
     host.clock().after(REPEAT_MILLIS, () -> tellEveryone(false));
+  }
+
+  private long unbrokenSince() {
+    long now = host.clock().steadyMillis();
+    return now - repeatDue > BREAK_MILLIS ? now + 1 : unbrokenSince;
   }
 
   private void receive(String from, byte[] body) {
@@ -83,7 +106,10 @@ public final class SharedPoints {
   private void tell(String node, Site site, long round) {
     LogPoint point = FurthestPoints.saved(host.disk(), site.depot());
     var told = SeenPoints.telling(round, Map.of(site.depot(), point));
-    send(node, round == SeenPoints.UNASKED ? told : told.among(catalog.current().tallies()));
+    Optional<LogPoint> watched = reports.committedSince(site.depot(), unbrokenSince());
+    send(
+        node,
+        round == SeenPoints.UNASKED ? told : told.toSite(catalog.current().tallies(), watched));
   }
 
   private void send(String node, SeenPoints message) {

@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.link.SiteReport;
@@ -100,6 +101,13 @@ public final class SiteReports {
       // The reply also tells the owner that its line works both ways.
       host.network().send(from, Topic.SITE, SiteReport.encodeTime(now));
     }
+  }
+
+  /** What the site last reported to be committed, if that report came at or after a steady time. */
+  public Optional<LogPoint> committedAsReportedSince(String depot, long steadyMillis) {
+    return Optional.ofNullable(heard.get(depot))
+        .filter(last -> last.steadyMillis >= steadyMillis)
+        .map(last -> last.report.committed());
   }
 
   /** Whether every site has just been heard to serve, and none may be switched off. */

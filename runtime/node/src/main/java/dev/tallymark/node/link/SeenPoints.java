@@ -3,8 +3,10 @@ package dev.tallymark.node.link;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,18 +16,26 @@ import java.util.TreeMap;
  * @param asks whether the sender wants those that the receiver knows
  * @param round names a question, and the reply to it
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
+ * @param watchedFrom in such a reply, a point that the site reported as the end of what it had
+ *     committed. The sender has run without a break since, so it was told what others saw later.
  */
 public record SeenPoints(
-    boolean asks, long round, SortedMap<String, LogPoint> points, List<String> tallies) {
+    boolean asks,
+    long round,
+    SortedMap<String, LogPoint> points,
+    List<String> tallies,
+    Optional<LogPoint> watchedFrom) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
+  private static final int WATCHED_TAG = 0;
+
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of());
+    this(asks, round, points, List.of(), Optional.empty());
   }
 
-  public SeenPoints among(List<String> nodes) {
-    return new SeenPoints(asks, round, points, nodes);
+  public SeenPoints toSite(List<String> nodes, Optional<LogPoint> watched) {
+    return new SeenPoints(asks, round, points, nodes, watched);
   }
 
   public static SeenPoints question(long round) {
@@ -41,12 +51,14 @@ public record SeenPoints(
   }
 
   public byte[] encode() {
-    return new Out()
-        .flag(asks)
-        .fixed(round)
-        .list(points.entrySet(), (one, out) -> one.getValue().write(out.text(one.getKey())))
-        .list(tallies, (node, out) -> out.text(node))
-        .toBytes();
+    Out bytes =
+        new Out()
+            .flag(asks)
+            .fixed(round)
+            .list(points.entrySet(), (one, out) -> one.getValue().write(out.text(one.getKey())))
+            .list(tallies, (node, out) -> out.text(node));
+    new TaggedFields().putIfPresent(WATCHED_TAG, watchedFrom, LogPoint::write).write(bytes);
+    return bytes.toBytes();
   }
 
   public static SeenPoints decode(byte[] bytes) {
@@ -55,6 +67,6 @@ public record SeenPoints(
     for (int left = in.index(); left > 0; left--) {
       seen.points.put(in.text(), LogPoint.read(in));
     }
-    return seen.among(in.list(In::text));
+    return seen.toSite(in.list(In::text), TaggedFields.read(in).get(WATCHED_TAG, LogPoint::read));
   }
 }

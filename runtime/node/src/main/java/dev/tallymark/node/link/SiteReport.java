@@ -2,6 +2,7 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.FullLine;
 import dev.tallymark.node.estimate.DepotProfile;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -10,13 +11,14 @@ import java.util.OptionalLong;
 
 /**
  * What a depot's owner tells the tally nodes every few seconds, mostly for people to look at. Only
- * the start of a version that answers from tables alone depends on it.
+ * the start of a version that answers from tables alone depends on it, and that of a rebooted site.
  *
  * @param wallMillis the site's time of day
  * @param allowanceMillis empty unless it closes by the clock
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
  * @param lateness of the facts of the last hour or two
  * @param profile its traffic, for estimates of what a program would cost
+ * @param committed the end of what it has committed
  */
 public record SiteReport(
     String depot,
@@ -26,6 +28,7 @@ public record SiteReport(
     SiteHealth health,
     Lateness lateness,
     DepotProfile profile,
+    LogPoint committed,
     Optional<FullLine> fullLine) {
   private static final int FULL_LINE_TAG = 0;
 
@@ -35,6 +38,7 @@ public record SiteReport(
     health.write(out.signed(clockGapMillis));
     lateness.write(out);
     profile.write(out);
+    committed.write(out);
     new TaggedFields().putIfPresent(FULL_LINE_TAG, fullLine, FullLine::write).write(out);
     return out.toBytes();
   }
@@ -49,6 +53,7 @@ public record SiteReport(
         SiteHealth.read(in),
         Lateness.read(in),
         DepotProfile.read(in),
+        LogPoint.read(in),
         TaggedFields.read(in).get(FULL_LINE_TAG, FullLine::read));
   }
 
