@@ -25,6 +25,8 @@ paths:
       tags: [any node]
       summary: 'Whether the node can serve'
       security: []
+      parameters:
+        - {name: for, in: query, description: 'With `ingest`: whether it takes facts, whatever its line does.', schema: {type: string, enum: [ingest]}}
       responses:
         '200':
           description: 'It can.'
@@ -698,7 +700,9 @@ paths:
         - {$ref: '#/components/parameters/TimeUnit'}
         - {name: start, in: query, description: 'As for adding a program. By default, as early as the facts that are kept allow.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
-        - {name: through, in: query, description: 'By default, how far every depot has closed the streams that it reads.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: through, in: query, description: 'By default, how far the depots that it can read have closed its streams.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: as_of, in: query, description: 'In place of `through`: a time, or `closed`. It also bounds what the rules leave unbounded.', schema: {type: string}}
+        - {name: partial, in: query, description: 'Does not wait for silent depots.', schema: {type: boolean}}
         - {name: schema_of, in: query, description: 'A running program. The text is read under its schema, and not under the newest.', schema: {type: string}}
         - {name: about, in: query, description: 'A running program, whose `local_work` and cap also bind the question. By default it is that of `schema_of`.', schema: {type: string}}
         - {name: local_work, in: query, description: 'As for a program.', schema: {$ref: '#/components/schemas/LocalWork'}}
@@ -708,7 +712,7 @@ paths:
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
       responses:
         '200':
-          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete. It has `undefined_results`, and with `progress=true` also `warnings`, if there are any.'
+          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete. It has `undefined_results` and `waiting`, and with `progress=true` also `warnings`, if there are any. A partial question that went without some sites ends with `{"done": false, "unreached": [...]}`.'
           content: {application/x-ndjson: {schema: {type: string}}}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1419,6 +1423,7 @@ components:
         id: {type: [string, 'null']}
         needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
         since: {$ref: '#/components/schemas/Time', description: 'Only if the program was deployed with one: the answer is true of the facts from then on.'}
+        as_of: {$ref: '#/components/schemas/Time', description: 'Only if a question was asked as of a time: the answer is true of the facts up to then.'}
         written_off: {type: array, items: {type: string}, description: 'The lost depots whose write-off it rests on, if any.'}
     Answer:
       description: 'The data of an `answer` event. A relation and a row identify it.'
@@ -1461,7 +1466,8 @@ components:
         version: {type: integer, description: 'The version of the program whose rules it goes by.'}
         more: {type: boolean, description: 'More rows match than the tree shows.'}
         incomplete: {type: boolean, description: 'Some node of the tree lacks children.'}
-        unreachable: {type: array, items: {type: string}, description: 'Depots whose facts could not be read.'}
+        unreached: {type: array, items: {type: string}, description: 'Depots whose facts could not be read.'}
+        unreachable: {type: array, items: {type: string}, deprecated: true, description: 'The same as `unreached`.'}
         written_off: {type: array, items: {type: string}}
         start: {$ref: '#/components/schemas/Time'}
         since: {$ref: '#/components/schemas/Time'}

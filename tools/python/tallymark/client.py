@@ -90,6 +90,9 @@ class Answers(list):
 
     `warnings` are the compiler's, about the rules. `undefined_results` is how often an expression had no
     value, so that a rule skipped something, or None if the fleet could not tell.
+
+    Of a question, `unreached` lists the silent sites that it went without, and `waiting` counts the rows
+    that wait for a time after its end.
     """
 
     def __init__(self, outputs, through):
@@ -98,6 +101,8 @@ class Answers(list):
         self.through = through
         self.start = self.since = self.expired_through = self.suspended = self.written_off = None
         self.behind = None
+        self.unreached: list[str] | None = None
+        self.waiting: int | None = None
         self.warnings: list[str] = []
         self.undefined_results: int | None = None
 
@@ -179,9 +184,14 @@ class Client:
         """The `name`, `version` and `author` of each module."""
         return self._call("GET", "/v1/modules")["modules"]
 
-    def ask(self, source, start=None, through=None, since=None):
-        """Runs a program once over history. It returns all of its answers, or raises."""
-        query = {"start": _time(start), "through": _time(through), "since": _time(since)}
+    def ask(self, source, start=None, through=None, since=None, as_of=None, partial=False):
+        """Runs a program once over history. It returns all of its answers, or raises.
+
+        With `as_of`, which is a time or "closed", negations and aggregates need no bound. With `partial`
+        it does not wait for silent depots, and warns of those that are `unreached`.
+        """
+        query = {"start": _time(start), "through": _time(through), "since": _time(since),
+                 "as_of": as_of if as_of == "closed" else _time(as_of), "partial": "true" if partial else None}
         for _ in range(QUESTION_TRIES):
             try:
                 with self._open("POST", "/v1/ask", dict(query, progress="true"), source) as reply:
@@ -189,6 +199,8 @@ class Client:
                 for name in ("start", "since"):
                     if getattr(answers, name) not in (None, query[name]):
                         _warn(f"facts have expired, so the question's `{name}` is {getattr(answers, name)}")
+                if answers.unreached:
+                    _warn("there may be more answers, since these did not reply: " + ", ".join(answers.unreached))
                 _warn_of_write_off(answers.written_off)
                 _warn_of_caveats(answers)
                 return answers
@@ -456,7 +468,8 @@ def _read_question(reply):
         elif "question" in line:
             answers = Answers(line["question"]["outputs"], line["question"]["through"])
             answers.start, answers.since = line["question"].get("start"), line["question"].get("since")
-        elif line.get("done"):
+        elif "done" in line:
+            answers.unreached, answers.waiting = line.get("unreached"), line.get("waiting", 0)
             answers.written_off = line.get("written_off")
             answers.warnings = line.get("warnings", [])
             answers.undefined_results = line.get("undefined_results", 0)

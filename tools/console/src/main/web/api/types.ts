@@ -93,7 +93,7 @@ export type Explanation = {
   tree: Reason[];
   too_late?: Reason[];
   more?: boolean;
-  unreachable?: string[];
+  unreached?: string[];
   written_off?: string[];
   start?: number;
   since?: number;

@@ -110,7 +110,7 @@ export function Explain(props: {
 }
 
 function Verdict({ explanation }: { explanation: Explanation }) {
-  const { verdict, awaits, tree, more, unreachable, written_off: lost, start, since } = explanation;
+  const { verdict, awaits, tree, more, unreached, written_off: lost, start, since } = explanation;
   const [tone, words] = VERDICTS[verdict];
   return (
     <>
@@ -118,8 +118,8 @@ function Verdict({ explanation }: { explanation: Explanation }) {
         <Badge tone={tone}>{verdict}</Badge> {words}
         {awaits.length > 0 && ` It awaits ${listed(awaits, 8)}.`}
       </p>
-      {unreachable && (
-        <Notice tone="warn">The facts of {listed(unreachable, 8)} could not be read.</Notice>
+      {unreached && (
+        <Notice tone="warn">The facts of {listed(unreached, 8)} could not be read.</Notice>
       )}
       {lost && <Notice tone="warn">This leaves out what was lost at {listed(lost, 8)}.</Notice>}
       {(start ?? since) !== undefined && (

@@ -297,7 +297,7 @@ class LookupsTest {
     Optional<StartPoint> since = Optional.of(StartPoint.hidingBefore(1));
     Question.Batch all = fleet.start(LOST, since, OptionalLong.empty()).next();
     assertThat(fleet.deployablePlans).isZero();
-    assertThat(all.state()).isEqualTo(new Question.Complete(Optional.empty(), List.of("d001")));
+    assertThat(((Question.Complete) all.state()).writtenOff()).containsExactly("d001");
     assertThat(all.answers().getFirst().need().writtenOff()).containsExactly("d001");
     assertThat(all.answers().getFirst().need())
         .isEqualTo(ask(ofAnyParcel(LOST), since).getFirst().need());

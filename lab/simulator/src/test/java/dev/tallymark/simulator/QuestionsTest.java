@@ -225,7 +225,10 @@ class QuestionsTest {
     assertThat(why(missing, "unheard of").verdict()).isEqualTo(Verdict.WAITING);
     assertThat(fleet.why(missing, "missing", Map.of("parcel", "x", "depot", "d000")).verdict())
         .isEqualTo(Verdict.NO_CANDIDATE);
-    assertThatThrownBy(() -> why(missing, "found")).hasMessageContaining("d002");
+    Explanation found = why(missing, "found");
+    assertThat(found.verdict()).isEqualTo(Verdict.WAITING);
+    assertThat(found.awaits()).containsExactly("d002");
+    assertThat(found.unreachable()).containsExactly("d002");
     Explanation lost = why(missing, "lost");
     assertThat(lost.verdict()).isEqualTo(Verdict.DERIVED);
     assertThat(lost.facts()).hasSize(1);

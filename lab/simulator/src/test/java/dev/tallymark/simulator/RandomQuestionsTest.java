@@ -29,6 +29,7 @@ import dev.tallymark.tally.why.Explanation;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import dev.tallymark.tally.why.Reason;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,6 +70,15 @@ class RandomQuestionsTest {
   void askGivesTheAnswersThatAProgressCovers() {
     forEachSeed(Trial::ask);
     assertThat(outcomes.get("answers")).isGreaterThan((int) SEEDS / 2);
+  }
+
+  @Test
+  void askCountsTheRowsThatWaitAndAsOfCountsOnlyThoseThatAreFinal() {
+    forEachSeed(Trial::count);
+    forEachSeed(LateCases::of, Trial::count);
+    assertThat(outcomes.get("waiting")).isGreaterThan((int) SEEDS / 4);
+    assertThat(outcomes.get("totals")).isGreaterThan((int) SEEDS);
+    assertThat(outcomes.getOrDefault("not counted", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
   }
 
   /** The bounds that end this program once made the compiler refuse its tick. */
@@ -197,6 +207,64 @@ class RandomQuestionsTest {
               deployedAnswers(
                   subject, startPoint, Event.facts(played), ask.through(), closes.horizon()));
       outcomes.merge("answers", asked.size(), Integer::sum);
+    }
+
+    void count() {
+      var source = new Source("p.dl", subject.program());
+      if (!Sums.refusals(Language.check(fleet.schema(), source).orElseThrow()).isEmpty()) {
+        return;
+      }
+      List<Fact> facts = Event.facts(played);
+      long end = facts.isEmpty() ? 0 : facts.get(random.nextInt(facts.size())).clock();
+      fleet.closeAll(end, subject.depots().toArray(String[]::new));
+      Ask ask = fleet.start(subject.program(), Optional.of(startPoint), OptionalLong.of(end));
+      Set<List<Object>> given = fleet.finish(ask);
+      Set<List<Object>> withoutMore =
+          model(facts.stream().filter(fact -> fact.clock() <= end).toList(), end);
+      OptionalLong waiting = ask.countWaitingRows(() -> true);
+      // With ticks inside a point, what comes later is not the model on the ticks so far.
+      if (waiting.isPresent() && withoutMore.containsAll(given)) {
+        assertThat(waiting).hasValue(withoutMore.size() - given.size());
+      }
+      outcomes.merge("not counted", waiting.isEmpty() ? 1 : 0, Integer::sum);
+      outcomes.merge("waiting", (int) waiting.orElse(0), Integer::sum);
+
+      Relation output = Language.outputs(fleet.schema(), source).getFirst();
+      String counting =
+          "%s\n.decl total_(n: number) .output total_ total_(n) :- n = count : %s(%s)."
+              .formatted(
+                  subject.program(),
+                  output.name(),
+                  String.join(", ", Collections.nCopies(output.columns().size(), "_")));
+      var options =
+          new Ask.Options(Optional.empty(), Optional.empty(), Optional.empty(), true, false);
+      Ask then;
+      try {
+        then =
+            new Ask(
+                fleet,
+                new Source("q.dl", counting),
+                Optional.of(startPoint),
+                OptionalLong.of(end),
+                options);
+      } catch (QuestionFailed refused) {
+        assertThat(refused.getMessage()).doesNotContain("unbounded-need");
+        outcomes.merge("not counted", 1, Integer::sum);
+        return;
+      }
+      Set<List<Object>> asOf = fleet.finish(then);
+      long total = asOf.stream().filter(row -> row.getFirst().equals(output.name())).count();
+      if (asOf.remove(List.of("total_", total))) {
+        outcomes.merge("totals", 1, Integer::sum);
+      } else {
+        // Constants can give the count a bound of its own.
+        assertThat(then.countWaitingRows(() -> true).orElse(0))
+            .as("%s at %d", asOf, end)
+            .isPositive();
+      }
+      assertThat(asOf).containsAll(given);
+      // Only a minimum that is found can be final sooner than a deployed program gives it.
+      assertThat(subject.program().contains("min") ? withoutMore : given).containsAll(asOf);
     }
 
     void why() {
@@ -344,10 +412,14 @@ class RandomQuestionsTest {
 
     /** If there are no other facts, and no later tick. */
     private Set<List<Object>> model(List<Fact> facts) {
+      return model(facts, closes.horizon());
+    }
+
+    private Set<List<Object>> model(List<Fact> facts, long lastTick) {
       var rows = new HashSet<List<Object>>();
       subject
           .oracle()
-          .model(facts, closes.horizon())
+          .model(facts, lastTick)
           .forEach(
               (name, all) ->
                   all.forEach(

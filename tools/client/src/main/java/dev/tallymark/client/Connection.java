@@ -87,7 +87,8 @@ public final class Connection implements AutoCloseable {
         data.at("/seal/since").longValueOpt(),
         data.at("/seal/written_off").valueStream().map(JsonNode::asString).toList(),
         data.path("version").asInt(1),
-        data.path("catch_up").asBoolean(false));
+        data.path("catch_up").asBoolean(false),
+        data.at("/seal/as_of").longValueOpt());
   }
 
   private static Event.Need need(JsonNode json) {

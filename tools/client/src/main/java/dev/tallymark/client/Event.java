@@ -26,6 +26,7 @@ public sealed interface Event {
    * @param version of the program that gave it. It is no part of the answer's identity.
    * @param catchUp whether it was final before its version began, and is given because the version
    *     before could still have been waiting on it
+   * @param asOf if present, the answer is true only of the facts up to that time
    */
   record Answer(
       String relation,
@@ -36,12 +37,23 @@ public sealed interface Event {
       OptionalLong since,
       List<String> writtenOff,
       int version,
-      boolean catchUp)
+      boolean catchUp,
+      OptionalLong asOf)
       implements Event {
     /** An answer that rests on all facts. */
     public Answer(
         String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
-      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of(), 1, false);
+      this(
+          relation,
+          row,
+          isFinal,
+          seal,
+          needs,
+          OptionalLong.empty(),
+          List.of(),
+          1,
+          false,
+          OptionalLong.empty());
     }
 
     /** The event's data, as the HTTP interface has it. */
@@ -66,6 +78,7 @@ public sealed interface Event {
                 () -> one.put("depots", "all"));
       }
       since.ifPresent(time -> json.withObjectProperty("seal").put("since", time));
+      asOf.ifPresent(time -> json.withObjectProperty("seal").put("as_of", time));
       writtenOff.forEach(
           depot -> json.withObjectProperty("seal").withArrayProperty("written_off").add(depot));
       return json;

@@ -23,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param through by default, how far every depot has closed
  * @param schemaOf a running program, under whose schema the source is read instead of the newest
  * @param about a running program, whose {@code local_work} and cap also bind the question
+ * @param isAsOf whether its end also bounds what the rules leave unbounded
+ * @param isPartial whether it ends without the depots that do not reply
  */
 public record Question(
     String source,
@@ -30,7 +32,9 @@ public record Question(
     OptionalLong since,
     OptionalLong through,
     Optional<String> schemaOf,
-    Optional<String> about) {
+    Optional<String> about,
+    boolean isAsOf,
+    boolean isPartial) {
   /** A question that has broken off this often is not asked again. */
   private static final int MAX_TRIES = 3;
 
@@ -63,6 +67,19 @@ public record Question(
       warn("the answers leave out what was lost at " + String.join(", ", depots));
     }
 
+    /**
+     * Comes after the last answer, if a partial question has gone without these sites. The answers
+     * are right, but there may be others. By default that is logged.
+     */
+    default void unreached(List<String> sites) {
+      warn(
+          "there may be more answers, since these sites did not reply: "
+              + String.join(", ", sites));
+    }
+
+    /** Comes after the last answer, if so many more rows wait for a time after its end. */
+    default void waiting(long rows) {}
+
     /** Comes after the last answer, if there are any caveats. By default they are logged. */
     default void caveats(Caveats caveats) {
       caveats.sentences().forEach(Listener::warn);
@@ -83,7 +100,7 @@ public record Question(
       OptionalLong since,
       OptionalLong through,
       Optional<String> schemaOf) {
-    this(source, start, since, through, schemaOf, Optional.empty());
+    this(source, start, since, through, schemaOf, Optional.empty(), false, false);
   }
 
   public static Question of(String source) {
@@ -91,15 +108,33 @@ public record Question(
   }
 
   public Question startingAt(long time) {
-    return new Question(source, OptionalLong.of(time), since, through, schemaOf, about);
+    return new Question(
+        source, OptionalLong.of(time), since, through, schemaOf, about, isAsOf, isPartial);
   }
 
   public Question through(long time) {
-    return new Question(source, start, since, OptionalLong.of(time), schemaOf, about);
+    return new Question(
+        source, start, since, OptionalLong.of(time), schemaOf, about, isAsOf, isPartial);
   }
 
   public Question about(String program) {
-    return new Question(source, start, since, through, schemaOf, Optional.of(program));
+    return new Question(
+        source, start, since, through, schemaOf, Optional.of(program), isAsOf, isPartial);
+  }
+
+  /** Its negations and aggregates then need no bound of their own. */
+  public Question asOf(long time) {
+    return through(time).asOfClosed();
+  }
+
+  /** As of its {@code through}, which by default is what every depot has closed. */
+  public Question asOfClosed() {
+    return new Question(source, start, since, through, schemaOf, about, true, isPartial);
+  }
+
+  /** The listener hears which depots were {@linkplain Listener#unreached unreached}. */
+  public Question partial() {
+    return new Question(source, start, since, through, schemaOf, about, isAsOf, true);
   }
 
   /** If a node is lost, it asks another about the same times, and passes on only what is new. */
@@ -126,7 +161,12 @@ public record Question(
     var path = new StringBuilder("/v1/ask?progress=true");
     start.ifPresent(time -> path.append("&start=").append(time).append(unit));
     since.ifPresent(time -> path.append("&since=").append(time).append(unit));
-    through.ifPresent(time -> path.append("&through=").append(time).append(unit));
+    if (isAsOf) {
+      path.append("&as_of=").append(through.isPresent() ? through.getAsLong() + unit : "closed");
+    } else {
+      through.ifPresent(time -> path.append("&through=").append(time).append(unit));
+    }
+    path.append(isPartial ? "&partial=true" : "");
     schemaOf.ifPresent(name -> path.append("&schema_of=").append(URLEncoder.encode(name, UTF_8)));
     about.ifPresent(name -> path.append("&about=").append(URLEncoder.encode(name, UTF_8)));
     return nodes.post(node, path.toString(), source);
@@ -146,7 +186,12 @@ public record Question(
     void readToTheEnd(Lines lines) throws IOException, InterruptedException {
       for (String line = lines.next(); line != null; line = lines.next()) {
         JsonNode json = JsonMapper.shared().readTree(line);
-        if (json.path("done").asBoolean(false)) {
+        if (json.has("done")) {
+          json.path("waiting").longValueOpt().ifPresent(listener::waiting);
+          if (json.has("unreached")) {
+            listener.unreached(
+                json.get("unreached").valueStream().map(JsonNode::asString).toList());
+          }
           Caveats caveats = Caveats.ofQuestion(json);
           if (!caveats.sentences().isEmpty()) {
             listener.caveats(caveats);
@@ -188,7 +233,9 @@ public record Question(
                 since,
                 json.path("through").longValueOpt(),
                 question.schemaOf,
-                question.about);
+                question.about,
+                question.isAsOf,
+                question.isPartial);
         listener.started(json);
         if (isNarrowed) {
           listener.narrowed(json);

@@ -69,10 +69,12 @@ public final class Api {
     var gate = new Gate(supervisor, access);
     routes.readTimesBy(new UsualTimeRule(genesis, supervisor::catalog, Optional.of(depot)));
     var site = new SiteGuard(depot, supervisor);
+    Consumer<Exchange> whole = health(name, supervisor, Depot::health, Api::depotHealth);
+    Consumer<Exchange> ingest = health(name, supervisor, Depot::readiness, Api::depotHealth);
     routes.add(
         "GET",
         "/v1/health",
-        site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
+        site.health(exchange -> (isForIngest(exchange) ? ingest : whole).accept(exchange)));
     Bodies bodies = bodies();
     var clock = new ClockCalls(depot, genesis, supervisor, bodies, listedAsManual);
     var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
@@ -132,10 +134,17 @@ public final class Api {
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis, supervisor);
+    Consumer<Exchange> health =
+        health(name, supervisor, Tally::health, tally -> tallyHealth(tally, supervisor.catalog()));
     routes.add(
         "GET",
         "/v1/health",
-        health(name, supervisor, Tally::health, tally -> tallyHealth(tally, supervisor.catalog())));
+        exchange -> {
+          if (isForIngest(exchange)) {
+            throw Problem.unavailable("a tally node takes no facts");
+          }
+          health.accept(exchange);
+        });
     routes.add("GET", PROGRAMS, gate.forReaders(programs::list));
     var versions = new VersionCalls(supervisor, bodies, programs);
     Consumer<Exchange> put =
@@ -320,6 +329,14 @@ public final class Api {
               .put("checked", supervisor.isChecked())
               .setAll(more));
     };
+  }
+
+  private static boolean isForIngest(Exchange exchange) {
+    Optional<String> purpose = exchange.query("for");
+    if (!purpose.orElse("ingest").equals("ingest")) {
+      throw new Problem(400, "`for` can only be `ingest`.");
+    }
+    return purpose.isPresent();
   }
 
   private static ObjectNode depotHealth(Depot depot) {

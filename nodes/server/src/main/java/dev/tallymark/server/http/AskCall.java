@@ -26,6 +26,9 @@ final class AskCall {
 
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** To count its waiting rows may take this long, or as long as the question itself took. */
+  private static final long COUNT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
   private final QuestionThreads threads;
@@ -38,14 +41,26 @@ final class AskCall {
 
   void post(Exchange exchange) {
     Optional<StartPoint> start = StartJson.ofQuery(exchange);
-    OptionalLong through = through(exchange);
+    Optional<String> asOf = exchange.query("as_of");
+    if (asOf.isPresent() && exchange.query("through").isPresent()) {
+      throw new Problem(400, "Give `as_of` or `through`, but not both.");
+    }
+    OptionalLong through =
+        asOf.filter("closed"::equals).isPresent()
+            ? OptionalLong.empty()
+            : end(exchange, asOf.isPresent() ? "as_of" : "through");
     // With `schema_of`, the text means what it does in that running program. It is off because an
     // ordinary question should see the newest columns. Turn it on to compare a running program with
     // its replacement. The gain was not measured. See
     // journal/bugs/compare-missed-what-an-added-column-changes.md.
     Optional<String> schemaOf = exchange.query("schema_of");
     var options =
-        new Ask.Options(schemaOf, exchange.query("about"), ProgramCalls.localWork(exchange));
+        new Ask.Options(
+            schemaOf,
+            exchange.query("about"),
+            ProgramCalls.localWork(exchange),
+            asOf.isPresent(),
+            VersionCalls.flag(exchange, "partial", false));
     boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
     bodies.whole(
         exchange,
@@ -105,9 +120,9 @@ final class AskCall {
     }
   }
 
-  private static OptionalLong through(Exchange exchange) {
-    OptionalLong time = Times.parameter(exchange, "through");
-    return time.orElse(0) == Time.FOR_EVER ? time : StartJson.time(exchange, "through");
+  private static OptionalLong end(Exchange exchange, String parameter) {
+    OptionalLong time = Times.parameter(exchange, parameter);
+    return time.orElse(0) == Time.FOR_EVER ? time : StartJson.time(exchange, parameter);
   }
 
   /** Once the status has been sent, the last line says what went wrong, in place of "done". */
@@ -145,12 +160,12 @@ final class AskCall {
                   Events.lines(
                       text,
                       steps.genesis().schema(),
-                      ask.covered().since().orElse(0),
+                      new Events.Scope(ask.covered().since().orElse(0), ask.asOf()),
                       batch.answers()));
           steps.releaseAnswers();
         }
         if (batch.state() instanceof Question.Complete complete) {
-          finish(complete);
+          finish(complete, now + Math.max(COUNT_NANOS, now - startedAt));
           return;
         }
         if (verbose
@@ -163,8 +178,14 @@ final class AskCall {
       }
     }
 
-    private void finish(Question.Complete complete) {
-      ObjectNode last = Json.object().put("done", true);
+    private void finish(Question.Complete complete, long countEndsAt) {
+      ObjectNode last = Json.object().put("done", ask.unreached().isEmpty());
+      if (ask.unreached().isEmpty()) {
+        AskJson.putCount(
+            last, "waiting", ask.countWaitingRows(() -> System.nanoTime() - countEndsAt < 0));
+      } else {
+        last.set("unreached", Json.tree(ask.unreached()));
+      }
       last.setAll(AskJson.caveats(ask, verbose));
       if (!complete.writtenOff().isEmpty()) {
         last.set("written_off", Json.tree(complete.writtenOff()));

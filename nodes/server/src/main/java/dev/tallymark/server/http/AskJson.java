@@ -6,6 +6,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Ask;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,12 +33,16 @@ final class AskJson {
     if (withWarnings && !ask.warnings().isEmpty()) {
       json.set("warnings", Json.tree(ask.warnings()));
     }
-    if (ask.undefinedResults().isEmpty()) {
-      json.putNull("undefined_results");
-    } else if (ask.undefinedResults().getAsLong() > 0) {
-      json.put("undefined_results", ask.undefinedResults().getAsLong());
-    }
+    putCount(json, "undefined_results", ask.undefinedResults());
     return json;
+  }
+
+  static void putCount(ObjectNode json, String name, OptionalLong count) {
+    if (count.isEmpty()) {
+      json.putNull(name);
+    } else if (count.getAsLong() > 0) {
+      json.put(name, count.getAsLong());
+    }
   }
 
   static ArrayNode columns(Relation relation) {

@@ -5,11 +5,15 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.tally.Tally;
 import java.util.List;
+import java.util.OptionalLong;
 import tools.jackson.core.JsonGenerator;
 
 /** Answers and progress, as server-sent events. */
 final class Events {
   private static final int BYTES_AN_EVENT = 256;
+
+  /** An answer is true only of the facts between these, so whoever keeps it must keep them too. */
+  record Scope(long since, OptionalLong asOf) {}
 
   private Events() {}
 
@@ -38,7 +42,8 @@ final class Events {
       }
       JsonGenerator json = text.raw("data: ").json().writeStartObject();
       switch (event) {
-        case Tally.Answer answer -> answer(text, schema, since, answer);
+        case Tally.Answer answer ->
+            answer(text, schema, new Scope(since, OptionalLong.empty()), answer);
         case Tally.Progress progress ->
             writtenOff(
                 json.writeNumberProperty("through", progress.through()), progress.writtenOff());
@@ -52,16 +57,18 @@ final class Events {
   }
 
   /** Answers alone, each as one line of JSON. */
-  static void lines(JsonText text, Schema schema, long since, List<Tally.Answer> answers) {
+  static void lines(JsonText text, Schema schema, Scope scope, List<Tally.Answer> answers) {
     for (Tally.Answer answer : answers) {
-      object(text, schema, since, answer);
+      text.json().writeStartObject();
+      answer(text, schema, scope, answer);
+      text.json().writeEndObject();
       text.raw("\n");
     }
   }
 
   static void object(JsonText text, Schema schema, long since, Tally.Answer answer) {
     text.json().writeStartObject();
-    answer(text, schema, since, answer);
+    answer(text, schema, new Scope(since, OptionalLong.empty()), answer);
     text.json().writeEndObject();
   }
 
@@ -74,7 +81,7 @@ final class Events {
     };
   }
 
-  private static void answer(JsonText text, Schema schema, long since, Tally.Answer answer) {
+  private static void answer(JsonText text, Schema schema, Scope scope, Tally.Answer answer) {
     JsonGenerator json = text.json();
     json.writeStringProperty("relation", answer.relation().name()).writeName("row");
     text.row(answer.relation(), answer.values());
@@ -88,10 +95,10 @@ final class Events {
     answer.need().parts().forEach(part -> need(json, schema, part));
     json.writeEndArray();
     writtenOff(json, answer.need().writtenOff());
-    if (since > 0) {
-      // The answer is true only of the facts from then on, so whoever keeps it must keep that too.
-      json.writeNumberProperty("since", since);
+    if (scope.since > 0) {
+      json.writeNumberProperty("since", scope.since);
     }
+    scope.asOf.ifPresent(time -> json.writeNumberProperty("as_of", time));
     json.writeEndObject();
   }
 

@@ -15,7 +15,16 @@ final class QueryParameters {
       Map.of(
           "POST /v1/facts/:stream", List.of("late", "offsets", "confirm"),
           "POST /v1/ask",
-              List.of("start", "since", "through", "progress", "schema_of", "about", "local_work"),
+              List.of(
+                  "start",
+                  "since",
+                  "through",
+                  "as_of",
+                  "partial",
+                  "progress",
+                  "schema_of",
+                  "about",
+                  "local_work"),
           "PUT /v1/programs/:name",
               List.of(
                   "start",

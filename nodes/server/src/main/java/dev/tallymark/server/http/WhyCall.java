@@ -119,7 +119,8 @@ final class WhyCall {
     flag(json, "more", explanation.more());
     flag(json, "incomplete", explanation.isIncomplete());
     if (!explanation.unreachable().isEmpty()) {
-      json.set("unreachable", Json.tree(explanation.unreachable()));
+      json.set("unreached", Json.tree(explanation.unreachable()));
+      json.set("unreachable", json.get("unreached"));
     }
     if (explanation.covered().start() != Time.NEVER) {
       json.put("start", explanation.covered().start());

@@ -3,24 +3,27 @@ package dev.tallymark.tally.question;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.AsOf;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.WaitingRows;
 import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
@@ -30,13 +33,15 @@ import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.GivenRows;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionAnalyses;
-import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +49,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -54,9 +61,6 @@ import java.util.function.Supplier;
  * for the catch-up at each new table.
  */
 public final class Ask {
-  /** A depot that is slow to reply must not make a question fail at once. */
-  private static final int POLLS = 8;
-
   /** Across periods, the rows that have been given are remembered, up to about this size. */
   private static final long MAX_REMEMBERED_BYTES = 16 << 20;
 
@@ -66,30 +70,40 @@ public final class Ask {
    * @param schemaOf a running program, under whose schema the text is read instead of the newest
    * @param about a running program, whose place of work and cap also bind the question
    * @param localWork by default the estimates choose, unless that program works at the depots
+   * @param isAsOf whether its end also bounds what the rules leave unbounded
+   * @param isPartial whether it ends without the depots that do not reply
    */
   public record Options(
-      Optional<String> schemaOf, Optional<String> about, Optional<LocalWork> localWork) {
+      Optional<String> schemaOf,
+      Optional<String> about,
+      Optional<LocalWork> localWork,
+      boolean isAsOf,
+      boolean isPartial) {
     static final Options NONE = new Options(Optional.empty(), Optional.empty(), Optional.empty());
-  }
 
-  private record Fetched(LookupPlan plan, DepotReplies replies) {}
+    public Options(
+        Optional<String> schemaOf, Optional<String> about, Optional<LocalWork> localWork) {
+      this(schemaOf, about, localWork, false, false);
+    }
+  }
 
   /** Enough to outlast an election. */
   private static final int CONFIRM_TRIES = 3;
 
   private final Caller caller;
   private final Source source;
-  private final KeptFacts kept;
-
-  /** Whom the ledgers and the caps charge. Only {@link QuestionName#ASK} discloses by a lookup. */
-  private final String account;
-
+  private final QuestionRuns runs;
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Analysis analysis;
+
+  /** The rules as they were written, if it has had to bound them. */
+  private final Optional<Program> unbounded;
+
   private final AskPlans plans;
   private final Revisions revisions;
   private final Set<String> statics;
   private final long through;
+  private final boolean isAsOf;
 
   private final VersionAnalyses analyses;
   private final Timeline timeline;
@@ -97,6 +111,7 @@ public final class Ask {
   /** The versions that its tables make of it, and that are still to be asked after this one. */
   private final ArrayDeque<Timeline.Period> later = new ArrayDeque<>();
 
+  private final Map<String, List<Integer>> reportKeys;
   private final GivenRows given;
   private final SortedMap<String, Integer> guesses;
 
@@ -110,11 +125,7 @@ public final class Ask {
 
   private final List<Relation> outputs;
 
-  /** The logs of the depots that gave no reply, and are known to have closed far enough. */
-  private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
-
-  /** Its guesses count only once it has a plan that can run. */
-  private Optional<Guesses> uncharged;
+  private final SortedSet<String> unreached = new TreeSet<>();
 
   private long rememberedBytes;
   private OptionalLong undefinedResults = OptionalLong.of(0);
@@ -127,7 +138,8 @@ public final class Ask {
 
   /**
    * @param start by default, it covers as much history as the facts that are kept allow
-   * @param end by default, how far every depot has closed the streams that it reads
+   * @param end by default, how far the depots that it waits for have closed the streams that it
+   *     reads
    */
   public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end) {
     this(caller, source, start, end, Options.NONE);
@@ -137,15 +149,16 @@ public final class Ask {
       Caller caller, Source source, Optional<StartPoint> start, OptionalLong end, Options options) {
     this.caller = caller;
     this.source = source;
+    isAsOf = options.isAsOf;
     boolean givesSince = start.filter(it -> it.since().isPresent()).isPresent();
-    kept = givesSince ? KeptFacts.WITHOUT_LOST_SITES : KeptFacts.OF_EVERY_SITE;
+    KeptFacts kept = givesSince ? KeptFacts.WITHOUT_LOST_SITES : KeptFacts.OF_EVERY_SITE;
     // It may read a stream or a table that another node has just added.
     requireConfirmed(caller);
     Optional<Deployment> schemaOf =
         options.schemaOf.map(name -> running(caller, "schema_of", name));
     Optional<Deployment> about =
         options.about.map(name -> running(caller, "about", name)).or(() -> schemaOf);
-    account =
+    String account =
         about
             .map(Deployment::name)
             .filter(
@@ -156,13 +169,26 @@ public final class Ask {
             .map(program -> caller.genesis().atRevision(program.schemaRevision()))
             .orElseGet(caller::genesis)
             .schema();
-    analysis = caller.compute(source, () -> analyze(schema, start.orElse(StartPoint.BEGINNING)));
+    StartPoint asked = start.orElse(StartPoint.BEGINNING);
+    Program written = caller.compute(source, () -> noting(Language.check(schema, source)));
+    unbounded =
+        Optional.of(written)
+            .filter(_ -> options.isAsOf)
+            .filter(_ -> caller.compute(source, () -> Result.of(AsOf.changes(written), List.of())));
+    // What it reads, and from whom, does not depend on when it ends.
+    Analysis shape = analyze(written, end.orElse(0), asked);
+    statics = ScopedProgram.staticsReadBy(shape);
+    Guesses all = caller.compute(source, () -> Result.of(Guesses.of(shape.program()), List.of()));
+    var sites = new AwaitedSites(namedBy(shape), options.isPartial);
+    runs = new QuestionRuns(caller, kept, account, source, sites, all);
+    OptionalLong known =
+        end.isPresent() || unbounded.isEmpty()
+            ? end
+            : OptionalLong.of(runs.closedThrough(streamsOf(shape), Optional.empty()));
+    analysis = known.equals(end) ? shape : analyze(written, known.orElseThrow(), asked);
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
-    Guesses all =
-        caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of()));
-    uncharged = Optional.of(all);
     underACap = new Guesses(List.of(), all.atBlinded(), all.openValues(), all.takesApart());
     plans =
         new AskPlans(
@@ -172,18 +198,19 @@ public final class Ask {
             schemaOf.filter(program -> program.source().equals(source.text())).isPresent(),
             options.localWork.or(
                 () -> about.flatMap(program -> program.options().localWork().forQuestions())));
-    statics = ScopedProgram.staticsReadBy(analysis);
-    Optional<Fetched> ahead = end.isEmpty() ? fetchAhead(start) : Optional.empty();
-    through = end.orElseGet(() -> closedThrough(streamsOf(analysis), ahead));
+    Optional<QuestionRuns.Fetched> ahead = known.isEmpty() ? fetchAhead(start) : Optional.empty();
+    through = known.orElseGet(() -> runs.closedThrough(streamsOf(analysis), ahead));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
-    StartPoint asked = start.orElse(StartPoint.BEGINNING);
     analyses = new VersionAnalyses(caller.genesis(), revisions);
     var text = ProgramVersion.ofText(source.text(), schema.revision());
     long lastChange = through > asked.start() ? through - 1 : asked.start();
-    timeline = Timeline.underEachTable(text, statics, revisions, Time.NEVER, lastChange);
+    // No program with such rules can have run all along, so they read the tables of their time.
+    long firstChange = unbounded.isPresent() ? lastChange : Time.NEVER;
+    timeline = Timeline.underEachTable(text, statics, revisions, firstChange, lastChange);
     List<Timeline.Period> versions = timeline.periods();
-    given = new GivenRows(versions.size() > 1 ? analyses.keys(text) : Map.of());
+    reportKeys = versions.size() > 1 ? analyses.keys(text) : Map.of();
+    given = new GivenRows(reportKeys);
     StartPoint wanted =
         start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
     boolean wantsAll = wanted.equals(StartPoint.BEGINNING);
@@ -205,10 +232,9 @@ public final class Ask {
    * The replies to a lookup also say how far the depots have closed. That saves a round trip, if
    * neither the plan nor what the depots derive depends on where the question ends.
    */
-  private Optional<Fetched> fetchAhead(Optional<StartPoint> start) {
+  private Optional<QuestionRuns.Fetched> fetchAhead(Optional<StartPoint> start) {
     Fleet fleet = caller.fleet();
-    if (!account.equals(QuestionName.ASK)
-        || statics.stream().anyMatch(name -> !fleet.revisions().tablesOf(name).isEmpty())) {
+    if (statics.stream().anyMatch(name -> !fleet.revisions().tablesOf(name).isEmpty())) {
       return Optional.empty();
     }
     long expiredThrough = fleet.retention().expiredThrough();
@@ -216,43 +242,49 @@ public final class Ask {
         .or(() -> plans.lookup(StartPoint.BEGINNING, expiredThrough).map(LookupPlan::covered))
         .flatMap(first -> plans.lookup(first, Time.NEVER))
         .filter(LookupPlan::isStatelessAtDepots)
-        .map(plan -> new Lookup(plan, QuestionName.ASK, OptionalLong.empty()))
-        .flatMap(
-            lookup -> {
-              chargeFor(lookup.plan().lookBack());
-              return RunningLookup.fetch(caller, kept, lookup, 0)
-                  .map(got -> new Fetched(lookup.plan(), got));
-            });
+        .flatMap(runs::fetchAhead);
   }
 
   private StartPoint firstTick(ProgramVersion oldest) {
     var tables = new TableBounds(caller.genesis());
-    return FirstTick.startOf(
-        caller,
+    return FirstTick.startOf(caller, source, analysis, rowsOf(oldest, tables, revisions), through);
+  }
+
+  private Depots namedBy(Analysis question) {
+    Fleet fleet = caller.fleet();
+    var tables = new TableBounds(caller.genesis());
+    var text = ProgramVersion.ofText(source.text(), question.program().schema().revision());
+    Supplier<List<FactlessRun>> underEachTable =
+        () ->
+            Timeline.underEachTable(text, statics, fleet.revisions(), Time.NEVER, Time.FOR_EVER)
+                .versions()
+                .stream()
+                .map(one -> new FactlessRun(question, rowsOf(one, tables, fleet.revisions())))
+                .toList();
+    return caller.compute(
+        source, () -> Result.of(NamedDepots.of(question, fleet, underEachTable), List.of()));
+  }
+
+  private static Function<String, List<byte[]>> rowsOf(
+      ProgramVersion version, TableBounds tables, Revisions revisions) {
+    return name ->
+        tables.rowsOf(version.tables().getOrDefault(name, name), revisions).orElse(List.of());
+  }
+
+  private Analysis analyze(Program written, long end, StartPoint start) {
+    return caller.compute(
         source,
-        analysis,
-        name ->
-            tables.rowsOf(oldest.tables().getOrDefault(name, name), revisions).orElse(List.of()),
-        through);
+        () ->
+            noting(
+                Analyzer.analyze(unbounded.isPresent() ? AsOf.apply(written, end) : written)
+                    .then(made -> Result.of(made, SinceWarnings.find(made, start)))));
   }
 
-  private void chargeFor(LookBack lookBack) {
-    if (uncharged.orElse(null) instanceof Guesses all) {
-      kept.require(caller.fleet(), lookBack);
-      caller.charge(all);
-      uncharged = Optional.empty();
-    }
-  }
-
-  private Result<Analysis> analyze(Schema schema, StartPoint start) {
-    Result<Analysis> analyzed =
-        Language.check(schema, source)
-            .then(Analyzer::analyze)
-            .then(made -> Result.of(made, SinceWarnings.find(made, start)));
-    analyzed.diagnostics().stream()
+  private <T> Result<T> noting(Result<T> result) {
+    result.diagnostics().stream()
         .filter(found -> found.severity() == Diagnostic.Severity.WARNING)
         .forEach(warning -> warnings.add(Diagnostics.inOneLine(warning)));
-    return analyzed;
+    return result;
   }
 
   private static Deployment running(Caller caller, String parameter, String name) {
@@ -285,6 +317,11 @@ public final class Ask {
     return through;
   }
 
+  /** Its end, if it was asked as of that. */
+  public OptionalLong asOf() {
+    return isAsOf ? OptionalLong.of(through) : OptionalLong.empty();
+  }
+
   /** How many constants it compares with each private column. */
   public SortedMap<String, Integer> guesses() {
     return guesses;
@@ -298,6 +335,52 @@ public final class Ask {
   /** Once it is complete: how often a functor had no value. Empty if some shard did not say. */
   public OptionalLong undefinedResults() {
     return undefinedResults;
+  }
+
+  /** The sites that a partial question has gone without. */
+  public List<String> unreached() {
+    return List.copyOf(unreached);
+  }
+
+  /**
+   * Once it is complete: how many more rows it would have if no further fact came. That takes a
+   * second run. Empty if the fleet refuses that one, or the caller stops waiting for it.
+   */
+  public OptionalLong countWaitingRows(BooleanSupplier isPatient) {
+    try {
+      Optional<Program> counting =
+          caller.compute(
+              source,
+              () ->
+                  Result.of(
+                      unbounded.isPresent()
+                          ? WaitingRows.asOf(unbounded.get(), through)
+                          : WaitingRows.through(analysis, through),
+                      List.of()));
+      if (counting.isEmpty()) {
+        return OptionalLong.of(0);
+      }
+      var scope = new RunScope(through, version.version().tables(), List.of());
+      var start = new StartPoint(Time.NEVER, covered.since(), scope);
+      return through == Time.NEVER
+          ? OptionalLong.empty()
+          : total(runs.run(plans.of(counting.get()), start, through, Optional.empty()), isPatient);
+    } catch (QuestionFailed _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private OptionalLong total(QuestionRun counts, BooleanSupplier isPatient) {
+    var totals = new ArrayList<Long>();
+    Question.Batch batch;
+    do {
+      batch = counts.next();
+      batch.answers().forEach(one -> totals.add(Values.number(one.values(), 0)));
+    } while (batch.state() instanceof Question.Running && isPatient.getAsBoolean());
+    counts.close();
+    return totals.size() == counts.outputs().size()
+        ? OptionalLong.of(totals.stream().mapToLong(Long::longValue).sum())
+        : OptionalLong.empty();
   }
 
   public List<Relation> outputs() {
@@ -322,6 +405,8 @@ public final class Ask {
         batch.answers().stream()
             .filter(it -> isOwed(it.stamp()))
             .map(it -> isCatchingUp ? caughtUp(it) : it)
+            // A total that an earlier version has yet to give would come first.
+            .filter(it -> unreached.isEmpty() || !reportKeys.containsKey(it.relation().name()))
             .filter(this::isNew)
             .toList();
     if (batch.state() instanceof Question.Running(long reached)) {
@@ -332,6 +417,7 @@ public final class Ask {
       long next = isCatchingUp ? version.tenure().from() : version.replacedAt();
       return new Question.Batch(answers, new Question.Running(Math.min(reached, next)));
     }
+    unreached.addAll(runs.unreachedBy((Question.Complete) batch.state()));
     run.close();
     awaitComingTables();
     requireSameTables();
@@ -353,7 +439,7 @@ public final class Ask {
     long from = version.tenure().from();
     return from == Time.NEVER || from < start.start() || through <= from
         ? Optional.empty()
-        : plans.catchUp(catchUpOf(version, start)).map(plan -> deploy(plan, from));
+        : plans.catchUp(catchUpOf(version, start)).map(plan -> runs.deploy(plan, from));
   }
 
   private Function<Layout, Result<Optional<Compiler.Compiled>>> catchUpOf(
@@ -452,39 +538,8 @@ public final class Ask {
     return new StartPoint(from, first.since(), scope);
   }
 
-  private QuestionRun run(StartPoint start, Optional<Fetched> ahead) {
-    Supplier<QuestionRun> deploy =
-        () -> deploy(plans.deployable(start, Time.NEVER), tenureOf(version).until());
-    if (!switchedOff.isEmpty()
-        || !account.equals(QuestionName.ASK)
-        || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
-      return deploy.get();
-    }
-    chargeFor(plan.lookBack());
-    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(tenureOf(version).until()));
-    Optional<DepotReplies> replies =
-        ahead
-            .filter(
-                fetched -> fetched.plan.equals(plan) && fetched.replies.logs().silent().isEmpty())
-            .map(Fetched::replies)
-            .or(() -> RunningLookup.fetch(caller, kept, lookup, 0));
-    return new RunningLookup(caller, kept, lookup, replies, deploy);
-  }
-
-  private RunningQuestion deploy(Caller.Accepted plan, long until) {
-    Compiler.Compiled compiled = plan.plan().compiled();
-    Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
-    List<String> needed =
-        switchedOff.entrySet().stream()
-            .filter(off -> !debt.isSettledBy(off.getKey(), off.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!needed.isEmpty()) {
-      throw noReplyFrom(needed);
-    }
-    chargeFor(plan.compiled().lookBack());
-    return RunningQuestion.start(
-        caller, kept, account, source.text(), plan, OptionalLong.of(until));
+  private QuestionRun run(StartPoint start, Optional<QuestionRuns.Fetched> ahead) {
+    return runs.run(plans, start, tenureOf(version).until(), ahead);
   }
 
   private boolean isOwed(long stamp) {
@@ -511,9 +566,12 @@ public final class Ask {
 
   /** Those whose closes its {@code progress} goes by. */
   static List<Integer> streamsOf(Analysis analysis) {
-    Set<String> used =
-        analysis.needs().dependencies().beneath(analysis.program().outputs(), _ -> false);
-    var schema = analysis.program().schema();
+    return streamsAmong(
+        analysis.program().schema(),
+        analysis.needs().dependencies().beneath(analysis.program().outputs(), _ -> false));
+  }
+
+  static List<Integer> streamsAmong(Schema schema, Collection<String> used) {
     List<String> all = schema.streams().stream().map(Relation::name).toList();
     return all.stream()
         .map(schema::streamNumber)
@@ -523,58 +581,5 @@ public final class Ask {
                     ? used.contains(all.get(stream))
                     : !schema.isReference(stream))
         .toList();
-  }
-
-  private long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
-    boolean readsAReference = streams.stream().anyMatch(analysis.program().schema()::isReference);
-    if (readsAReference && caller.fleet().office().isEmpty()) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.REFUSED,
-          "This reads a reference, and the fleet has no office. Add one with `tallymark depot add office --office`.");
-    }
-    for (int poll = 1; ; poll++) {
-      DepotLogs logs =
-          poll == 1 && ahead.isPresent()
-              ? ahead.get().replies.logs()
-              : caller.pollSites(readsAReference);
-      Fleet fleet = caller.fleet();
-      long least = Time.FOR_EVER;
-      for (String depot : logs.closes().roster().names()) {
-        if (!logs.silent().contains(depot)) {
-          for (int stream : streams) {
-            least = Math.min(least, logs.closes().through(stream, depot));
-          }
-        }
-      }
-      long others = least;
-      List<String> unknown =
-          logs.silent().stream()
-              .filter(depot -> closedAhead(fleet, depot, others).isEmpty())
-              .toList();
-      if (unknown.isEmpty()) {
-        logs.silent()
-            .forEach(
-                depot -> switchedOff.put(depot, closedAhead(fleet, depot, others).orElseThrow()));
-        return least;
-      }
-      if (poll == POLLS) {
-        throw noReplyFrom(unknown);
-      }
-    }
-  }
-
-  private static QuestionFailed noReplyFrom(List<String> depots) {
-    return new QuestionFailed(
-        QuestionFailed.Kind.UNAVAILABLE,
-        ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
-                + " later, or give `through` to wait for them.")
-            .formatted(String.join(", ", depots)));
-  }
-
-  /** Its log, if it may be switched off, and is known to have closed through that time before. */
-  private static Optional<ClosedAhead> closedAhead(Fleet fleet, String depot, long time) {
-    return Optional.ofNullable(fleet.sites().get(depot))
-        .flatMap(site -> site.status().closedAhead())
-        .filter(log -> log.through() >= time);
   }
 }

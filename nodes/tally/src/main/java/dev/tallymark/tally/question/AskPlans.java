@@ -58,6 +58,11 @@ final class AskPlans {
     this.isDeployed = isDeployed;
   }
 
+  /** For rules that were made from the question's, once those have been accepted. */
+  AskPlans of(Program derived) {
+    return new AskPlans(caller, source, derived, true, localWork);
+  }
+
   /** Throws {@link QuestionFailed} if the fleet refuses the rules. */
   Caller.Accepted deployable(StartPoint start, long expiredThrough) {
     var settings = new Settings(start, expiredThrough, isDeployed);

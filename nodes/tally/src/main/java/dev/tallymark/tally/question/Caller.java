@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
@@ -88,8 +89,8 @@ public interface Caller {
     return await((node, done) -> done.accept(node.catalog().current()));
   }
 
-  default DepotLogs pollSites(boolean withOffice) {
-    return await((node, done) -> node.tally().questions().pollSites(withOffice, done));
+  default DepotLogs pollSites(Depots asked, boolean withOffice) {
+    return await((node, done) -> node.tally().questions().pollSites(asked, withOffice, done));
   }
 
   default DepotLogs pollDepots() {

@@ -14,8 +14,10 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteRoster;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,8 +29,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Asks every depot where its log ends. What the twins have heard would not do: it can be older than
- * a close or a fact that the caller has just had acknowledged.
+ * Asks depots where its log ends. What the twins have heard would not do: it can be older than a
+ * close or a fact that the caller has just had acknowledged.
  *
  * @param <Q> what else each asker has the depots do
  * @param <R> a depot's reply to one round
@@ -107,7 +109,11 @@ final class DepotPoll<Q, R> {
   /** For depots that let the last round pass, so that a silent site does not slow each question. */
   private static final long SHORT_PATIENCE_MILLIS = 800;
 
-  private record Asker<Q, R>(Q request, Consumer<Polled<R>> done) {}
+  private record Asker<Q, R>(Q request, Depots depots, Consumer<Polled<R>> done) {
+    boolean asks(String site) {
+      return !(depots instanceof Depots.Named(List<String> names)) || names.contains(site);
+    }
+  }
 
   private record Round<Q, R>(
       long startedAt,
@@ -115,7 +121,8 @@ final class DepotPoll<Q, R> {
       SortedMap<String, Site> missing,
       SortedMap<String, R> replies,
       List<Site> sites,
-      List<Asker<Q, R>> askers) {}
+      List<Asker<Q, R>> askers,
+      BitSet served) {}
 
   private final Host host;
   private final Genesis genesis;
@@ -139,9 +146,11 @@ final class DepotPoll<Q, R> {
     host.network().listen(topic, this::receive);
   }
 
-  /** Calls back once, within a few seconds. */
-  void ask(Q request, Consumer<Polled<R>> done) {
-    queued.add(new Asker<>(request, done));
+  /**
+   * Calls back once, within a few seconds. Other depots have closed nothing, and are not silent.
+   */
+  void ask(Q request, Depots depots, Consumer<Polled<R>> done) {
+    queued.add(new Asker<>(request, depots, done));
     schedule();
   }
 
@@ -161,13 +170,21 @@ final class DepotPoll<Q, R> {
             .toList();
     List<Asker<Q, R>> taken = queued.subList(0, protocol.roundSize(waiting, sites.size()));
     var round =
-        new Round<Q, R>(now(), fleet, new TreeMap<>(), new TreeMap<>(), sites, List.copyOf(taken));
+        new Round<Q, R>(
+            now(),
+            fleet,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            sites,
+            List.copyOf(taken),
+            new BitSet());
     taken.clear();
     if (!queued.isEmpty()) {
       schedule();
     }
     sites.stream()
         .filter(site -> !site.isWrittenOff())
+        .filter(site -> round.askers.stream().anyMatch(asker -> asker.asks(site.depot())))
         .forEach(site -> round.missing.put(site.depot(), site));
     long name = host.random().nextLong();
     rounds.put(name, round);
@@ -205,6 +222,8 @@ final class DepotPoll<Q, R> {
         round.replies.put(depot, reply);
         if (round.missing.isEmpty()) {
           finish(end.round(), round);
+        } else {
+          serveThoseWhoNamedDepots(round, false);
         }
       }
     }
@@ -213,26 +232,42 @@ final class DepotPoll<Q, R> {
   private void finish(long name, Round<Q, R> round) {
     rounds.remove(name);
     silentBefore.addAll(round.missing.keySet());
+    serveThoseWhoNamedDepots(round, true);
     var views = new HashMap<Boolean, DepotLogs>();
     List<R> replies = List.copyOf(round.replies.values());
     for (int place = 0; place < round.askers.size(); place++) {
       Asker<Q, R> asker = round.askers.get(place);
-      DepotLogs logs =
-          views.computeIfAbsent(
-              protocol.asksOffice(asker.request), office -> logsOf(round, office));
-      asker.done.accept(new Polled<>(round.fleet, logs, replies, place));
+      if (!round.served.get(place)) {
+        DepotLogs logs =
+            views.computeIfAbsent(protocol.asksOffice(asker.request), _ -> logsOf(round, asker));
+        asker.done.accept(new Polled<>(round.fleet, logs, replies, place));
+      }
     }
   }
 
-  private DepotLogs logsOf(Round<Q, R> round, boolean withOffice) {
+  private void serveThoseWhoNamedDepots(Round<Q, R> round, boolean isOver) {
+    for (int place = 0; place < round.askers.size(); place++) {
+      Asker<Q, R> asker = round.askers.get(place);
+      if (asker.depots instanceof Depots.Named(List<String> names)
+          && !round.served.get(place)
+          && (isOver || names.stream().noneMatch(round.missing::containsKey))) {
+        round.served.set(place);
+        List<R> replies =
+            names.stream().filter(round.replies::containsKey).map(round.replies::get).toList();
+        asker.done.accept(new Polled<>(round.fleet, logsOf(round, asker), replies, place));
+      }
+    }
+  }
+
+  private DepotLogs logsOf(Round<Q, R> round, Asker<Q, R> asker) {
     var sites = new HashMap<String, Site>();
     round.sites.stream()
-        .filter(site -> withOffice || !site.isOffice())
+        .filter(site -> protocol.asksOffice(asker.request) || !site.isOffice())
         .forEach(site -> sites.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
     var ends = new TreeMap<String, LogEnd>();
     round.replies.forEach((depot, reply) -> ends.put(depot, protocol.endOf(reply)));
-    ends.keySet().retainAll(sites.keySet());
+    ends.keySet().removeIf(site -> !sites.containsKey(site) || !asker.asks(site));
     ends.forEach((depot, end) -> lengths.put(depot, end.position()));
     Schema schema = genesis.schema();
     Cut closes =
@@ -240,19 +275,18 @@ final class DepotPoll<Q, R> {
             .cutByName(
                 schema.streams().size(),
                 site -> ends.get(site) instanceof LogEnd end ? end.horizon() : Time.NEVER,
-                site -> stream -> closeOf(round, requireNonNull(sites.get(site)), stream));
-    return new DepotLogs(
-        closes, lengths, round.missing.keySet().stream().filter(sites::containsKey).toList(), ends);
+                site -> stream -> closeOf(ends, requireNonNull(sites.get(site)), stream));
+    List<String> silent =
+        round.missing.keySet().stream().filter(sites::containsKey).filter(asker::asks).toList();
+    return new DepotLogs(closes, lengths, silent, ends);
   }
 
-  private long closeOf(Round<Q, R> round, Site site, int stream) {
-    if (round.replies.get(site.depot()) instanceof R reply) {
-      LogEnd end = protocol.endOf(reply);
+  private static long closeOf(Map<String, LogEnd> ends, Site site, int stream) {
+    if (ends.get(site.depot()) instanceof LogEnd end) {
       // A newcomer may reply before its first closes are committed.
       return Math.max(end.closeOf(stream), site.firstClose(stream));
     }
-    boolean writtenOff = !round.missing.containsKey(site.depot());
-    return writtenOff ? Time.FOR_EVER : Time.NEVER;
+    return site.isWrittenOff() ? Time.FOR_EVER : Time.NEVER;
   }
 
   private long now() {

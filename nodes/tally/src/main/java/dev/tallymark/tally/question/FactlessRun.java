@@ -68,6 +68,15 @@ final class FactlessRun {
     graph = question.needs().dependencies();
   }
 
+  /** The depots of a group that has no outer variable. Empty too if that is too much work. */
+  List<String> membersOf(Wait.Group group) {
+    var members = new Watch(List.of(group.depot()), group.body());
+    return run(program, List.of(members), _ -> false).stream()
+        .flatMap(rows -> rows.getFirst().stream())
+        .map(row -> (String) row.getFirst())
+        .toList();
+  }
+
   /** A rule that has not fired when the work runs out counts as one that does not. */
   boolean ticksGiveAnswers() {
     List<Watch> answers =

@@ -22,7 +22,6 @@ import dev.tallymark.node.lookup.LookupOutcome.Derived;
 import dev.tallymark.node.lookup.LookupOutcome.Sent;
 import dev.tallymark.node.lookup.LookupRequest;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
@@ -41,10 +40,15 @@ import java.util.OptionalLong;
  * @param account the program that it explains, or that of all questions
  * @param through it sees only the facts and closes up to this time. Without one, it sees all that
  *     the depots within reach hold.
+ * @param sites whose closes it waits for
  * @param linked what its links have given so far
  */
 public record Lookup(
-    LookupPlan plan, String account, OptionalLong through, List<LinkedValue> linked) {
+    LookupPlan plan,
+    String account,
+    OptionalLong through,
+    AwaitedSites sites,
+    List<LinkedValue> linked) {
   private static final int MAX_REQUEST_BYTES = 64 << 10;
   private static final long SOON_MILLIS = 10_000;
   private static final long MAX_WORK = 1_000_000;
@@ -57,7 +61,11 @@ public record Lookup(
   record Result(List<Row> rows, long undefinedResults, Question.Complete state) {}
 
   public Lookup(LookupPlan plan, String account, OptionalLong through) {
-    this(plan, account, through, List.of());
+    this(plan, account, through, AwaitedSites.EVERY, List.of());
+  }
+
+  Lookup awaiting(AwaitedSites others) {
+    return new Lookup(plan, account, through, others, linked);
   }
 
   /** The same, with the symbols that these depots have found by its links. */
@@ -68,7 +76,7 @@ public record Lookup(
         all.addAll(further);
       }
     }
-    return new Lookup(plan, account, through, List.copyOf(all));
+    return new Lookup(plan, account, through, sites, List.copyOf(all));
   }
 
   /** Empty if it is too long to send to every depot. */
@@ -88,7 +96,8 @@ public record Lookup(
 
   /** Whether it has no close to wait for. A silent depot has closed nothing. */
   boolean isClosedIn(DepotLogs logs) {
-    return through.isEmpty() || logs.closes().covers(wholeNeed());
+    List<Integer> streams = wholeNeed().parts().stream().map(Need.Part::stream).toList();
+    return through.isEmpty() || sites.haveClosed(logs, streams, plan.plan().schema(), end());
   }
 
   /** Whether the closes that it lacks are only moments away, or at a depot that should be on. */
@@ -96,6 +105,7 @@ public record Lookup(
     DepotLogs logs = replies.logs();
     List<Need.Part> parts = wholeNeed().parts();
     return logs.silent().stream()
+            .filter(_ -> !sites.skipsSilent())
             .map(depot -> requireNonNull(replies.fleet().sites().get(depot)))
             .allMatch(site -> site.status().closedAhead().isEmpty())
         && logs.ends().values().stream()
@@ -120,10 +130,9 @@ public record Lookup(
     Cut cut = cutOf(replies.logs().closes());
     long undefined = fromDepots.stream().mapToLong(Derived::undefinedResults).sum();
     Question.Complete state =
-        through.isEmpty()
-            ? new Question.Complete(Optional.of(replies.logs()), List.of())
-            : new Question.Complete(
-                Optional.empty(), labeled(wholeNeed(), replies.fleet()).writtenOff());
+        new Question.Complete(
+            Optional.of(replies.logs()),
+            through.isEmpty() ? List.of() : labeled(wholeNeed(), replies.fleet()).writtenOff());
     return engine
         .finish(cut)
         .map(
@@ -189,7 +198,7 @@ public record Lookup(
     Plan whole = plan.plan();
     return Need.of(
         whole.streams().stream()
-            .map(name -> new Need.Part(whole.schema().streamNumber(name), end(), Depots.ALL))
+            .map(name -> new Need.Part(whole.schema().streamNumber(name), end(), sites.depots()))
             .toList());
   }
 

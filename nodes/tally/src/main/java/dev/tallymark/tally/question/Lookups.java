@@ -10,6 +10,7 @@ import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.node.lookup.LookupReply;
 import dev.tallymark.node.lookup.LookupRequest;
 import dev.tallymark.node.lookup.LookupRound;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.tally.disclose.DisclosureAccount;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
@@ -51,9 +52,10 @@ final class Lookups implements DepotPoll.Protocol<LookupRequest, LookupReply> {
   }
 
   /** Calls back once, within a few seconds after the pause. */
-  void send(LookupRequest request, long pauseMillis, Consumer<DepotReplies> done) {
+  void send(LookupRequest request, Depots asked, long pauseMillis, Consumer<DepotReplies> done) {
     clock.after(
-        pauseMillis, () -> depots.ask(request, polled -> done.accept(new DepotReplies(polled))));
+        pauseMillis,
+        () -> depots.ask(request, asked, polled -> done.accept(new DepotReplies(polled))));
   }
 
   /** Calls back once, within a few seconds. The ledgers charge the person, as for any question. */

@@ -19,7 +19,7 @@ public final class Question {
   /** {@code through} is its progress so far. */
   public record Running(long through) implements State {}
 
-  /** The caller has been given every answer. {@code logs} are known if it was drained. */
+  /** The caller has been given every answer. {@code logs} are known unless a progress said so. */
   public record Complete(Optional<DepotLogs> logs, List<String> writtenOff) implements State {}
 
   /** The answers so far are right, but there may be others. */
@@ -50,7 +50,7 @@ public final class Question {
   private @Nullable Deployment program;
   private Tally.@Nullable Subscription subscription;
   private @Nullable Drain drain;
-  private @Nullable DepotLogs drained;
+  private @Nullable Complete drained;
 
   Question(Clock clock, String name, OptionalLong through) {
     this.clock = clock;
@@ -89,7 +89,7 @@ public final class Question {
       }
       subscription.poll(Tally.Subscription.EVENTS_A_POLL).forEach(event -> take(event, answers));
       if (state instanceof Running && drained != null && subscription.unread() == 0) {
-        state = new Complete(Optional.of(drained), List.of());
+        state = drained;
       }
     }
     return new Batch(answers, state);
@@ -149,8 +149,8 @@ public final class Question {
     return Optional.ofNullable(drain);
   }
 
-  void drained(DepotLogs logs) {
-    drained = logs;
+  void drained(DepotLogs logs, List<String> writtenOff) {
+    drained = new Complete(Optional.of(logs), writtenOff);
     wake();
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -12,8 +13,10 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LogEnd;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -58,9 +61,14 @@ public final class Questions {
    * @param stages how many its plan has
    * @param through it is complete at this progress. Without one, it is complete when it has worked
    *     through all that the depots within reach hold.
+   * @param sites if these are not all, it is also complete when it has worked through their closes
    */
   public record Request(
-      String account, Change.AddProgram change, int stages, OptionalLong through) {}
+      String account,
+      Change.AddProgram change,
+      int stages,
+      OptionalLong through,
+      AwaitedSites sites) {}
 
   private enum Kind {
     ALIVE,
@@ -73,6 +81,7 @@ public final class Questions {
   private static final int PROPOSAL_TRIES = 5;
   private static final long FENCE_LOOK_MILLIS = 50;
   private static final int FENCE_LOOKS = 200;
+  private static final long CLOSE_LOOK_MILLIS = 500;
 
   private final Host host;
   private final Catalog catalog;
@@ -116,19 +125,24 @@ public final class Questions {
 
   /** Calls back once, within a few seconds. */
   public void pollDepots(Consumer<DepotLogs> done) {
-    depots.ask(DepotPoll.Ends.ALONE, polled -> done.accept(polled.logs()));
+    depots.ask(DepotPoll.Ends.ALONE, Depots.ALL, polled -> done.accept(polled.logs()));
   }
 
   /** The same, and the office is asked too if it is to be. */
   public void pollSites(boolean withOffice, Consumer<DepotLogs> done) {
+    pollSites(Depots.ALL, withOffice, done);
+  }
+
+  void pollSites(Depots asked, boolean withOffice, Consumer<DepotLogs> done) {
     depots.ask(
         withOffice ? DepotPoll.Ends.WITH_OFFICE : DepotPoll.Ends.ALONE,
+        asked,
         polled -> done.accept(polled.logs()));
   }
 
   /** The same, with each depot's oldest fact. */
   void pollOldest(Consumer<DepotLogs> done) {
-    depots.ask(DepotPoll.Ends.WITH_OLDEST, polled -> done.accept(polled.logs()));
+    depots.ask(DepotPoll.Ends.WITH_OLDEST, Depots.ALL, polled -> done.accept(polled.logs()));
   }
 
   Lookups lookups() {
@@ -177,7 +191,7 @@ public final class Questions {
             false,
             asked.author(),
             asked.options().withPriority(Lane.BACKGROUND));
-    propose(question, change, request.stages, proposer, PROPOSAL_TRIES);
+    propose(question, change, request, proposer, PROPOSAL_TRIES);
     return question;
   }
 
@@ -240,7 +254,7 @@ public final class Questions {
   }
 
   private void propose(
-      Question question, Change.AddProgram change, int stages, Catalog proposer, int tries) {
+      Question question, Change.AddProgram change, Request request, Catalog proposer, int tries) {
     proposer.propose(
         change,
         outcome -> {
@@ -248,34 +262,61 @@ public final class Questions {
             return;
           }
           if (catalog.current().programs().get(question.name()) instanceof Deployment program) {
-            start(question, program, stages);
+            start(question, program, request);
           } else if (outcome == Catalog.Outcome.REFUSED) {
             question.fail(Question.Cause.REFUSED, "the catalog refused it");
           } else if (tries > 1) {
-            propose(question, change, stages, proposer, tries - 1);
+            propose(question, change, request, proposer, tries - 1);
           } else {
             question.fail(Question.Cause.INTERRUPTED, "most of the tally nodes are out of reach");
           }
         });
   }
 
-  private void start(Question question, Deployment program, int stages) {
+  private void start(Question question, Deployment program, Request request) {
     byProgram.put(program.id(), question);
     question.started(program, answers.subscribe(program, Optional.empty(), question::wake));
     requireSameRun(question, catalog.current());
-    if (question.mustBeDrained()) {
-      boolean readsAReference =
-          !genesis.schema().references().isEmpty()
-              && Planned.of(program, genesis).plan().readsAReference();
+    if (question.mustBeDrained() || !request.sites.equals(AwaitedSites.EVERY)) {
+      Plan plan = Planned.of(program, genesis).plan();
       question.drainBy(
           new Drain(
               host.clock(),
-              new Draining(Lane.BACKGROUND, polled -> pollSites(readsAReference, polled), false),
+              new Draining(
+                  Lane.BACKGROUND, done -> pollUntilClosed(question, request, plan, done), false),
               program.id(),
-              stages - 1,
+              request.stages - 1,
               catalog.current().shards().size(),
-              question::drained));
+              logs ->
+                  question.drained(
+                      logs, question.mustBeDrained() ? List.of() : writtenOff(request.sites))));
     }
+  }
+
+  /** Calls back with the first logs that have all the closes which the question waits for. */
+  private void pollUntilClosed(
+      Question question, Request request, Plan plan, Consumer<DepotLogs> done) {
+    List<Integer> streams = Ask.streamsAmong(plan.schema(), plan.streams());
+    long through = request.through.orElse(Time.NEVER);
+    pollSites(
+        request.sites.depots(),
+        plan.readsAReference(),
+        logs -> {
+          if (request.sites.haveClosed(logs, streams, plan.schema(), through)) {
+            done.accept(logs);
+          } else if (open.containsKey(question.name())) {
+            host.clock()
+                .after(CLOSE_LOOK_MILLIS, () -> pollUntilClosed(question, request, plan, done));
+          }
+        });
+  }
+
+  private List<String> writtenOff(AwaitedSites sites) {
+    return catalog.current().sites().values().stream()
+        .filter(Site::isWrittenOff)
+        .map(Site::depot)
+        .filter(sites::includes)
+        .toList();
   }
 
   private void follow(Fleet fleet) {

@@ -105,7 +105,10 @@ public final class RunningLookup implements QuestionRun {
                 request ->
                     caller.<DepotReplies>await(
                         (node, done) ->
-                            node.tally().questions().lookups().send(request, pauseMillis, done)));
+                            node.tally()
+                                .questions()
+                                .lookups()
+                                .send(request, lookup.sites().depots(), pauseMillis, done)));
     // A site that was written off meanwhile has not been asked.
     replies.ifPresent(got -> kept.require(got.fleet(), lookup.plan().lookBack()));
     return replies;

@@ -40,7 +40,8 @@ public final class RunningQuestion implements QuestionRun {
       String account,
       String source,
       Caller.Accepted plan,
-      OptionalLong through) {
+      OptionalLong through,
+      AwaitedSites sites) {
     Change.AddProgram change =
         new Change.AddProgram("", source, Time.NEVER, false, caller.author()).with(plan.compiled());
     kept.require(caller.fleet(), plan.compiled().lookBack());
@@ -49,7 +50,8 @@ public final class RunningQuestion implements QuestionRun {
             account,
             change.with(change.options().withLocalWork(plan.localWork())),
             plan.plan().compiled().plan().stages().size(),
-            through);
+            through,
+            sites);
     Question question =
         caller.await(
             (node, done) -> {

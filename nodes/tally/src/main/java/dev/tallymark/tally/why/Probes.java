@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.AwaitedSites;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.KeptFacts;
@@ -177,7 +178,8 @@ record Probes(
               program.name(),
               text,
               plan,
-              OptionalLong.empty());
+              OptionalLong.empty(),
+              AwaitedSites.EVERY);
         };
     if (caller.planLookup(source, probe, localWork, settings, settings::plan).orElse(null)
             instanceof LookupPlan plan

@@ -474,7 +474,7 @@ public final class Why {
           if (fates.isEmpty() && probe.isDerived(outcome.rows()) && unreachable.isEmpty()) {
             return Optional.empty();
           }
-          Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
+          Explanation absent = absent(probe, fates, tree, ticks);
           if (isRuledOut(absent) && mayLackRows && !probe.refutesEveryCandidate()) {
             throw looseTicks.orElseGet(Why::waitsLonger);
           }
@@ -628,13 +628,10 @@ public final class Why {
   }
 
   private Explanation absent(
-      VerdictProbe probe,
-      List<Candidates.Fate> fates,
-      long progress,
-      ProofTree tree,
-      TickArithmetic ticks) {
-    List<Candidates.Fate> open = fates.stream().filter(fate -> !fate.awaits().isEmpty()).toList();
-    List<Candidates.Fate> waiting = open.stream().filter(fate -> isOpen(fate, progress)).toList();
+      VerdictProbe probe, List<Candidates.Fate> fates, ProofTree tree, TickArithmetic ticks) {
+    // The program may have refuted one already, by a fact of a depot that is silent now.
+    List<Candidates.Fate> waiting =
+        fates.stream().filter(fate -> !fate.awaits().isEmpty()).toList();
     if (!waiting.isEmpty()) {
       List<String> awaits =
           waiting.stream()
@@ -650,12 +647,6 @@ public final class Why {
           fate -> waiting(tree, fate),
           awaits,
           tree);
-    }
-    if (!open.isEmpty()) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.UNAVAILABLE,
-          "This row has been decided, but perhaps by facts at depots that do not reply: %s. Ask again later."
-              .formatted(String.join(", ", unreachable)));
     }
     if (ticks.isTruncated()) {
       throw tooMany("ticks");
@@ -677,12 +668,6 @@ public final class Why {
         List.copyOf(unreachable),
         covered,
         tooLate(verdict, tree, List.of()));
-  }
-
-  /** The probe has no close of a silent depot, but the program's own progress shows some. */
-  private boolean isOpen(Candidates.Fate fate, long progress) {
-    return fate.awaits().stream()
-        .anyMatch(close -> close.through() > progress || !unreachable.contains(close.depot()));
   }
 
   private static Reason waiting(ProofTree tree, Candidates.Fate fate) {

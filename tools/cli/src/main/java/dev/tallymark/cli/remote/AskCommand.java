@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark ask}. */
@@ -44,6 +45,18 @@ public final class AskCommand extends RemoteCommand {
       description = "The answers up to this time, once it is closed. Default: what is closed now.")
   private @Nullable Long through;
 
+  @Option(
+      names = "--as-of",
+      paramLabel = "T",
+      description =
+          "What was true at this time, or at `closed`. Negations and aggregates then need no bound.")
+  private @Nullable String asOf;
+
+  @Option(
+      names = "--partial",
+      description = "Does not wait for depots that are silent. Exits with 5 if there are any.")
+  private boolean partial;
+
   // Lets a question run although facts that it would read have expired. It is off because hiding
   // facts can change the answers. Use it only when those facts are gone (docs/programs.md). The
   // gain was not measured. See journal/expiry-is-an-entry-in-the-log.md.
@@ -62,8 +75,7 @@ public final class AskCommand extends RemoteCommand {
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
-    var question =
-        new Question(Whereabouts.read(file), optional(start), optional(since), optional(through));
+    Question question = question();
     var listener = new Printing();
     try {
       asker(fleet).ask(question, listener);
@@ -76,11 +88,35 @@ public final class AskCommand extends RemoteCommand {
     }
     out().flush();
     note(Table.count(listener.answers, "answer") + listener.covered + ".");
+    if (listener.waiting > 0) {
+      note(
+          Table.count(listener.waiting, "more row")
+              + " would come later, unless a later fact refutes them.");
+    }
     if (listener.narrowed) {
       note(
           "Facts have expired, so these are not all the answers that were asked for. --start and --since choose what is left.");
     }
     return listener.narrowed || listener.lacksSites ? Exit.IN_PART : Exit.DONE;
+  }
+
+  private Question question() throws IOException {
+    if (asOf != null && through != null) {
+      throw Failure.usage("Give --as-of or --through, but not both.");
+    }
+    var question =
+        new Question(Whereabouts.read(file), optional(start), optional(since), optional(through));
+    if (asOf != null) {
+      try {
+        question =
+            asOf.equals("closed")
+                ? question.asOfClosed()
+                : question.asOf(new Times.TimeConverter().convert(asOf));
+      } catch (TypeConversionException e) {
+        throw Failure.usage("--as-of takes `closed` or a time: " + e.getMessage());
+      }
+    }
+    return partial ? question.partial() : question;
   }
 
   private static OptionalLong optional(@Nullable Long time) {
@@ -91,6 +127,7 @@ public final class AskCommand extends RemoteCommand {
     private @Nullable AnswerPrinter printer;
     private String covered = "";
     private long answers;
+    private long waiting;
     private boolean narrowed;
     private boolean lacksSites;
     private int reports;
@@ -131,6 +168,17 @@ public final class AskCommand extends RemoteCommand {
     public void writtenOff(List<String> depots) {
       lacksSites = true;
       covered += ", without what was lost at " + String.join(", ", depots) + " (WRITTEN OFF)";
+    }
+
+    @Override
+    public void unreached(List<String> sites) {
+      lacksSites = true;
+      covered += ", but only of the sites that replied. NOT REACHED: " + String.join(", ", sites);
+    }
+
+    @Override
+    public void waiting(long rows) {
+      waiting = rows;
     }
 
     @Override

@@ -94,10 +94,10 @@ public final class WhyCommand extends RemoteCommand {
     if (reply.has("written_off")) {
       note(AnswerPrinter.withoutSites(AnswerPrinter.writtenOff(reply)));
     }
-    if (reply.has("unreachable")) {
+    if (reply.has("unreached")) {
       note(
           "The facts of "
-              + WaitingCommand.some(texts(reply.path("unreachable")))
+              + WaitingCommand.some(texts(reply.path("unreached")))
               + " could not be read.");
     }
     reply

@@ -1,0 +1,166 @@
+package dev.tallymark.tally.question;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.privacy.Guesses;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Finds where one question ends, and starts its runs: as lookups if it can, and else deployed. */
+final class QuestionRuns {
+  /** A depot that is slow to reply must not make a question fail at once. */
+  private static final int POLLS = 8;
+
+  record Fetched(LookupPlan plan, DepotReplies replies) {}
+
+  private final Caller caller;
+  private final KeptFacts kept;
+
+  /** Whom the ledgers and the caps charge. Only {@link QuestionName#ASK} discloses by a lookup. */
+  private final String account;
+
+  private final Source source;
+  private final AwaitedSites sites;
+
+  /** The logs of the depots that gave no reply, and are known to have closed far enough. */
+  private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
+
+  /** Its guesses count only once it has a plan that can run. */
+  private Optional<Guesses> uncharged;
+
+  QuestionRuns(
+      Caller caller,
+      KeptFacts kept,
+      String account,
+      Source source,
+      AwaitedSites sites,
+      Guesses guesses) {
+    this.caller = caller;
+    this.kept = kept;
+    this.account = account;
+    this.source = source;
+    this.sites = sites;
+    uncharged = Optional.of(guesses);
+  }
+
+  /** Asks the depots before the question's end is known. */
+  Optional<Fetched> fetchAhead(LookupPlan plan) {
+    if (!account.equals(QuestionName.ASK)) {
+      return Optional.empty();
+    }
+    chargeFor(plan.lookBack());
+    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.empty()).awaiting(sites);
+    return RunningLookup.fetch(caller, kept, lookup, 0).map(got -> new Fetched(plan, got));
+  }
+
+  long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
+    Schema schema = caller.genesis().schema();
+    boolean readsAReference = streams.stream().anyMatch(schema::isReference);
+    if (readsAReference && caller.fleet().office().isEmpty()) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "This reads a reference, and the fleet has no office. Add one with `tallymark depot add office --office`.");
+    }
+    var withinReach = new AwaitedSites(sites.depots(), true);
+    for (int poll = 1; ; poll++) {
+      DepotLogs logs =
+          poll == 1 && ahead.isPresent()
+              ? ahead.get().replies.logs()
+              : caller.pollSites(sites.depots(), readsAReference);
+      Fleet fleet = caller.fleet();
+      long others = withinReach.closedThrough(logs, streams, schema);
+      if (sites.skipsSilent()) {
+        return others;
+      }
+      long least = logs.ends().isEmpty() ? Time.FOR_EVER : others;
+      List<String> unknown =
+          logs.silent().stream()
+              .filter(depot -> closedAhead(fleet, depot, least).isEmpty())
+              .toList();
+      if (unknown.isEmpty()) {
+        logs.silent()
+            .forEach(
+                depot -> switchedOff.put(depot, closedAhead(fleet, depot, least).orElseThrow()));
+        return least;
+      }
+      if (poll == POLLS) {
+        throw noReplyFrom(unknown);
+      }
+    }
+  }
+
+  QuestionRun run(AskPlans plans, StartPoint start, long until, Optional<Fetched> ahead) {
+    Supplier<QuestionRun> deploy = () -> deploy(plans.deployable(start, Time.NEVER), until);
+    if (!switchedOff.isEmpty()
+        || !account.equals(QuestionName.ASK)
+        || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
+      return deploy.get();
+    }
+    chargeFor(plan.lookBack());
+    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(until)).awaiting(sites);
+    Optional<DepotReplies> replies =
+        ahead
+            .filter(fetched -> fetched.plan.equals(plan))
+            .map(Fetched::replies)
+            .filter(got -> sites.skipsSilent() || got.logs().silent().isEmpty())
+            .or(() -> RunningLookup.fetch(caller, kept, lookup, 0));
+    return new RunningLookup(caller, kept, lookup, replies, deploy);
+  }
+
+  RunningQuestion deploy(Caller.Accepted plan, long until) {
+    Compiler.Compiled compiled = plan.plan().compiled();
+    Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
+    List<String> needed =
+        switchedOff.entrySet().stream()
+            .filter(off -> !debt.isSettledBy(off.getKey(), off.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!needed.isEmpty()) {
+      throw noReplyFrom(needed);
+    }
+    chargeFor(plan.compiled().lookBack());
+    return RunningQuestion.start(
+        caller, kept, account, source.text(), plan, OptionalLong.of(until), sites);
+  }
+
+  List<String> unreachedBy(Question.Complete run) {
+    return run.logs().map(sites::unreached).orElse(List.of());
+  }
+
+  private void chargeFor(LookBack lookBack) {
+    if (uncharged.orElse(null) instanceof Guesses all) {
+      kept.require(caller.fleet(), lookBack);
+      caller.charge(all);
+      uncharged = Optional.empty();
+    }
+  }
+
+  private static QuestionFailed noReplyFrom(List<String> depots) {
+    return new QuestionFailed(
+        QuestionFailed.Kind.UNAVAILABLE,
+        ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
+                + " later, give `through` to wait for them, or `partial=true` to go without them.")
+            .formatted(String.join(", ", depots)));
+  }
+
+  /** Its log, if it may be switched off, and is known to have closed through that time before. */
+  private static Optional<ClosedAhead> closedAhead(Fleet fleet, String depot, long time) {
+    return Optional.ofNullable(fleet.sites().get(depot))
+        .flatMap(site -> site.status().closedAhead())
+        .filter(log -> log.through() >= time);
+  }
+}
