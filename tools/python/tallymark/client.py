@@ -248,6 +248,10 @@ class Client:
                 return dict(one_node._call("GET", _program(name), timeout=QUIET_SECONDS))
         return {}
 
+    def held(self, name: str) -> Any:
+        """The rows that depots which are behind hold back, under `held`. They are not final."""
+        return self._call("GET", _program(name) + "/held", timeout=WHY_SECONDS)
+
     def why(self, name, relation, row):
         """Why a row is an answer, or is not. The row may leave columns out."""
         body = json.dumps({"relation": relation, "row": row}, default=_time)

@@ -81,6 +81,20 @@ class WhoseCapTest {
     assertThat(fleet.catalog.fleet().blinding().caps()).isEmpty();
   }
 
+  @Test
+  void pollingHeldRowsTakesAQuarterOfTheFleetsCapAtMost() {
+    cap(DisclosureCap.FLEET, 1_000);
+    long served =
+        IntStream.range(0, 30).filter(i -> held("reader " + i).capped().isEmpty()).count();
+
+    assertThat(served).isBetween(1L, 250L / 40);
+    assertThat(held("last").capped()).get().asString().contains("questions about any program");
+    assertThat(fleet.catalog.fleet().blinding().cap(DisclosureCap.FLEET).orElseThrow().left())
+        .isGreaterThan(600);
+    fleet.catalog.apply(new Change.CapDisclosures(DisclosureCap.FLEET, OptionalLong.empty()));
+    assertThat(fleet.catalog.fleet().blinding().caps()).isEmpty();
+  }
+
   private void cap(String scope, long values) {
     fleet.catalog.apply(new Change.CapDisclosures(scope, OptionalLong.of(values)));
     fleet.settle();

@@ -21,6 +21,7 @@ import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
+import dev.tallymark.cli.remote.ApplyCommand;
 import dev.tallymark.cli.remote.AskCommand;
 import dev.tallymark.cli.remote.CapCommand;
 import dev.tallymark.cli.remote.DeployCommand;
@@ -70,6 +71,7 @@ import picocli.CommandLine.Model.CommandSpec;
       TestCommand.class,
       LspCommand.class,
       DeployCommand.class,
+      ApplyCommand.class,
       ProgramsCommand.class,
       AskCommand.class,
       TailCommand.class,

@@ -255,6 +255,11 @@ public final class TallyClient {
         .toList();
   }
 
+  /** The rows that depots which are behind hold back, under {@code held}. They are not final. */
+  public JsonNode held(String program) throws IOException, InterruptedException {
+    return nodes.call("GET", path(program) + "/held", "");
+  }
+
   /**
    * Runs a program once over history, and returns when the listener has had all of its answers.
    * Interrupting the thread cancels it. Nothing stays deployed.

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark connect postgres}. */
 @Command(
@@ -65,6 +66,20 @@ final class PostgresCommand implements Callable<Integer> {
       paramLabel = "SPAN",
       description = "How often to look for new answers (default: 500ms).")
   private Duration every = Duration.ofMillis(500);
+
+  // Shows a dashboard what a silent depot holds back. It is off because those rows are not final,
+  // and each look costs the twins work and discloses values. Turn it on for alerts that people act
+  // on. See journal/questions-go-on-beside-a-silent-depot.md.
+  @Option(
+      names = "--held",
+      description = "Also keeps the rows that wait for depots, in tables whose names end in _held.")
+  private boolean held;
+
+  @Option(
+      names = "--held-every",
+      paramLabel = "SPAN",
+      description = "How often to look at those (default: 5s).")
+  private Duration heldEvery = Duration.ofSeconds(5);
 
   @Mixin private FleetOptions fleet;
 
@@ -122,11 +137,22 @@ final class PostgresCommand implements Callable<Integer> {
       var _ = new Pager(tallies, program, tables.anyCursor(), QUIET).next(1);
     }
     var pager = new Pager(tallies, program, cursor, QUIET);
+    var heldTables = new HeldTables(database, schema, program);
+    var heldRows = new HeldWatch(tallies, program, heldEvery);
     for (Optional<String> suspended = Optional.empty(); ; ) {
       AnswerQuery.Page page = pager.next(ANSWERS_A_TRANSACTION);
       suspended = SuspensionWatch.log(program, suspended, page);
       if (!shared.inTurn(database, () -> tables.store(page))) {
         return;
+      }
+      if (held && heldRows.poll().orElse(null) instanceof JsonNode rows) {
+        var _ =
+            shared.inTurn(
+                database,
+                () -> {
+                  heldTables.replace(page.json().required("outputs"), rows);
+                  return true;
+                });
       }
       if (!page.more()) {
         Thread.sleep(every);

@@ -1,6 +1,9 @@
 package dev.tallymark.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.tallymark.connect.PostgresValues.nameOf;
+import static dev.tallymark.connect.PostgresValues.quoted;
+import static dev.tallymark.connect.PostgresValues.setTime;
+import static dev.tallymark.connect.PostgresValues.sqlType;
 import static java.util.stream.Collectors.joining;
 
 import dev.tallymark.client.AnswerQuery;
@@ -11,16 +14,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,14 +34,9 @@ import tools.jackson.databind.JsonNode;
  */
 final class PostgresTables {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresTables.class);
-  private static final int MAX_NAME_BYTES = 63;
 
   /** Any number will do, as long as all sinks have the same. */
-  private static final long CREATION_LOCK = 0x7461_6c6c_796dL;
-
-  // Years 1 and 9999. A time outside them is stored as an infinity.
-  private static final long FIRST_TIME = -62_135_596_800_000L;
-  private static final long LAST_TIME = 253_402_300_799_999L;
+  static final long CREATION_LOCK = 0x7461_6c6c_796dL;
 
   /** The columns that a table of an earlier release may lack. */
   private enum Label {
@@ -317,19 +311,7 @@ final class PostgresTables {
 
   private static void add(PreparedStatement insert, Output output, UUID id, Event.Answer answer)
       throws SQLException {
-    int position = 0;
-    for (JsonNode column : output.columns) {
-      JsonNode value = answer.row().required(column.required("name").stringValue());
-      position++;
-      switch (column.required("type").stringValue()) {
-        // PostgreSQL's text cannot hold U+0000. The key is of the true value.
-        case "symbol" -> insert.setString(position, value.stringValue().replace('\0', '\uFFFD'));
-        case "time" -> setTime(insert, position, OptionalLong.of(value.longValue()));
-        case "float" -> insert.setDouble(position, Double.parseDouble(value.asString()));
-        case "unsigned" -> insert.setBigDecimal(position, value.decimalValue());
-        default -> insert.setLong(position, value.longValue());
-      }
-    }
+    int position = PostgresValues.setRow(insert, output.columns, answer.row());
     insert.setObject(position + 1, id);
     insert.setString(position + 2, answer.json().required("seal").toString());
     position += 2;
@@ -342,46 +324,16 @@ final class PostgresTables {
     insert.addBatch();
   }
 
-  private static void setTime(PreparedStatement statement, int position, OptionalLong time)
-      throws SQLException {
-    long millis = time.orElse(0);
-    OffsetDateTime value =
-        millis < FIRST_TIME
-            ? OffsetDateTime.MIN
-            : millis > LAST_TIME
-                ? OffsetDateTime.MAX
-                : Instant.ofEpochMilli(millis).atOffset(ZoneOffset.UTC);
-    statement.setObject(position, time.isPresent() ? value : null);
-  }
-
-  private static String sqlType(JsonNode column) {
-    return switch (column.required("type").stringValue()) {
-      case "symbol" -> "text";
-      case "time" -> "timestamptz";
-      case "float" -> "double precision";
-      case "unsigned" -> "numeric(20)";
-      default -> "bigint";
-    };
-  }
-
   private String tableName(String relation) {
+    return tableName(program, relation);
+  }
+
+  static String tableName(String program, String relation) {
     return relation.equals(program) ? program : program + "_" + relation;
   }
 
   private String table(String relation) {
     return schema + "." + quoted(tableName(relation));
-  }
-
-  private static String nameOf(JsonNode column) {
-    return quoted(column.required("name").stringValue());
-  }
-
-  /** PostgreSQL would cut a longer name short, and two tables could then be one. */
-  private static String quoted(String name) {
-    if (name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
-      throw new Stop("`" + name + "` is too long for a name in PostgreSQL.");
-    }
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 
   private void execute(String sql) throws SQLException {

@@ -24,10 +24,10 @@ final class CapAllowances {
   /**
    * Whose caps a request draws on, besides the fleet's.
    *
-   * @param scope that of a program, or of the questions about it
+   * @param scopes that of a program, or those of the questions about it
    * @param yields whether it must leave the last part of the fleet's cap to the critical lane
    */
-  record Payer(String scope, String author, boolean yields) {}
+  record Payer(List<String> scopes, String author, boolean yields) {}
 
   sealed interface Verdict {}
 
@@ -137,7 +137,9 @@ final class CapAllowances {
   private List<String> scopesOf(Payer payer) {
     return blinding.caps().isEmpty()
         ? List.of()
-        : Stream.of(payer.scope(), DisclosureCap.ofAuthor(payer.author()), DisclosureCap.FLEET)
+        : Stream.concat(
+                payer.scopes().stream(),
+                Stream.of(DisclosureCap.ofAuthor(payer.author()), DisclosureCap.FLEET))
             .filter(scope -> blinding.cap(scope).isPresent())
             .toList();
   }

@@ -68,16 +68,17 @@ public record Blinding(
         || caps.containsKey(DisclosureCap.FLEET);
   }
 
-  /** The cap on the questions about a program follows from the program's own. */
+  /** The cap on the questions about a program follows from the program's own, or the fleet's. */
   public Optional<DisclosureCap> cap(String scope) {
     if (!(DisclosureCap.questionedOf(scope).orElse(null) instanceof String program)) {
       return Optional.ofNullable(caps.get(scope));
     }
-    return cap(DisclosureCap.ofProgram(program))
+    boolean isOfAll = scope.equals(DisclosureCap.ofQuestionsAboutAnyProgram());
+    return cap(isOfAll ? DisclosureCap.FLEET : DisclosureCap.ofProgram(program))
         .map(
             own ->
                 caps.getOrDefault(scope, new DisclosureCap(own.id(), 0, 0, List.of()))
-                    .withLimit(own.limit()));
+                    .withLimit(isOfAll ? Math.ceilDiv(own.limit(), 4) : own.limit()));
   }
 
   /** Those of the guesses that the person has not made before. */
@@ -221,6 +222,9 @@ public record Blinding(
     caps.compute(scope, (_, _) -> cap);
     if (cap == null) {
       DisclosureCap.programOf(scope).map(DisclosureCap::ofQuestionsAbout).ifPresent(caps::remove);
+      if (scope.equals(DisclosureCap.FLEET)) {
+        caps.remove(DisclosureCap.ofQuestionsAboutAnyProgram());
+      }
     }
     return withCaps(fleet, caps);
   }

@@ -52,6 +52,14 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
     return QUESTIONS + program;
   }
 
+  /**
+   * The scope of the same about all programs together. It has a quarter of the fleet's limit, and
+   * is counted in that too, so that a dashboard which polls {@code held} cannot use that up.
+   */
+  public static String ofQuestionsAboutAnyProgram() {
+    return ofQuestionsAbout("any program");
+  }
+
   public static Optional<String> questionedOf(String scope) {
     return nameAfter(QUESTIONS, scope);
   }

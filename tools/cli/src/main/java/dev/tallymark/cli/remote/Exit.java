@@ -10,7 +10,8 @@ public enum Exit {
       "no reply: the outcome is unknown. It is safe to try again, unless the message says that somebody else has made a change since"),
   DENIED(4, "the token is unknown, or may not do this"),
   IN_PART(
-      5, "done in part: rows were late, facts or answers have expired, or a site was written off");
+      5,
+      "done in part: rows were late, facts or answers have expired, or a site was written off or not reached");
 
   private final int code;
   private final String meaning;

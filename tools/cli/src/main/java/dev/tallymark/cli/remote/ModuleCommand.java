@@ -125,7 +125,7 @@ public final class ModuleCommand extends Family {
     }
   }
 
-  private static String path(String name) {
+  static String path(String name) {
     return "/v1/modules/" + RemoteCommand.segment(name);
   }
 

@@ -1,0 +1,96 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Directive;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.language.syntax.Tree;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The modules and programs in a folder. A file with no output is a module. */
+final class RuleFolder {
+  record Entry(String name, Path file, String text, boolean isModule, List<String> imports) {
+    String kind() {
+      return isModule ? "module" : "program";
+    }
+  }
+
+  private RuleFolder() {}
+
+  /** Modules come first, and each file after those that it imports. A schema is left out. */
+  static List<Entry> read(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw Failure.usage(folder + " is not a folder.");
+    }
+    var byName = new TreeMap<String, Entry>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "[!.]*.dl")) {
+      for (Path file : files) {
+        entryOf(file).ifPresent(entry -> byName.put(entry.name, entry));
+      }
+    }
+    var ordered = new LinkedHashMap<String, Entry>();
+    for (boolean modules : List.of(true, false)) {
+      byName.values().stream()
+          .filter(entry -> entry.isModule == modules)
+          .forEach(entry -> add(entry, byName, new ArrayList<>(), ordered));
+    }
+    return List.copyOf(ordered.values());
+  }
+
+  private static Optional<Entry> entryOf(Path file) throws IOException {
+    String text = Whereabouts.read(file.toString());
+    Result<Tree> parsed = Language.parse(new Source(file.toString(), text));
+    Tree tree =
+        parsed
+            .value()
+            .orElseThrow(() -> new Failure(Exit.NO, Diagnostics.render(parsed.diagnostics())));
+    boolean isSchema =
+        tree.all(Statement.Declaration.class).stream()
+            .anyMatch(
+                one ->
+                    one.keyword() != Statement.Keyword.DECL
+                        && one.keyword() != Statement.Keyword.STATE);
+    return isSchema
+        ? Optional.empty()
+        : Optional.of(
+            new Entry(
+                String.valueOf(file.getFileName()).replaceFirst("\\.dl$", ""),
+                file,
+                text,
+                tree.all(Statement.Io.class).stream()
+                    .noneMatch(one -> one.kind() == Directive.Kind.OUTPUT),
+                tree.all(Statement.Import.class).stream()
+                    .map(one -> one.module().text())
+                    .toList()));
+  }
+
+  private static void add(
+      Entry entry, Map<String, Entry> all, List<String> path, Map<String, Entry> ordered) {
+    if (ordered.containsKey(entry.name)) {
+      return;
+    }
+    boolean isCycle = path.contains(entry.name);
+    path.add(entry.name);
+    if (isCycle) {
+      throw new Failure(Exit.NO, "These import each other: " + String.join(", ", path) + ".");
+    }
+    for (String name : entry.imports) {
+      if (all.get(name) instanceof Entry imported) {
+        add(imported, all, path, ordered);
+      }
+    }
+    path.removeLast();
+    ordered.put(entry.name, entry);
+  }
+}

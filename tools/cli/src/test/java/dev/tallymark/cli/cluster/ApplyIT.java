@@ -1,0 +1,102 @@
+package dev.tallymark.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A folder of rules goes through its life, as a deployment from git would take it. */
+class ApplyIT {
+  private static final String BASE = ".decl valid(p: symbol) valid(p) :- scan{parcel: p, at: %d}.";
+
+  @Test
+  void theFleetFollowsTheFolder(@TempDir Path temp) throws Exception {
+    Path folder = Files.createDirectory(temp.resolve("rules"));
+    Files.writeString(folder.resolve("schema.dl"), Files.readString(Cluster.SCHEMA));
+    Files.writeString(folder.resolve("z.dl"), BASE.formatted(1));
+    Files.writeString(folder.resolve("y.dl"), ".import z .decl ok(p: symbol) ok(p) :- z.valid(p).");
+    Files.writeString(folder.resolve("b.dl"), importing("y", "ok"));
+    Files.writeString(folder.resolve("a.dl"), importing("b", "o"));
+    Files.writeString(folder.resolve("c.dl"), ".decl o(n: number) .output o o(1).");
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Node tally = cluster.node("t0");
+      String scans = Cluster.scan("P1", "d000", 1) + "\n" + Cluster.scan("P2", "d000", 20);
+      cluster.node("d000-a").insist("POST", "/v1/facts/scan", scans).is(200);
+      cluster.closeAll(10);
+      Shell.succeed(
+          Shell.tallymark(
+              "deploy",
+              folder.resolve("c.dl"),
+              "--name",
+              "admins",
+              "--admin",
+              "-c",
+              cluster.dir()));
+
+      List<String> first =
+          steps("deploy", "module z", "module y", "program b", "program a", "program c");
+      assertThat(apply(cluster, folder, 0, "--plan")).isEqualTo(first);
+      tally.insist("GET", "/v1/modules/z", "").is(404);
+      assertThat(apply(cluster, folder, 0, "--wait")).isEqualTo(first);
+      assertThat(tally.insist("GET", "/v1/programs/a/rows", "").text()).contains("P1");
+      assertThat(apply(cluster, folder, 0)).hasSize(5).allMatch(it -> it.startsWith("unchanged"));
+
+      // Somebody else's change to a module counts, as one in the folder does.
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(20));
+      Shell.succeed(Shell.tallymark("module", "put", folder.resolve("z.dl"), "-c", cluster.dir()));
+      assertThat(apply(cluster, folder, 0, "--wait"))
+          .filteredOn(it -> !it.startsWith("unchanged"))
+          .isEqualTo(steps("replace", "program b", "program a"));
+      Shell.eventually(
+          "the new rules' row",
+          () -> tally.insist("GET", "/v1/programs/a/rows", "").text().contains("P2"));
+
+      Files.delete(folder.resolve("c.dl"));
+      Files.writeString(folder.resolve("b.dl"), importing("y", "nothing"));
+      for (String mode : List.of("--plan", "--wait")) {
+        assertThat(apply(cluster, folder, 1, "--prune", mode))
+            .contains("refused program b", "skipped program a")
+            .noneMatch(it -> it.startsWith("delete"));
+      }
+      Files.writeString(folder.resolve("b.dl"), importing("y", "ok"));
+      assertThat(apply(cluster, folder, 0, "--prune", "--plan")).contains("delete program c");
+      tally.insist("GET", "/v1/programs/c", "").is(200);
+      assertThat(apply(cluster, folder, 0, "--prune")).contains("delete program c");
+      tally.insist("GET", "/v1/programs/c", "").is(404);
+      tally.insist("GET", "/v1/programs/admins", "").is(200);
+
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(30));
+      Files.writeString(folder.resolve("d.dl"), ".decl o(");
+      assertThat(apply(cluster, folder, 1)).anyMatch(it -> it.contains("d.dl:1"));
+      tally.insist("GET", "/v1/modules/z", "").includes("{\"version\": 2}");
+    }
+  }
+
+  private static String importing(String name, String relation) {
+    return ".import %s .decl o(p: symbol) .output o o(p) :- %s.%s(p)."
+        .formatted(name, name, relation);
+  }
+
+  private static List<String> steps(String action, String... subjects) {
+    return Stream.of(subjects).map(subject -> action + " " + subject).toList();
+  }
+
+  private static List<String> apply(Cluster cluster, Path folder, int status, String... options)
+      throws Exception {
+    Shell.Outcome outcome =
+        Shell.tallymark(
+            Stream.concat(Stream.of("apply", folder, "-c", cluster.dir()), Stream.of(options))
+                .toArray());
+    assertThat(outcome.status()).as(outcome.output()).isEqualTo(status);
+    return outcome
+        .output()
+        .lines()
+        .filter(line -> !line.startsWith("warning") && !line.startsWith("Waiting"))
+        .map(line -> line.replaceAll(" +", " "))
+        .toList();
+  }
+}
