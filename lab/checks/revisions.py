@@ -68,7 +68,7 @@ def ask(t, program, r):
     node, sent = r.choice(t.fleet.tallies), now()
     reply = t.fleet.ask(node, "POST", f"/v1/ask?{query}", source(program, t.hour), timeout=15)
     lines = [json.loads(line) for line in reply.body.splitlines()] if reply.status == 200 else []
-    t.tally["ask done" if lines[-1:] == [{"done": True}] else f"ask {reply.status}"] += 1
+    t.tally["ask done" if lines and lines[-1].get("done") else f"ask {reply.status}"] += 1
     t.probe("ask", reply.status == 200 or reply.unknown, f"asking {program}?{query} got {reply.status} {reply.body[:300]}")
     if lines and (through is not None or "tallymark-through" in reply.headers):
         t.record["questions"].append({

@@ -99,7 +99,7 @@ def questions(judge):
             judge.hold("ask", right, lambda: f"{where}: {row} is not an answer by then: {model.get(row)}")
             if right:
                 judge.answer(f"{where}: {row}", q["got"], line, model[row], None)
-        if q["lines"][-1:] == [{"done": True}]:
+        if q["lines"] and q["lines"][-1].get("done") is True:
             start = -FOREVER if q["start"] is None else q["start"]
             lacking = sorted({row for time, row in owed if start < time <= q["through"]} - set(rows))
             judge.hold("ask-done", not lacking, lambda: f"{where}: done without {len(lacking)}, such as {lacking[:3]}")

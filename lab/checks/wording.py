@@ -52,7 +52,8 @@ class Script:
     def asks(self, query, text, *rows):
         lines = [json.loads(line) for line in self.expect(200, "POST", f"/v1/ask{query}", text).body.splitlines()]
         got = sorted(tuple(line.get("row", {}).values()) for line in lines[:-1])
-        self.t.probe("api", got == sorted(rows) and lines[-1] == {"done": True}, f"ask{query} {text} gave {got} {lines[-1]}, not {rows}")
+        last = {name: value for name, value in lines[-1].items() if name != "waiting"}
+        self.t.probe("api", got == sorted(rows) and last == {"done": True}, f"ask{query} {text} gave {got} {lines[-1]}, not {rows}")
 
     def why(self, name, row, verdict, awaits=()):
         reply = self.expect(200, "POST", f"/v1/programs/{name}/why", {"relation": "out", "row": row}).json

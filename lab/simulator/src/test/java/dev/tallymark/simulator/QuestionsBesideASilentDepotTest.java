@@ -74,6 +74,14 @@ class QuestionsBesideASilentDepotTest {
   }
 
   @Test
+  void aHolidayOfItsDepotsDoesNotEndItWhereATableMayStillBegin() {
+    fleet.closeAll(1L << 50, "d000", "d001");
+
+    assertThat(ask(SEEN.formatted(", region(d, \"north\")"), OptionalLong.empty(), false).through())
+        .isBetween(700L, (1L << 50) - 1);
+  }
+
+  @Test
   void oneThatCanReadTheSilentDepotFails() {
     for (String rules :
         List.of(

@@ -145,6 +145,10 @@ public final class Questions {
     depots.ask(DepotPoll.Ends.WITH_OLDEST, Depots.ALL, polled -> done.accept(polled.logs()));
   }
 
+  long wallMillis() {
+    return host.clock().wallMillis();
+  }
+
   Lookups lookups() {
     return lookups;
   }
