@@ -13,13 +13,13 @@ import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.RunCoverage;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -418,6 +418,7 @@ final class AnswerLog {
   private void erase(List<Entry> expired) {
     tail.write();
     var batch = new Batch();
+    var erased = new ArrayList<Entry>();
     List<LastChance> chances =
         Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
             .map(one -> new LastChance(one.plan()))
@@ -430,12 +431,15 @@ final class AnswerLog {
               .orElseThrow();
       if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
-        batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
+        erased.add(entry);
+        batch.put(tombstone.toBytes(), new byte[0]);
       } else if (last <= expiredThrough) {
-        batch.delete(keyAt(entry.position)).delete(identityOf(entry.output, entry.tuple));
+        erased.add(entry);
+        batch.delete(identityOf(entry.output, entry.tuple));
         gate.totals().forget(entry, batch);
       }
     }
+    tail.stored().erase(erased, batch);
     disk.write(batch);
   }
 
@@ -533,6 +537,7 @@ final class AnswerLog {
         () -> {
           durableLength = Math.max(durableLength, savedLength);
           durableProgress = Math.max(durableProgress, savedProgress);
+          checkInvariants();
           task.run();
         });
   }
@@ -588,8 +593,7 @@ final class AnswerLog {
 
   /** The answer at a position that is written, unless it has been erased. */
   Optional<Stored> at(long position) {
-    return Optional.ofNullable(disk.get(keyAt(position)))
-        .map(bytes -> stored(Entry.read(position, bytes)));
+    return tail.stored().at(position).map(this::stored);
   }
 
   /** Begins to look for an output's answers with this first value, from a position on. */
@@ -614,17 +618,7 @@ final class AnswerLog {
   }
 
   List<Entry> entries(long from, long to, int max) {
-    var entries = new ArrayList<Entry>();
-    long written = Math.min(to, tail.written());
-    List<Disk.Item> stored =
-        from < written ? disk.scan(keyAt(from), keyAt(written), max, BYTES_A_READ) : List.of();
-    for (Disk.Item item : stored) {
-      long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
-      entries.add(Entry.read(position, item.value()));
-    }
-    return entries.isEmpty()
-        ? tail.entries(Math.max(from, written), to, max, BYTES_A_READ)
-        : entries;
+    return tail.entries(from, to, max, BYTES_A_READ);
   }
 
   /** The next rows that have tombstones, in the order of their bytes. */
@@ -662,8 +656,17 @@ final class AnswerLog {
     return planned;
   }
 
+  /** To be called after each step that subscribers may hear of. */
   void wake() {
+    checkInvariants();
     sleepers.forEach(this::wake);
+  }
+
+  private void checkInvariants() {
+    tail.checkInvariants();
+    Invariant.check(durableLength <= tail.written(), "only written answers are durable (I4)");
+    Invariant.check(
+        durableProgress <= tail.writtenProgress(), "only a written progress is durable (I4)");
   }
 
   private byte[] identityOf(int output, Tuple tuple) {
@@ -672,9 +675,5 @@ final class AnswerLog {
 
   private Out keyOf(int kind) {
     return prefix().fixed(origin).octet(kind);
-  }
-
-  private byte[] keyAt(long position) {
-    return keyOf(BY_POSITION).fixed(position).toBytes();
   }
 }

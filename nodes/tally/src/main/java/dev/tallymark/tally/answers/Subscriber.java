@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -148,6 +149,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       suspended = log.suspended();
       events.add(new Tally.Status(suspended, cursor()));
     }
+    Invariant.check(position <= log.length(), "a subscriber's place lies within the log");
+    Invariant.check(told <= through, "a cursor covers the progress that came before it");
 
     if (next.onTheWay || position < log.length() || log.progress() > next.through) {
       log.wake(this);

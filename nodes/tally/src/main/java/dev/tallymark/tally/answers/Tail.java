@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
@@ -34,6 +35,7 @@ final class Tail {
 
   private final AnswerWriter writer;
   private final IntFunction<Out> keyOf;
+  private final StoredAnswers stored;
   private final Sightings sightings;
   private final List<Milestone> milestones = new ArrayList<>();
   private List<Unwritten> unwritten = new ArrayList<>();
@@ -70,9 +72,10 @@ final class Tail {
   Tail(AnswerWriter writer, IntFunction<Out> keyOf, long unknownSum) {
     this.writer = writer;
     this.keyOf = keyOf;
+    stored = new StoredAnswers(writer.disk, keyOf.apply(AnswerLog.BY_POSITION).toBytes());
     long latest = Time.NEVER;
-    if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] stored) {
-      var in = new In(stored);
+    if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] saved) {
+      var in = new In(saved);
       length = in.natural();
       latest = in.signed();
       progress = in.hasMore() ? in.signed() : Time.NEVER;
@@ -87,6 +90,28 @@ final class Tail {
 
   long length() {
     return length;
+  }
+
+  StoredAnswers stored() {
+    return stored;
+  }
+
+  long writtenProgress() {
+    return writtenProgress;
+  }
+
+  void checkInvariants() {
+    Invariant.check(
+        unwritten.isEmpty()
+            || (unwritten.getFirst().entry.position() == written()
+                && unwritten.getLast().entry.position() == length - 1
+                && unwritten.getLast().entry.sum() == sum),
+        "the unwritten answers are the end of the log, with no gap");
+    Invariant.check(writtenProgress <= progress, "the disk claims no more than the log has (I4)");
+    Invariant.check(lastMilestone <= length, "a milestone lies within its log");
+    Invariant.check(
+        unindexedFrom <= unindexedTo && unindexedTo <= written(),
+        "what an earlier build wrote lies before all else");
   }
 
   long sum() {
@@ -140,6 +165,7 @@ final class Tail {
   }
 
   void progressed(long through) {
+    Invariant.check(through > progress, "a log's progress only rises");
     progress = through;
     if (length - lastMilestone >= ANSWERS_A_MILESTONE) {
       milestones.add(new Milestone(length, through, lastMilestone, coveredAt));
@@ -172,8 +198,16 @@ final class Tail {
     return length - unwritten.size();
   }
 
-  /** From {@link #written} on. */
+  /** The first few from one position up to another. Empty only if there are none. */
   List<Entry> entries(long from, long to, int max, int maxBytes) {
+    List<Entry> onDisk =
+        from < Math.min(to, written())
+            ? stored.read(from, Math.min(to, written()), max, maxBytes)
+            : List.of();
+    return onDisk.isEmpty() ? inMemory(Math.max(from, written()), to, max, maxBytes) : onDisk;
+  }
+
+  private List<Entry> inMemory(long from, long to, int max, int maxBytes) {
     var entries = new ArrayList<Entry>();
     long bytes = 0;
     for (long at = from; at < to && entries.size() < max && bytes < maxBytes; at++) {
@@ -197,9 +231,7 @@ final class Tail {
 
   void writeTo(Batch batch) {
     // Keys that lie together are put together.
-    for (Unwritten one : unwritten) {
-      put(one.entry, batch);
-    }
+    stored.append(unwritten.stream().map(Unwritten::entry).toList(), batch);
     unwritten.forEach(one -> putIdentity(one.identity, one.entry, batch));
     for (Milestone one : milestones) {
       batch.put(
@@ -225,10 +257,6 @@ final class Tail {
     empty();
   }
 
-  private void put(Entry entry, Batch batch) {
-    batch.put(positionKey(entry.position()), entry.toBytes());
-  }
-
   private static void putIdentity(byte[] identity, Entry entry, Batch batch) {
     batch.put(identity, new Out(Long.BYTES).natural(entry.position()).toBytes());
   }
@@ -250,10 +278,6 @@ final class Tail {
     writer.disk.write(batch);
   }
 
-  private byte[] positionKey(long position) {
-    return keyOf.apply(AnswerLog.BY_POSITION).fixed(position).toBytes();
-  }
-
   /**
    * Keeps the derivation that an earlier progress covers, as if that had come first. A subscriber
    * that had such a progress at another node is then not sent the row again.
@@ -263,15 +287,14 @@ final class Tail {
     if (position >= written()) {
       write();
     }
-    if (writer.disk.get(positionKey(position)) instanceof byte[] stored
-        && Entry.read(position, stored) instanceof Entry later
+    if (stored.at(position).orElse(null) instanceof Entry later
         && later.output() == answer.output()
         && later.version() == answer.version()
         && Arrays.equals(later.tuple().values(), tuple.values())
         && later.tuple().stamp() > tuple.stamp()
         && later.tuple().need().equals(tuple.need())) {
       var batch = new Batch();
-      put(
+      stored.replace(
           new Entry(position, later.output(), tuple, later.version(), later.catchUp(), later.sum()),
           batch);
       writer.disk.write(batch);
