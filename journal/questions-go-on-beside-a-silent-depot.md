@@ -16,7 +16,7 @@ A question that names its depots, or is partial, now has both, and ends at which
 Across a change of tables, a partial question gives no later total of a report once a depot was unreached. An earlier version may still owe that key its first total.
 A depot that is switched off for a holiday counts as unreached too. That is more cautious than need be.
 
-A table begins after what the depots that reply have closed, but not after a holiday's close. So such a question that reads a table ends no later than the time of day, unless its caller says so.
+A table begins after what the depots that reply have closed, but not after a holiday's close. So such a question that reads a table ends no later than the time of day, or than all depots within reach have closed, unless its caller says so.
 One case stays: its depots are ahead of all others, and are cut off when a table comes. That table can begin before the question's end, as it can before the last answer of a program that has been deleted.
 
 ## `why` no longer refuses

@@ -74,11 +74,14 @@ class QuestionsBesideASilentDepotTest {
   }
 
   @Test
-  void aHolidayOfItsDepotsDoesNotEndItWhereATableMayStillBegin() {
-    fleet.closeAll(1L << 50, "d000", "d001");
+  void oneThatReadsATableDoesNotEndWhereATableMayStillBegin() {
+    String north = SEEN.formatted(", region(d, \"north\")");
+    heal.run();
+    fleet.closeAll(3_600_000, "d000", "d001");
+    assertThat(ask(north, OptionalLong.empty(), false).through()).isBetween(700L, 100_000L);
 
-    assertThat(ask(SEEN.formatted(", region(d, \"north\")"), OptionalLong.empty(), false).through())
-        .isBetween(700L, (1L << 50) - 1);
+    fleet.closeAll(1_800_000, "d002");
+    assertThat(ask(north, OptionalLong.empty(), false).through()).isEqualTo(1_800_000);
   }
 
   @Test

@@ -184,7 +184,8 @@ public final class Ask {
     OptionalLong known =
         end.isPresent() || unbounded.isEmpty()
             ? end
-            : OptionalLong.of(usualEnd(shape, sites, Optional.empty()));
+            : OptionalLong.of(
+                runs.usualEnd(streamsOf(shape), !statics.isEmpty(), Optional.empty()));
     analysis = known.equals(end) ? shape : analyze(written, known.orElseThrow(), asked);
     guesses =
         caller.compute(
@@ -199,7 +200,7 @@ public final class Ask {
             options.localWork.or(
                 () -> about.flatMap(program -> program.options().localWork().forQuestions())));
     Optional<QuestionRuns.Fetched> ahead = known.isEmpty() ? fetchAhead(start) : Optional.empty();
-    through = known.orElseGet(() -> usualEnd(analysis, sites, ahead));
+    through = known.orElseGet(() -> runs.usualEnd(streamsOf(analysis), !statics.isEmpty(), ahead));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     analyses = new VersionAnalyses(caller.genesis(), revisions);
@@ -248,17 +249,6 @@ public final class Ask {
   private StartPoint firstTick(ProgramVersion oldest) {
     var tables = new TableBounds(caller.genesis());
     return FirstTick.startOf(caller, source, analysis, rowsOf(oldest, tables, revisions), through);
-  }
-
-  /** A few depots that have closed ahead put no table off, so their future is not final yet. */
-  private long usualEnd(
-      Analysis question, AwaitedSites sites, Optional<QuestionRuns.Fetched> ahead) {
-    long closed = runs.closedThrough(streamsOf(question), ahead);
-    return statics.isEmpty() || sites.equals(AwaitedSites.EVERY)
-        ? closed
-        : Math.min(
-            closed,
-            caller.<Long>await((node, done) -> done.accept(node.tally().questions().wallMillis())));
   }
 
   private Depots namedBy(Analysis question) {

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.util.List;
@@ -67,7 +68,23 @@ final class QuestionRuns {
     return RunningLookup.fetch(caller, kept, lookup, 0).map(got -> new Fetched(plan, got));
   }
 
-  long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
+  /** Depots that have closed ahead of the others and of the time of day put no table off. */
+  long usualEnd(List<Integer> streams, boolean readsATable, Optional<Fetched> ahead) {
+    long closed = closedThrough(streams, ahead);
+    if (!readsATable || sites.depots().equals(Depots.ALL)) {
+      return closed;
+    }
+    long now = caller.await((node, done) -> done.accept(node.tally().questions().wallMillis()));
+    if (closed <= now) {
+      return closed;
+    }
+    long byAll =
+        new AwaitedSites(Depots.ALL, true)
+            .closedThrough(caller.pollSites(Depots.ALL, true), streams, caller.genesis().schema());
+    return Math.clamp(byAll, now, closed);
+  }
+
+  private long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
     Schema schema = caller.genesis().schema();
     boolean readsAReference = streams.stream().anyMatch(schema::isReference);
     if (readsAReference && caller.fleet().office().isEmpty()) {
