@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -71,7 +72,10 @@ public final class FakeNetwork {
     delays.add(millis);
   }
 
-  /** Loses the messages that match, those under way too. Running the result mends this cut. */
+  /**
+   * Loses the messages that match, those under way too. One in pieces is tested whole, as its last
+   * piece leaves and as it arrives. Running the result mends this cut.
+   */
   public Runnable lose(Predicate<Envelope> which) {
     cuts.add(which);
     return () -> cuts.remove(which);
@@ -125,13 +129,15 @@ public final class FakeNetwork {
     messages++;
     bytes += message.body().length;
     world.note(Arrays.hashCode(message.body()) * 31L + message.to().hashCode());
-    pieces.overhear(message).ifPresent(whole -> taps.forEach(tap -> tap.accept(whole)));
+    Optional<Envelope> completed = pieces.overhear(message);
+    completed.ifPresent(whole -> taps.forEach(tap -> tap.accept(whole)));
     if (message.from().equals(message.to())) {
       arrive(0, message);
       return;
     }
-    if (isCut(message) || fires(weather.drop(), Fault.DROPPED)) {
-
+    if (isCut(message)
+        || completed.filter(whole -> whole.topic() != message.topic() && isCut(whole)).isPresent()
+        || fires(weather.drop(), Fault.DROPPED)) {
       return;
     }
     lastSent.put(new Link(message.from(), message.to()), world.now());

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.line.LineMessage;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorldTest {
   private final World world = new World(1);
@@ -40,6 +45,25 @@ class WorldTest {
       sizes.add(a.disk().items().size());
     }
     assertThat(sizes).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutByContentLosesAMessageInPiecesThoughItIsMendedWhileTheyTravel(boolean isCut) {
+    var got = new ArrayList<Integer>();
+    world.start("a", host -> host);
+    Machine<Host> b = world.start("b", host -> host);
+    b.node().network().listen(Topic.FLOW, (_, body) -> got.add(body.length));
+    Runnable mend = world.network().lose(message -> isCut && message.topic() == Topic.FLOW);
+    for (int offset = 0; offset < 2; offset++) {
+      var piece = new LineMessage.Piece(1, Topic.FLOW, 2, offset, new byte[1]);
+      byte[] mark = new LineMessage.Mark(offset, Optional.of(piece)).encode();
+      world.network().send(new Envelope("a", "b", Topic.LINE, mark));
+    }
+    mend.run();
+    world.run(100);
+
+    assertThat(got).isEqualTo(isCut ? List.of() : List.of(2));
   }
 
   @Test
