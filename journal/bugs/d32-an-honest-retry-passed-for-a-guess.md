@@ -8,7 +8,7 @@
 It follows the facts and travels in their message, so every member, spare and backup that has them has it too. Lines that the limit on guesses would hide are looked up there.
 A receipt repeats only what its caller has been told, so a thief's own keys teach him nothing. A call that no receipt of its key covers is a miss, and 64 end the key.
 
-The rule that a long request with `late=keep` is answered only up to its next miss is deleted. Kept lines now simply stop at 32 misses, which leaves the other 32 to a retry with no key.
+Kept lines stop at 63 misses, which leaves the last to a retry with no key and no `late=keep`. We first stopped them at 32, and deleted the rule that a long request is answered only up to its next miss. That halved what a scanner without keys had, so both were taken back.
 
 | option | why not |
 | --- | --- |
@@ -19,7 +19,7 @@ The rule that a long request with `late=keep` is answered only up to its next mi
 | 422 for a key that comes with another body | It shows whether a receipt exists, and forbids the parts |
 | List receipts by key alone | Expiry would delete them one by one. By the hour of their clocks it is one range |
 
-**Tests.** `ScannerGuessesTest`, where `norDoSixtyFourSingleOnes` had been the expected failure, with five mutants. `norDoManyRequestsOfThem` now sends its retry under a key. `AbuseIT#butItsRetryUnderAKeyIsRecognized`, and `ClientFaultsTest#linesInDoubtGoAgainUnderTheirKeyAndNoOthersWithThem`.
+**Tests.** `ScannerGuessesTest`, where `norDoSixtyFourSingleOnes` had been the expected failure, with five mutants. `AbuseIT#butItsRetryUnderAKeyIsRecognized`, and `ClientFaultsTest#linesInDoubtGoAgainUnderTheirKeyAndNoOthersWithThem`.
 
 **Cost.** One more entry for each such call, with 8 bytes for each line, and a hash of each line. Other callers, and streams with no private column, pay nothing. We did not measure the time.
 A scanner's call with a key is limited to 100,000 lines, so that facts and receipt fit one message.

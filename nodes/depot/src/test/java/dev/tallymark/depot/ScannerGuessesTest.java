@@ -158,14 +158,26 @@ class ScannerGuessesTest {
   @Test
   void norDoManyRequestsOfThem() {
     var site = new Site();
-    var _ = site.sendUnder("first", false, pins(0, 100));
+    var _ = site.send("gate", false, pins(0, 100));
     site.close(99);
     for (int from = 100; from < 2_000; from += 100) {
       var _ = site.send("gate", true, pins(from, from + 100));
     }
 
-    assertThat(site.sendUnder("first", true, pins(0, 100)))
+    assertThat(site.send("gate", true, pins(0, 100)))
         .isEqualTo(new Depot.Acked(100, List.of(), List.of()));
+  }
+
+  @Test
+  void aRetryThatWouldBeKeptIsRecognizedAfterSixtyTwoSingleOnes() {
+    var site = new Site();
+    var _ = site.send("gate", true, pins(0, 1));
+    site.close(99);
+    for (int pin = 1; pin <= 62; pin++) {
+      var _ = site.send("gate", true, pins(pin, pin + 1));
+    }
+
+    assertThat(site.send("gate", true, pins(0, 1))).isEqualTo(ON_TIME);
   }
 
   @Test

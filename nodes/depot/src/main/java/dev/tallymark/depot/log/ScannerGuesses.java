@@ -22,8 +22,8 @@ import java.util.function.LongSupplier;
 public final class ScannerGuesses {
   static final int MAX_MISSES = 64;
 
-  /** Lines that are kept are stored whatever their reply, so they leave half to the others. */
-  private static final int MAX_KEPT_MISSES = MAX_MISSES / 2;
+  /** Lines that are kept are stored whatever their reply, so they leave one to the others. */
+  private static final int MAX_KEPT_MISSES = MAX_MISSES - 1;
 
   /** {@code name} is a hash of the scanner's name and the columns that are not private. */
   private record Target(int stream, long clock, long name) {
@@ -73,6 +73,9 @@ public final class ScannerGuesses {
             if (!held.get(line)
                 && misses.add(hasher.hash(seed.getAsLong(), rows.get(line)).first())) {
               changed.put(target, misses);
+              if (keepLate && wouldLeaveNone(misses.size(), waiting.size())) {
+                break;
+              }
             }
           }
           waiting.forEach(unanswered::set);
@@ -86,6 +89,11 @@ public final class ScannerGuesses {
       disk.write(batch);
     }
     return unanswered;
+  }
+
+  /** A backlog is stored whatever its reply, so it leaves half of the guesses for retries. */
+  private static boolean wouldLeaveNone(int misses, int waiting) {
+    return misses >= MAX_MISSES / 2 && misses + waiting >= MAX_KEPT_MISSES;
   }
 
   void dropThrough(int stream, long time, Batch batch) {
