@@ -304,7 +304,7 @@ final class Judge {
     if (model == null) {
       model =
           cluster.hasLostSite()
-              ? models.dueFrom(Heard.of(cluster, _ -> Time.FOR_EVER))
+              ? models.dueFrom(Heard.of(cluster, _ -> Time.FOR_EVER), Time.NEVER)
               : models.owed();
     }
     return model;

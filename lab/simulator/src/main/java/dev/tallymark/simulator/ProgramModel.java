@@ -124,6 +124,27 @@ final class ProgramModel {
     return derivations;
   }
 
+  Derivations derivationsFrom(Heard heard) {
+    return oracle.derivations(
+        Revisions.forOracle(version.schemaRevision(), knownTo(heard)), heard.horizon());
+  }
+
+  /** The answers up to a time, by all that the depots have committed until now. */
+  Set<Row> givenSoFar(long until) {
+    Heard all = Heard.of(cluster, _ -> Time.FOR_EVER);
+    return run(
+        planInOneProcess(),
+        since,
+        knownTo(all),
+        all.cut(Revisions.schema(version.schemaRevision()).streams().size()),
+        stamp -> stamp <= until);
+  }
+
+  private List<Fact> knownTo(Heard heard) {
+    Schema schema = Revisions.schema(version.schemaRevision());
+    return heard.facts().stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList();
+  }
+
   /** Whether the output may show an aggregate of facts. */
   boolean mayBeAReport(String output) {
     return reports.computeIfAbsent(
@@ -188,7 +209,7 @@ final class ProgramModel {
     return run(
         compiled.plan(),
         Math.max(since, compiled.lookBack().earliest()),
-        heard.facts().stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList(),
+        knownTo(heard),
         heard.cut(schema.streams().size()),
         stamp -> stamp == Time.NEVER ? start == Time.NEVER : start < stamp && stamp <= until);
   }

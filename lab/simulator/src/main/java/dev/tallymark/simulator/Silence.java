@@ -31,6 +31,8 @@ final class Silence {
   /** How things stood when a depot was first asked to close ahead. */
   private record Before(long through, long version, long diskLosses, boolean copiesWereShort) {}
 
+  private record Reader(Judge judge, long progress) {}
+
   private record Due(List<Integer> revision, Set<Judge.Row> rows) {}
 
   private final Cluster cluster;
@@ -40,7 +42,7 @@ final class Silence {
   private final DepotRecord depot;
   private final Kind kind;
   private final Consumer<String> tell;
-  private final Map<Judge, Due> due = new HashMap<>();
+  private final Map<Reader, Due> due = new HashMap<>();
   private Optional<Before> beforeHoliday = Optional.empty();
   private boolean begun;
   private boolean ended;
@@ -163,22 +165,23 @@ final class Silence {
       if (subscriber.progress() < closed && hasSavedHoliday(judge)) {
         return Stream.of(subscriber + " is short of " + closed);
       }
-      return dueFor(judge).stream()
+      return dueFor(judge, judge.models().lastBeginningBy(subscriber.progress())).stream()
           .filter(
               row -> !subscriber.rows().contains(row) && subscriber.expiredThrough() == Time.NEVER)
           .map(row -> row + " is missing for " + subscriber);
     }
 
-    private Set<Judge.Row> dueFor(Judge judge) {
+    private Set<Judge.Row> dueFor(Judge judge, long progress) {
       boolean saved = hasSavedHoliday(judge);
       List<Integer> revision =
           Stream.concat(judge.models().revision().stream(), Stream.of(saved ? 1 : 0)).toList();
       return due.compute(
-              judge,
+              new Reader(judge, progress),
               (_, known) ->
                   known != null && known.revision.equals(revision)
                       ? known
-                      : new Due(revision, judge.models().dueFrom(saved ? fromAll : fromOthers)))
+                      : new Due(
+                          revision, judge.models().dueFrom(saved ? fromAll : fromOthers, progress)))
           .rows;
     }
   }

@@ -50,11 +50,23 @@ final class VersionModels {
     return model(version, version.from(), lastFleet());
   }
 
-  /** The rows that are final by what has been heard, under the versions that there are now. */
-  Set<Row> dueFrom(Heard heard) {
+  /**
+   * The rows that are final by what has been heard, under the versions that there are now, for one
+   * who has been told of that progress. Nobody knows which totals rested on a lost site.
+   */
+  Set<Row> dueFrom(Heard heard, long progress) {
+    long ended = cluster.hasLostSite() ? Time.NEVER : progress;
     var due = new LinkedHashSet<Row>();
-    sharesNow().forEach(one -> due.addAll(one.dueFrom(heard)));
+    sharesNow().forEach(one -> due.addAll(one.dueFrom(heard, ended)));
     return due;
+  }
+
+  /** The latest time up to this one at which a version began. */
+  long lastBeginningBy(long progress) {
+    return history().stream()
+        .mapToLong(one -> beginningOf(one.number()))
+        .filter(time -> time <= progress)
+        .reduce(Time.NEVER, Math::max);
   }
 
   /** It changes whenever a version or a table is added. */

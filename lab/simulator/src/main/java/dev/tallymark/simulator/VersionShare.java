@@ -6,6 +6,7 @@ import dev.tallymark.oracle.change.Succession;
 import dev.tallymark.oracle.change.Version;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,14 +46,29 @@ record VersionShare(Chain chain, int place) {
     return isLast() ? Time.FOR_EVER : chain.beginnings.get(place + 1).orderedAt();
   }
 
-  /** Those that are final by what has been heard. A report waits for the earlier versions. */
-  Collection<Row> dueFrom(Heard heard) {
-    if (beginning().orderedAt() >= until() || beginning().keptFrom() != Time.NEVER) {
+  /**
+   * Those that are final by what has been heard. A report waits until the earlier versions have
+   * ended, which a progress shows.
+   */
+  Collection<Row> dueFrom(Heard heard, long progress) {
+    if (beginning().orderedAt() >= until()) {
       return List.of();
     }
-    return model().givenFrom(heard, beginning().orderedAt(), until()).stream()
-        .filter(row -> place == 0 || !model().mayBeAReport(row.relation()))
-        .toList();
+    var due = new ArrayList<>(model().givenFrom(heard, beginning().orderedAt(), until()));
+    if (progress < beginning().orderedAt()) {
+      due.removeIf(this::mayMeetAnEarlierTotal);
+    }
+    if (beginning().keptFrom() == Time.NEVER
+        && due.stream().noneMatch(this::mayMeetAnEarlierTotal)) {
+      return due;
+    }
+    List<Version> alone =
+        List.of(new Version(version().source(), model().derivationsFrom(heard), beginning()));
+    List<Row> earlier =
+        earlierShares().flatMap(old -> old.model().givenSoFar(old.replacedAt()).stream()).toList();
+    due.removeIf(
+        row -> mayGiveWay(row, new Succession(alone, row.relation()), 0, earlier.stream()));
+    return due;
   }
 
   /** This and all that follows only when every depot has closed for ever. */
@@ -101,20 +117,33 @@ record VersionShare(Chain chain, int place) {
 
   /** To an earlier total for its key, or because its facts had expired. */
   private boolean mayGiveWay(Row row) {
-    if (beginning().keptFrom() != Time.NEVER && succession(row).mayBeLeftOut(place, row.values())) {
-      return true;
-    }
-    if (place == 0 || !model().mayBeAReport(row.relation())) {
-      return false;
-    }
-    List<List<Object>> earlier =
-        IntStream.range(0, place)
-            .mapToObj(old -> new VersionShare(chain, old))
-            .flatMap(old -> old.model().coveredBy(old.replacedAt()).stream())
-            .filter(other -> other.relation().equals(row.relation()) && !other.equals(row))
-            .map(Row::values)
-            .toList();
-    return succession(row).mayYieldTo(place, row.values(), earlier);
+    return (beginning().keptFrom() != Time.NEVER || mayMeetAnEarlierTotal(row))
+        && mayGiveWay(
+            row,
+            succession(row),
+            place,
+            earlierShares().flatMap(old -> old.model().coveredBy(old.replacedAt()).stream()));
+  }
+
+  /** {@code own} is this version's place in {@code versions}. */
+  private boolean mayGiveWay(Row row, Succession versions, int own, Stream<Row> earlier) {
+    return versions.mayBeLeftOut(own, row.values())
+        || (mayMeetAnEarlierTotal(row)
+            && versions.mayYieldTo(
+                own,
+                row.values(),
+                earlier
+                    .filter(other -> other.relation().equals(row.relation()) && !other.equals(row))
+                    .map(Row::values)
+                    .toList()));
+  }
+
+  private boolean mayMeetAnEarlierTotal(Row row) {
+    return place > 0 && model().mayBeAReport(row.relation());
+  }
+
+  private Stream<VersionShare> earlierShares() {
+    return IntStream.range(0, place).mapToObj(old -> new VersionShare(chain, old));
   }
 
   /** Of a row that is final by {@code through}. One that follows from tables alone counts too. */
