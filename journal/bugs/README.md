@@ -401,3 +401,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A reader of a reference passed for a reader of all history](a-reader-of-a-reference-passed-for-a-reader-of-all-history.md)
 - [`held` showed a second total](held-showed-a-second-total.md)
 - [N52: a lookup at one depot needed all of them](n52-a-lookup-at-one-depot-needed-all.md)
+- [Rows that streamed past a suspension go with the last tally disk](rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md)

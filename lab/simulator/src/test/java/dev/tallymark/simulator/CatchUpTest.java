@@ -160,6 +160,19 @@ class CatchUpTest {
   }
 
   @Test
+  void norDoesANewTotalOnceTheOldVersionHasEnded() {
+    Deployment program = ann.deploy("p", EVERYWHERE);
+    ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);
+    close(16);
+
+    fleet.scan("A", "d000", 21 * HOUR, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    fleet.world.run(60_000);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("1 v2");
+  }
+
+  @Test
   void anEditOfCommentsAndNamesMakesNoVersionButIsKept() {
     String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p}.";
     String edited = "// every parcel\n" + seen.replace("o(p)", "o(q)").replace(": p}", ": q}");
@@ -208,6 +221,27 @@ class CatchUpTest {
     assertThat(ann.now("p").history().getLast().stoppedAt()).isEqualTo(32 * HOUR);
     assertThat(ann.rowsAt("t0", program))
         .containsExactlyInAnyOrder("first v1", "open v2", "later v2");
+  }
+
+  @Test
+  @KnownBug("a row that was delivered")
+  void soDoesOneThatHadStreamedPastItsProgressAndWasReplaced() {
+    Deployment program = ann.deploy("p", Reviser.hits("arrive"));
+    fleet.scan("behind", "d000", HOUR, "arrive");
+    close(30);
+    fleet.scan("ahead", "d000", 31 * HOUR, "arrive");
+    fleet.settle();
+    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+    awaitSuspension();
+    assertThat(ann.replace(program, Reviser.hits("depart"), 40 * HOUR))
+        .isEqualTo(done(40 * HOUR, "p"));
+    resumeAndClose();
+    assertThat(ann.rowsAt("t0", program)).containsExactly("behind v1", "ahead v1");
+
+    loseEveryDisk();
+
+    assertThat(ann.rowsAt("t0", program)).contains("behind v1");
+    assertThat(ann.rowsAt("t0", program)).as("a row that was delivered").contains("ahead v1");
   }
 
   @Test
