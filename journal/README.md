@@ -322,6 +322,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [Trials from outside of keys, claims, times, sums and tickets](trials-from-outside-of-keys-claims-times-sums-and-tickets.md)
 - [Trials from outside of the main job and the office](trials-from-outside-of-the-main-job-and-the-office.md)
+- [Trials from outside of lines, minima and the judges](trials-from-outside-of-lines-minima-and-the-judges.md)
 - [A question as of a time ends every clock, and guards each bound](as-of-ends-every-clock-and-guards-each-bound.md)
 - [Questions go on beside a silent depot](questions-go-on-beside-a-silent-depot.md)
 - [`apply` is a client, and goes on past a refusal](apply-is-a-client.md)

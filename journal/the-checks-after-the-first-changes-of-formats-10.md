@@ -31,6 +31,8 @@ They ran at aa85f8543, without their controls. One small change to the product f
 The script of a second Kafka source holds only by a refusal of its times, unless `TALLYMARK_TIME_UNIT=ms` is set. It held with that too, on an earlier commit.
 
 ## Checks that are weaker than at eae64049a, and should be restored
+The first three [have since been restored](trials-from-outside-of-lines-minima-and-the-judges.md#the-weaker-checks).
+
 - During a silence, the simulator's `VersionShare` demands nothing of a version that began after an expiry, and no report of a later version, even once the old one has ended.
 - `FakeNetwork`'s cuts by content meet a message that travels in pieces only as it arrives.
 - The retry after many late variants is tested only with an `Idempotency-Key`. A scanner without one has 32 tries in place of 64.

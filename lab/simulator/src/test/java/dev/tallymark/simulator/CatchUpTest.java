@@ -208,6 +208,18 @@ class CatchUpTest {
   }
 
   @Test
+  void whatIsFinalDuringASuspensionCatchesUpThoughItWasNotAwaited() {
+    Deployment program = suspendedAtHour30();
+    String longer = MISSING.formatted(32).replace("o(p, t) :-", "o(p, t - 1h) :-");
+
+    assertThat(ann.replace(program, longer, 40 * HOUR)).isEqualTo(done(40 * HOUR, "p"));
+    resumeAndClose();
+
+    assertThat(ann.rowsAt("t0", program))
+        .containsExactlyInAnyOrder("first v1", "first v2", "open v2");
+  }
+
+  @Test
   void aSuspendedProgramThatEveryNodeHasLostGivesItsOldAnswersAgain() {
     Deployment program = suspendedAtHour30();
     fleet.scan("later", "d000", 31 * HOUR, "arrive");
