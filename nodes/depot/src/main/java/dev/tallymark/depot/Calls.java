@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
@@ -23,7 +25,6 @@ final class Calls {
     void factsUnderWay(OptionalLong ageMillis);
   }
 
-  private static final long DEADLINE_MILLIS = 4000;
   private static final long SWEEP_MILLIS = 250;
   private static final long MAX_WEIGHT = 32 << 20;
   private static final int MAX_CALLS = 16_384;
@@ -44,7 +45,7 @@ final class Calls {
       this.done = done;
       submittedAt = now;
       weight = request.weight();
-      deadline = now + DEADLINE_MILLIS + weight / WEIGHT_PER_MILLI;
+      deadline = now + TIMES.callMillis() + weight / WEIGHT_PER_MILLI;
     }
   }
 

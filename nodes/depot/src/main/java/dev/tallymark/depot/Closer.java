@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Time;
@@ -25,15 +27,6 @@ final class Closer {
 
   private static final long STALL_MILLIS = 750;
   private static final long RECHECK_MILLIS = 100;
-
-  /**
-   * A member turns no call away until it has waited 3.5 s for its partner, not counting its own
-   * pauses. So after shorter pauses of each, the backlog is in the sockets, and comes at once.
-   */
-  private static final long SHORT_PAUSE_MILLIS = 3000;
-
-  /** After pauses of both members that add up to this, scanners may have given up by themselves. */
-  private static final long SCANNERS_PATIENCE_MILLIS = 5000;
 
   /** The site's time of day does not gain so much unless it has changed clocks. */
   private static final long LEAP_MILLIS = 2000;
@@ -195,8 +188,8 @@ final class Closer {
     long outage = Math.max(leap, Math.max(stalledMillis, pausedMillis));
     boolean noCallFailed =
         leap == 0
-            && Math.max(pausedMillis, stalledMillis - pausedMillis) < SHORT_PAUSE_MILLIS
-            && outage < SCANNERS_PATIENCE_MILLIS;
+            && Math.max(pausedMillis, stalledMillis - pausedMillis) < TIMES.shortPauseMillis()
+            && outage < TIMES.scannersPatienceMillis();
     stalledMillis = 0;
     pausedMillis = 0;
     if (outage > PAUSE_MILLIS) {
@@ -266,7 +259,7 @@ final class Closer {
    */
   private long graceAfterTakeover(long outage) {
     long away = Math.max(outage, lead.outageMillis());
-    long left = away < SHORT_PAUSE_MILLIS ? allowance - away : 0;
+    long left = away < TIMES.shortPauseMillis() ? allowance - away : 0;
     return Math.max(SHORT_GRACE_MILLIS, graceForRetries(outage) - Math.max(0, left) / 2);
   }
 

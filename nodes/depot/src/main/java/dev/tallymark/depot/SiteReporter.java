@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.SiteClock;
 import dev.tallymark.node.FullLine;
@@ -17,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Tells the tally nodes how the site is doing, and each replies with its time of day. */
 final class SiteReporter {
   private static final Logger LOG = LoggerFactory.getLogger(SiteReporter.class);
-  private static final long REPORT_MILLIS = 5_000;
   private static final long SAMPLE_MILLIS = 20;
   private static final long DISPUTED_REPORT_MILLIS = 1_000;
 
@@ -84,7 +85,7 @@ final class SiteReporter {
     }
     warned = warning.isPresent();
     // Half-way between two closes, which come on the second.
-    long period = time.isDisputed() ? DISPUTED_REPORT_MILLIS : REPORT_MILLIS;
+    long period = time.isDisputed() ? DISPUTED_REPORT_MILLIS : TIMES.reportMillis();
     lead.later(period + 500 - Math.floorMod(lead.now(), 1000), this::report);
   }
 

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -36,16 +38,6 @@ final class Failover {
   // The part of each second in which a planned failover may begin, clear of the closes.
   private static final long CALM_FROM_MILLIS = 100;
   private static final long CALM_UNTIL_MILLIS = 650;
-
-  /**
-   * A spare beats once a second. One that has missed a beat will do only if nobody else is left.
-   */
-  private static final long SPARE_BEAT_MILLIS = 1400;
-
-  private static final long SPARE_SILENCE_MILLIS = 3000;
-
-  /** For a partner that is heard but is not in step: it may be copying, or unable to hear. */
-  private static final long STEP_PATIENCE_MILLIS = 1800;
 
   private static final int MAX_DOUBLINGS = 5;
 
@@ -173,7 +165,7 @@ final class Failover {
   private Optional<String> relief() {
     if (!whole
         || !partner().unfit
-        || now() - partner().beatAt > SPARE_SILENCE_MILLIS
+        || now() - partner().beatAt > TIMES.spareSilenceMillis()
         || self.fitness.isUnfit()
         || self.fitness.missesTwins()) {
       return Optional.empty();
@@ -220,7 +212,7 @@ final class Failover {
     if (partner().leaving && millisToCalm() > 0) {
       calm.within(millisToCalm());
     }
-    if (!asking && spares().anyMatch(spare -> !spare.silence.lasted(SPARE_SILENCE_MILLIS))) {
+    if (!asking && spares().anyMatch(spare -> !spare.silence.lasted(TIMES.spareSilenceMillis()))) {
       ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
     }
   }
@@ -274,7 +266,7 @@ final class Failover {
     if (!maySurvive() || sessions.recruiting() != null) {
       return Optional.empty();
     }
-    long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
+    long patience = TIMES.stepPatienceMillis() << Math.max(0, changesWithoutStep - 1);
     boolean stuck = !sessions.inStep() && outOfStep.lasted(slack() + patience);
     boolean going = isPartnerGone() || (partner().leaving && millisToCalm() == 0);
     // A spare's fresh answer also shows that it is not this node which has stopped hearing.
@@ -286,7 +278,7 @@ final class Failover {
   }
 
   private boolean isPartnerGone() {
-    boolean mayBeWorking = slack() > 0 && !outOfStep.lasted(Patience.MOST_MILLIS + slack());
+    boolean mayBeWorking = slack() > 0 && !outOfStep.lasted(TIMES.mostPatienceMillis() + slack());
     return watch.isSilent() && (partner().hungUp || !mayBeWorking);
   }
 
@@ -297,7 +289,7 @@ final class Failover {
 
   private boolean worthRecruiting(Peers.Peer spare) {
     if (watch.isSilent()) {
-      return !spare.leaving && !spare.hungUp && !spare.silence.lasted(SPARE_SILENCE_MILLIS);
+      return !spare.leaving && !spare.hungUp && !spare.silence.lasted(TIMES.spareSilenceMillis());
     }
     return isWarm(spare, partner().length);
   }
@@ -305,7 +297,7 @@ final class Failover {
   private static boolean isWarm(Peers.Peer spare, long length) {
     return !spare.leaving
         && !spare.hungUp
-        && !spare.silence.lasted(SPARE_BEAT_MILLIS)
+        && !spare.silence.lasted(TIMES.freshBeatMillis())
         && spare.length + WARM_ENTRIES >= length;
   }
 

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Pace;
 import dev.tallymark.node.Topic;
@@ -10,11 +12,6 @@ import java.util.Map;
 
 /** Whether this node, though it runs and its site hears it, had better give way to a spare. */
 final class Fitness {
-  /** A call may have to wait for two syncs, and is given up after 4 s. */
-  private static final long SLOW_SYNC_MILLIS = 1500;
-
-  /** A tally node answers each of an owner's reports. */
-  private static final long UPLINK_SILENCE_MILLIS = 8000;
 
   private static final long LONG_CUT_MILLIS = 30_000;
 
@@ -66,11 +63,11 @@ final class Fitness {
 
   private boolean hasAnswered(String node) {
     return heardAt.getOrDefault(node, Long.MIN_VALUE)
-        > host.clock().steadyMillis() - UPLINK_SILENCE_MILLIS;
+        > host.clock().steadyMillis() - TIMES.uplinkSilenceMillis();
   }
 
   boolean lacksAShard() {
-    return ofSomeShard.lasted(UPLINK_SILENCE_MILLIS / 2);
+    return ofSomeShard.lasted(TIMES.uplinkSilenceMillis() / 2);
   }
 
   private void hasUplink() {
@@ -89,7 +86,7 @@ final class Fitness {
     }
     if (!owns) {
       hasUplink();
-    } else if (uplink.lasted(UPLINK_SILENCE_MILLIS) && !asking) {
+    } else if (uplink.lasted(TIMES.uplinkSilenceMillis()) && !asking) {
       asking = true;
       catalog.refresh(
           answered -> {
@@ -97,7 +94,7 @@ final class Fitness {
             if (answered) {
               uplink.broken();
             }
-            cutOff = uplink.lasted(UPLINK_SILENCE_MILLIS);
+            cutOff = uplink.lasted(TIMES.uplinkSilenceMillis());
           });
     }
   }
@@ -111,7 +108,7 @@ final class Fitness {
   }
 
   boolean hasSlowDisk() {
-    return syncs.usualMillis() >= SLOW_SYNC_MILLIS;
+    return syncs.usualMillis() >= TIMES.slowSyncMillis();
   }
 
   boolean isUnfit() {

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Entries;
@@ -97,6 +99,7 @@ public final class Lead extends Session {
       flushDue = true;
       after(0, this::flush); // calls that have already arrived share the message and the sync
     }
+    checkInvariants();
   }
 
   /** Runs the task once all that is now in the log is committed; never, if the session ends. */
@@ -165,13 +168,13 @@ public final class Lead extends Session {
 
   /** For people to look at: the replica has replied of late, and no entry has waited long. */
   public boolean canCommit() {
-    return clock.steadyMillis() - lastAckAt < Member.IN_STEP_MILLIS && !isTooSlow();
+    return clock.steadyMillis() - lastAckAt < TIMES.inStepMillis() && !isTooSlow();
   }
 
   /** Whether commits take so long that calls are given up. */
   boolean isTooSlow() {
     return Math.max(stalledMillis(), flights.isEmpty() ? 0 : pace.usualMillis())
-        >= Member.IN_STEP_MILLIS;
+        >= TIMES.inStepMillis();
   }
 
   void start() {
@@ -216,6 +219,7 @@ public final class Lead extends Session {
         awaited = null;
         resend.cancel();
       }
+      checkInvariants();
     }
   }
 
@@ -228,6 +232,7 @@ public final class Lead extends Session {
       sent += entries.size();
       transmit(sent - entries.size(), entries);
     }
+    checkInvariants();
   }
 
   private void sync() {
@@ -241,6 +246,7 @@ public final class Lead extends Session {
             durable = length;
             sync();
             commit();
+            checkInvariants();
           });
     }
   }
@@ -259,6 +265,26 @@ public final class Lead extends Session {
       release(commitWaiters, committed);
       onCommit.accept(weight);
     }
+  }
+
+  /** After each step. A task that the step has released may have ended the session. */
+  private void checkInvariants() {
+    if (ended()) {
+      return;
+    }
+    long length = log.length();
+    Invariant.check(
+        log.committed() <= Math.min(durable, replicaDurable), "what is committed is on both disks");
+    Invariant.check(durable <= length && sent <= length, "only the owner's entries are counted");
+    Invariant.check(
+        replicaDurable <= replicaHeld && replicaHeld <= sent,
+        "the replica has only what it was sent");
+    Invariant.check(probeAnswered <= probe, "the replica answers only what it was asked");
+    Invariant.check(flushDue || sent == length, "every entry is sent, or about to be");
+    Invariant.check(flushDue || syncing || durable == length, "and synced");
+    Invariant.check(
+        (flights.isEmpty() ? log.committed() : flights.getLast().end()) == length,
+        "each entry is committed or in flight");
   }
 
   private void traceClose(CloseTrace.Step step, long from, long to) {

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.node.fleet.Change;
 import java.util.HashSet;
 import java.util.Set;
@@ -10,8 +12,6 @@ import java.util.Set;
  * the catalog still has the old pair, and only the spares can tell.
  */
 final class LostPairChanges {
-  /** A spare beats once a second. */
-  private static final long SPARE_BEAT_MILLIS = 1400;
 
   /** Until then a catalog that differs is taken to be merely behind. */
   private static final long PATIENCE_MILLIS = 5000;
@@ -95,7 +95,7 @@ final class LostPairChanges {
   }
 
   private boolean isIdleSpare(Peers.Peer spare) {
-    return !spare.silence.lasted(SPARE_BEAT_MILLIS)
+    return !spare.silence.lasted(TIMES.freshBeatMillis())
         && self.pair().equals(spare.pair)
         && (spare.fencedIn < self.pair().epoch() || recruited.contains(spare.name));
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
@@ -56,8 +58,6 @@ public final class Member {
       "a spare whose log is of another history than the owner's; back it up, and then empty its disk";
 
   private static final long FAST_TICK_MILLIS = 200;
-  private static final long SLOW_TICK_MILLIS = 1000;
-  static final long IN_STEP_MILLIS = 3500;
   private static final long HEAVY_WEIGHT = 1 << 20;
 
   /** Spares are told to fetch once a second, and whenever this much more has been committed. */
@@ -82,7 +82,7 @@ public final class Member {
   /** As a spare, it has found that its log cannot follow the serving owner's. */
   private boolean ofAnotherHistory;
 
-  private long sinceBeatMillis = SLOW_TICK_MILLIS;
+  private long sinceBeatMillis = TIMES.beatMillis();
   private long inStepAt;
 
   /** From then on it knows of every commit that an earlier process on its disk knew of. */
@@ -220,7 +220,7 @@ public final class Member {
     long began = self.host.clock().steadyMillis();
     call.run();
     long millis = self.host.clock().steadyMillis() - began;
-    if (millis >= Patience.LEAST_MILLIS && peers.includeSpares()) {
+    if (millis >= TIMES.leastPatienceMillis() && peers.includeSpares()) {
       allowForCallsOf(millis);
       peers.all().forEach(peer -> self.send(peer.name, new Message.WasBusy(millis)));
     }
@@ -228,7 +228,7 @@ public final class Member {
 
   private void allowForCallsOf(long millis) {
     patience.noteDelay(millis);
-    if (millis >= Patience.MOST_MILLIS / 2) {
+    if (millis >= TIMES.mostPatienceMillis() / 2) {
       failover.expectLongCall(millis);
     }
   }
@@ -249,7 +249,7 @@ public final class Member {
   /** A node that can send but not receive fails every call, and must not stop the closes. */
   private void tellOwnerIfHeard(Message message) {
     if (peers.has(owner())
-        && peers.get(owner()).heardAt > self.host.clock().steadyMillis() - IN_STEP_MILLIS) {
+        && peers.get(owner()).heardAt > self.host.clock().steadyMillis() - TIMES.inStepMillis()) {
       self.send(owner(), message);
     }
   }
@@ -322,7 +322,7 @@ public final class Member {
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
     } else if (self.fencedOff()) {
       return Optional.of("waiting for the catalog to change the pair");
-    } else if (peers.get(self.partner()).silence.lasted(IN_STEP_MILLIS)) {
+    } else if (peers.get(self.partner()).silence.lasted(TIMES.inStepMillis())) {
       return Optional.of("waiting for its partner " + self.partner());
     } else if (!orientation.done()) {
       return Optional.of("waiting for the catalog, or all nodes of the site, to confirm the pair");
@@ -342,7 +342,7 @@ public final class Member {
       return warning();
     }
     boolean behind =
-        session instanceof Warm warm && !warm.isStale() && warm.ageMillis() >= IN_STEP_MILLIS;
+        session instanceof Warm warm && !warm.isStale() && warm.ageMillis() >= TIMES.inStepMillis();
     return behind
         ? Optional.of("a spare that is too far behind %s to step in at once".formatted(owner()))
         : Optional.empty();
@@ -350,7 +350,7 @@ public final class Member {
 
   /** Whether it has been unable to serve for so long that a call should not wait for it. */
   public boolean longOutOfStep() {
-    return self.isMember() && outOfStep.lasted(IN_STEP_MILLIS);
+    return self.isMember() && outOfStep.lasted(TIMES.inStepMillis());
   }
 
   public void receive(String from, byte[] bytes) {
@@ -380,13 +380,14 @@ public final class Member {
       expectWordIn(0);
     } else if (session instanceof Lead) {
       // The replica speaks at each of its ticks. What has just been heard may be that word.
-      long toTick = (self.time.millisToPartnersSecond() + SLOW_TICK_MILLIS / 2) % SLOW_TICK_MILLIS;
-      expectWordIn(toTick < PartnerWatch.LEEWAY_MILLIS ? toTick + SLOW_TICK_MILLIS : toTick);
+      long toTick =
+          (self.time.millisToPartnersSecond() + TIMES.beatMillis() / 2) % TIMES.beatMillis();
+      expectWordIn(toTick < PartnerWatch.LEEWAY_MILLIS ? toTick + TIMES.beatMillis() : toTick);
     } else if (session instanceof Follow follow && follow.streaming()) {
       expectWordIn(follow.millisToNextWord());
     } else if (!self.isMember() && peers.get(owner()).serving) {
       long sinceBeat = self.host.clock().steadyMillis() - peers.get(owner()).beatAt;
-      expectWordIn(SLOW_TICK_MILLIS - sinceBeat % SLOW_TICK_MILLIS);
+      expectWordIn(TIMES.beatMillis() - sinceBeat % TIMES.beatMillis());
     }
   }
 
@@ -626,7 +627,7 @@ public final class Member {
     self.fitness.tick(passedMillis, hasBeenInStep && !isRetired() && owner().equals(self.name()));
     sinceBeatMillis += passedMillis;
     boolean everyone =
-        sinceBeatMillis > SLOW_TICK_MILLIS - FAST_TICK_MILLIS / 2 || !orientation.done();
+        sinceBeatMillis > TIMES.beatMillis() - FAST_TICK_MILLIS / 2 || !orientation.done();
     sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
@@ -650,7 +651,7 @@ public final class Member {
       lostChanges.mendCatalog();
       self.oldCopies.clear();
     }
-    if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
+    if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(TIMES.inStepMillis())) {
       warm.ownerFellSilent();
     }
     if (!isRetired()) {
@@ -667,7 +668,7 @@ public final class Member {
     // Half-way between two closes, so that the beats and a spare's copying delay none.
     boolean watchful =
         !orientation.done() || (self.isMember() && (watch.isDoubted() || !streaming()));
-    long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
+    long period = watchful ? FAST_TICK_MILLIS : TIMES.beatMillis();
     long wall = self.host.clock().wallMillis() + (watchful ? 0 : period / 2);
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     long due = self.host.clock().steadyMillis() + delay;
@@ -730,7 +731,7 @@ public final class Member {
     return session instanceof Follow follow
         && follow.peer.equals(survivor)
         && !follow.adopted()
-        && !peers.get(survivor).silence.lasted(SLOW_TICK_MILLIS);
+        && !peers.get(survivor).silence.lasted(TIMES.beatMillis());
   }
 
   private boolean streaming() {
@@ -738,7 +739,7 @@ public final class Member {
   }
 
   private boolean inStep() {
-    return streaming() && !outOfStep.lasted(IN_STEP_MILLIS);
+    return streaming() && !outOfStep.lasted(TIMES.inStepMillis());
   }
 
   /** Whether it takes part in nothing. */
@@ -770,7 +771,7 @@ public final class Member {
       return Optional.of(SPARE_OF_ANOTHER_HISTORY);
     }
     Peers.Peer owner = peers.get(owner());
-    if (!owner.serving || owner.silence.lasted(IN_STEP_MILLIS)) {
+    if (!owner.serving || owner.silence.lasted(TIMES.inStepMillis())) {
       return Optional.of("a spare, waiting for the owner " + owner.name);
     }
     boolean warm = self.log.committed() > self.log.start() || peers.committed() == 0;
@@ -788,7 +789,7 @@ public final class Member {
     /** A partner that is not in step yet may be busy with a copy. */
     @Override
     public long patienceMillis() {
-      return streaming() || !self.isMember() ? patience.millis() : Patience.MOST_MILLIS;
+      return streaming() || !self.isMember() ? patience.millis() : TIMES.mostPatienceMillis();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
+
 import dev.tallymark.node.Clock;
 
 /**
@@ -7,8 +9,6 @@ import dev.tallymark.node.Clock;
  * this process has seen of late, in its partner's answers and in its own timers.
  */
 final class Patience {
-  static final long LEAST_MILLIS = 100;
-  static final long MOST_MILLIS = 1000;
 
   private static final int TIMES_THE_WORST_DELAY = 3;
   private static final double HALF_LIFE_MILLIS = 8000;
@@ -28,7 +28,7 @@ final class Patience {
 
   /** A delay beyond all patience was a fault, and says nothing about the usual ones. */
   void noteDelay(long millis) {
-    if (millis < MOST_MILLIS && millis > fadedWorst()) {
+    if (millis < TIMES.mostPatienceMillis() && millis > fadedWorst()) {
       worstMillis = millis;
       worstAt = clock.steadyMillis();
     }
@@ -36,8 +36,11 @@ final class Patience {
 
   long millis() {
     return clock.steadyMillis() - started < WARM_UP_MILLIS
-        ? MOST_MILLIS
-        : Math.clamp(TIMES_THE_WORST_DELAY * fadedWorst(), LEAST_MILLIS, MOST_MILLIS);
+        ? TIMES.mostPatienceMillis()
+        : Math.clamp(
+            TIMES_THE_WORST_DELAY * fadedWorst(),
+            TIMES.leastPatienceMillis(),
+            TIMES.mostPatienceMillis());
   }
 
   private long fadedWorst() {
