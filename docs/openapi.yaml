@@ -1555,6 +1555,18 @@ components:
         silent: {const: true, description: 'Present if no twin has heard from it for 5 s. It may be down, or cut off and still taking facts.'}
         takes_facts: {type: boolean, description: 'What its owner says. Absent while it is silent.'}
         one_fault_away: {type: boolean, description: 'It takes facts, but no spare is ready.'}
+        slow_machines:
+          type: array
+          description: 'Present while some machine has been much slower than another of its site for over 5 s.'
+          items:
+            type: object
+            required: [node, sync_ms, late_ms, member, detail]
+            properties:
+              node: {type: string}
+              sync_ms: {type: integer, format: int64}
+              late_ms: {type: integer, format: int64, description: 'How late its timers come, as when it is starved of CPU.'}
+              member: {type: boolean, description: 'Whether commits wait for it. If not, it is a spare.'}
+              detail: {type: string}
         builds: {type: object, additionalProperties: {type: string}}
     Troubles:
       description: 'The sites that need an operator.'

@@ -212,17 +212,20 @@ final class Closer {
       sleep(SHORT_GRACE_MILLIS);
       return;
     }
-    closeAsAt(now);
+    boolean isBehind = closeAsAt(now) < now - Math.floorMod(now, SECOND);
     sleep(
-        backlog.isComing()
+        isBehind || backlog.isComing()
             ? SHORT_GRACE_MILLIS
             : SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
   }
 
-  private void closeAsAt(long timeOfDay) {
+  /** Returns the time of day that the close went by. */
+  private long closeAsAt(long timeOfDay) {
     long asAt = timeOfDay;
     if (slownessMillis() > 0) {
-      asAt = Math.min(timeOfDay - slownessMillis() - allowance, waiting.limit()) + allowance;
+      // The allowance bears as much of a slow commit as it does of any other.
+      long excess = slownessMillis() - PAUSE_MILLIS;
+      asAt = Math.min(timeOfDay - excess - allowance, waiting.limit()) + allowance;
     }
     asAt = Math.min(asAt - allowance, backlog.limit(allowance)) + allowance;
     upToDateAt = clock.steadyMillis() - (lead.now() - asAt);
@@ -230,6 +233,7 @@ final class Closer {
     long through = asAt - Math.floorMod(asAt, SECOND) - allowance;
     closedThrough = Math.max(closedThrough, through);
     close.accept(through);
+    return asAt;
   }
 
   /** How long a commit usually takes, or 0 if that is too little to keep a scanner waiting. */

@@ -18,7 +18,8 @@ class SlowSiteTest {
     for (int slow = 0; slow < 2; slow++) {
       Rig rig = settled(1);
       List<Depot.Reply> replies = scanEverywhere(rig);
-      rig.site.get(slow).disk().setSyncMillis(900, 900);
+      // The spare is slow too, so that the pair stays.
+      List.of(rig.site.get(slow), rig.spare()).forEach(it -> it.disk().setSyncMillis(900, 900));
       rig.world.run(60_000);
       assertThat(lag(rig)).isLessThan(10_000);
       assertThat(rig.site).allMatch(Rig::serves);
@@ -297,8 +298,7 @@ class SlowSiteTest {
   }
 
   /** A scanner that scans five times a second, and has one batch under way at a time. */
-  private static void send(
-      Rig rig, Machine<DepotNode> to, long from, int most, List<Depot.Reply> replies) {
+  static void send(Rig rig, Machine<DepotNode> to, long from, int most, List<Depot.Reply> replies) {
     var rows = new ArrayList<byte[]>();
     for (long at = from; at <= rig.world.wallMillis() && rows.size() < most; at += 200) {
       rows.add(scan(to.name(), at));

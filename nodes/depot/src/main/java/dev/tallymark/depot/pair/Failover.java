@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Swaps a spare in for a partner that is gone.
+ * Swaps a spare in for a partner that is gone, or far slower.
  *
  * <p>Only a member that knows it has all that was committed may do it, and a disk cannot tell it
  * so, for the disk may be an old copy: it must have been reconciled since it started. It copies its
@@ -74,7 +74,7 @@ final class Failover {
   private boolean asking;
   private long catalogFreshUntil = Long.MIN_VALUE;
 
-  /** Since when the partner has been doubted or leaving, in steady time. */
+  /** Since when the partner has been doubted or is to make way, in steady time. */
   private OptionalLong preparingSince = OptionalLong.empty();
 
   /** Since when the catalog has answered, while a fit spare could have relieved the partner. */
@@ -187,7 +187,7 @@ final class Failover {
 
   /** The partner has been heard, so a spare must answer anew when it is next doubted. */
   void partnerHeard() {
-    if (!partner().leaving) {
+    if (!isPartnerToMakeWay()) {
       preparingSince = OptionalLong.empty();
     }
   }
@@ -201,7 +201,7 @@ final class Failover {
    * Asks the spares and the catalog whether they are there, while the partner has its last chance.
    */
   private void prepare() {
-    if (!watch.isDoubted() && !partner().leaving) {
+    if (!watch.isDoubted() && !isPartnerToMakeWay()) {
       return;
     }
     long since = preparingSince.orElse(now());
@@ -209,7 +209,7 @@ final class Failover {
     spares()
         .filter(spare -> spare.heardAt < since)
         .forEach(spare -> self.send(spare.name, new Message.Ping()));
-    if (partner().leaving && millisToCalm() > 0) {
+    if (isPartnerToMakeWay() && millisToCalm() > 0) {
       calm.within(millisToCalm());
     }
     if (!asking && spares().anyMatch(spare -> !spare.silence.lasted(TIMES.spareSilenceMillis()))) {
@@ -272,9 +272,31 @@ final class Failover {
     // A spare's fresh answer also shows that it is not this node which has stopped hearing.
     long since = preparingSince.orElse(Long.MAX_VALUE);
     return spares()
-        .filter(peer -> (stuck || (going && peer.heardAt >= since)) && worthRecruiting(peer))
+        .filter(
+            peer ->
+                stuck
+                    || (peer.heardAt >= since
+                        && (going || (isFarQuicker(peer) && millisToCalm() == 0))))
+        .filter(this::worthRecruiting)
         .max(Comparator.comparingLong(peer -> peer.length))
         .map(peer -> peer.name);
+  }
+
+  /** It still serves, so it is replaced between two closes. */
+  private boolean isPartnerToMakeWay() {
+    return partner().leaving || spares().anyMatch(this::isFarQuicker);
+  }
+
+  /** Whether this member and the spare would commit much sooner than it and its partner do. */
+  private boolean isFarQuicker(Peers.Peer spare) {
+    long together =
+        Math.max(self.meter.speed().usualMillis(), peers.speedOf(spare).expectedMillis());
+    return peers.speedOf(partner()).isFarBehind(together)
+        && now() - spare.beatAt < TIMES.freshBeatMillis()
+        && isWarm(spare, partner().length)
+        && !spare.unfit
+        && !self.fitness.isUnfit()
+        && !self.fitness.missesTwins();
   }
 
   private boolean isPartnerGone() {

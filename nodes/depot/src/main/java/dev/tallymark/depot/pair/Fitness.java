@@ -17,6 +17,7 @@ final class Fitness {
 
   private final Host host;
   private final Catalog catalog;
+  private final SpeedMeter meter;
   private final Pace syncs = new Pace();
   private final Silence uplink;
   private final Silence ofSomeShard;
@@ -27,7 +28,8 @@ final class Fitness {
   private boolean asking;
   private boolean cutOff;
 
-  Fitness(Host host, Catalog catalog) {
+  Fitness(Host host, Catalog catalog, SpeedMeter meter) {
+    this.meter = meter;
     this.host = host;
     this.catalog = catalog;
     uplink = new Silence(host.clock());
@@ -36,9 +38,11 @@ final class Fitness {
 
   void sync(Runnable done) {
     long began = host.clock().steadyMillis();
+    meter.syncBegan();
     host.disk()
         .sync(
             () -> {
+              meter.syncEnded();
               syncs.note(began, host.clock().steadyMillis());
               done.run();
             });

@@ -159,6 +159,7 @@ final class Follow extends Session {
     long known = self.log.length() - append.from().position();
     if (known < append.entries().size()) {
       self.log.append(append.entries().subList((int) known, append.entries().size()));
+      self.meter.logGrew(weight(append));
     }
   }
 

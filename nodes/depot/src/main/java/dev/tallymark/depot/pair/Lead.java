@@ -95,6 +95,7 @@ public final class Lead extends Session {
     long weight = entries.stream().mapToLong(Entries::weight).sum();
     flights.add(new Flight(log.length(), weight, clock.steadyMillis()));
     weightInFlight += weight;
+    self.meter.logGrew(weight);
     if (!flushDue) {
       flushDue = true;
       after(0, this::flush); // calls that have already arrived share the message and the sync

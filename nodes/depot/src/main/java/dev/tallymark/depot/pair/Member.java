@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.SiteHealth;
+import dev.tallymark.node.link.SlowMachine;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class Member {
   private final Patience patience;
   private final PartnerWatch watch;
   private final Mending mending;
+  private final SlowMachines slowMachines;
   private final NewLogGuard newLog;
   private final Listener listener;
   private final Steps steps = new Steps();
@@ -98,6 +100,7 @@ public final class Member {
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
     mending = new Mending(self, peers, () -> enter(null));
+    slowMachines = new SlowMachines(self, peers);
     newLog = new NewLogGuard(self, peers);
     lostChanges = new LostPairChanges(self, peers);
     patience = new Patience(host.clock());
@@ -173,7 +176,8 @@ public final class Member {
     } else if (self.fitness.hasSlowDisk()) {
       return Optional.of("its disk is too slow for a member");
     }
-    return inStep() ? self.time.warning(self.partner()) : Optional.empty();
+    Optional<String> clocks = inStep() ? self.time.warning(self.partner()) : Optional.empty();
+    return clocks.or(() -> slowMachines.list().stream().findFirst().map(SlowMachine::describe));
   }
 
   public String owner() {
@@ -187,7 +191,10 @@ public final class Member {
         .filter(peer -> !peer.build.isEmpty())
         .forEach(peer -> nodes.add(new SiteHealth.Node(peer.name, peer.build)));
     return new SiteHealth(
-        lead().filter(Lead::canCommit).isPresent(), failover.hasWarmSpare(), nodes);
+        lead().filter(Lead::canCommit).isPresent(),
+        failover.hasWarmSpare(),
+        nodes,
+        slowMachines.list());
   }
 
   /** Whether it could go on with a spare, if its partner were lost. */
@@ -496,7 +503,7 @@ public final class Member {
     if (beat.unfit() && self.isMember() && from.name.equals(owner())) {
       self.fitness.testLines();
     }
-    if (beat.leaving() || beat.unfit()) {
+    if (beat.leaving() || beat.unfit() || beat.speed().isWorthTelling()) {
       failover.tick();
     }
   }
@@ -559,6 +566,9 @@ public final class Member {
       self.save(self.standing().in(pair));
       peers.follow(self.site(), pair);
       self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
+      if (old.has(self.name()) && !self.isMember()) {
+        self.meter.becameSpare();
+      }
       failover.pairChanged(old, pair);
       watch.reset();
       outOfStep.broken();
@@ -629,9 +639,17 @@ public final class Member {
     boolean everyone =
         sinceBeatMillis > TIMES.beatMillis() - FAST_TICK_MILLIS / 2 || !orientation.done();
     sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
+    if (everyone) {
+      self.meter.secondPassed();
+      slowMachines.secondPassed();
+    }
+    boolean hasNews =
+        self.isLeaving()
+            || self.fitness.isUnfit()
+            || (everyone && self.meter.speed().isWorthTelling());
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
-      if (partner ? !inStep() || self.isLeaving() || self.fitness.isUnfit() : everyone) {
+      if (partner ? !inStep() || hasNews : everyone) {
         beat(peer);
       } else if (partner && session instanceof Follow && peers.includeSpares()) {
         self.send(peer.name, new Message.Pong());
@@ -678,6 +696,7 @@ public final class Member {
             delay,
             () -> {
               patience.noteDelay(self.host.clock().steadyMillis() - due);
+              self.meter.timerCame(self.host.clock().steadyMillis() - due);
               tick(delay);
             });
   }
@@ -713,6 +732,7 @@ public final class Member {
               serving,
               self.isLeaving(),
               self.fitness.isUnfit(),
+              self.meter.speed(),
               log.name(),
               ofAnotherHistory ? 0 : log.length(),
               committed,

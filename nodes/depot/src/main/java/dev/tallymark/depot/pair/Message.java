@@ -33,6 +33,7 @@ sealed interface Message {
       boolean serving,
       boolean leaving,
       boolean unfit,
+      Speed speed,
       long log,
       long length,
       Point committed,

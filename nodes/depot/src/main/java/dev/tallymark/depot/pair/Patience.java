@@ -14,7 +14,7 @@ final class Patience {
   private static final double HALF_LIFE_MILLIS = 8000;
 
   /** Processes that start together compete for the cores, before any delay has been seen. */
-  private static final long WARM_UP_MILLIS = 5000;
+  static final long WARM_UP_MILLIS = 5000;
 
   private final Clock clock;
   private final long started;

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import static dev.tallymark.depot.pair.SiteTimes.TIMES;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Clock;
@@ -37,6 +38,8 @@ final class Peers {
     /** What its last beat said of its {@link Fitness}. */
     boolean unfit;
 
+    private Speed speed = Speed.QUICK;
+
     /** Its socket has closed, and it has not been heard since. */
     boolean hungUp;
 
@@ -65,6 +68,10 @@ final class Peers {
       this.since = since;
       this.name = name;
       silence = new Silence(clock);
+    }
+
+    boolean runs() {
+      return !hungUp && !silence.lasted(TIMES.spareSilenceMillis());
     }
   }
 
@@ -105,6 +112,13 @@ final class Peers {
     return peers.values();
   }
 
+  /** A partner that is in step sends no beats while its speed is not worth telling. */
+  Speed speedOf(Peer peer) {
+    return host.clock().steadyMillis() - peer.beatAt < 2 * TIMES.beatMillis()
+        ? peer.speed
+        : Speed.QUICK;
+  }
+
   boolean includeSpares() {
     return peers.size() > 1;
   }
@@ -141,6 +155,7 @@ final class Peers {
     peer.serving = beat.serving();
     peer.leaving = beat.leaving();
     peer.unfit = beat.unfit();
+    peer.speed = beat.speed();
     peer.log = beat.log();
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();

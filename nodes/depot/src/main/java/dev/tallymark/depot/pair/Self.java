@@ -38,6 +38,7 @@ final class Self {
 
   final Host host;
   final Catalog catalog;
+  final SpeedMeter meter;
   final Fitness fitness;
   final String depot;
   final Log log;
@@ -63,7 +64,8 @@ final class Self {
     this.lacksLedger = lacksLedger;
     this.host = host;
     this.catalog = catalog;
-    fitness = new Fitness(host, catalog);
+    meter = new SpeedMeter(host.clock());
+    fitness = new Fitness(host, catalog, meter);
     this.log = log;
     depot = site.depot();
     time = new SiteClock(host.clock());

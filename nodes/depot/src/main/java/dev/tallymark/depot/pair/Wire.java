@@ -22,6 +22,7 @@ final class Wire {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
         out.flag(m.fenced()).flag(m.serving()).flag(m.leaving()).flag(m.unfit());
+        m.speed().write(out);
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
@@ -100,6 +101,7 @@ final class Wire {
               in.flag(),
               in.flag(),
               in.flag(),
+              Speed.read(in),
               in.fixed(),
               in.natural(),
               Point.read(in),

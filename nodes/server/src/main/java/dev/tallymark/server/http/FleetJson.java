@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SiteReport;
+import dev.tallymark.node.link.SlowMachine;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -137,6 +138,15 @@ final class FleetJson {
         boolean takesFacts = report.health().takesFacts();
         json.put("takes_facts", takesFacts);
         json.put("one_fault_away", takesFacts && !report.health().hasReadySpare());
+        for (SlowMachine slow : report.health().slowMachines()) {
+          json.withArrayProperty("slow_machines")
+              .addObject()
+              .put("node", slow.node())
+              .put("sync_ms", slow.syncMillis())
+              .put("late_ms", slow.lateMillis())
+              .put("member", slow.isMember())
+              .put("detail", slow.describe());
+        }
       }
       ObjectNode builds = json.putObject("builds");
       report.health().nodes().forEach(node -> builds.put(node.name(), node.build()));

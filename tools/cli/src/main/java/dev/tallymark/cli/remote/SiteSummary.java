@@ -20,6 +20,13 @@ record SiteSummary(JsonNode view) {
     return depots(depot -> depot.path("one_fault_away").asBoolean(false));
   }
 
+  List<JsonNode> slowMachines() {
+    return view.path("depots")
+        .valueStream()
+        .flatMap(depot -> depot.path("slow_machines").valueStream())
+        .toList();
+  }
+
   /** By node. */
   Map<String, String> builds() {
     var builds = new TreeMap<String, String>();

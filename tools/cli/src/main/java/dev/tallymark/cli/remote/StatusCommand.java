@@ -156,6 +156,10 @@ public final class StatusCommand extends RemoteCommand {
       summary.row(
           "one fault away", String.join(", ", sites.oneFaultAway()) + ": no spare is ready");
     }
+    report.putArray("slow_machines").addAll(sites.slowMachines());
+    sites
+        .slowMachines()
+        .forEach(slow -> summary.row("slow machine", slow.path("detail").asString()));
     Map<String, String> builds = sites.builds();
     for (ObjectNode node : nodes) {
       Optional.ofNullable(builds.get(node.path("name").asString()))

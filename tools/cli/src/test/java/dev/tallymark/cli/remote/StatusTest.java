@@ -28,6 +28,7 @@ class StatusTest {
                   .exits(1))
           .containsPattern("taking no facts +d2\n")
           .containsPattern("one fault away +d1:")
+          .containsPattern("slow machine +b1 is slow")
           .contains("new on 3 nodes", "old on 1 node");
     }
   }
@@ -77,7 +78,8 @@ class StatusTest {
             : """
         {'depots': [
           {'depot': 'd0', 'owner': 'a0', 'replica': 'b0', 'spares': ['c0'], 'builds': {'a0': 'old', 'b0': 'new', 'c0': 'new'}},
-          {'depot': 'd1', 'owner': 'a1', 'replica': 'b1', 'takes_facts': true, 'one_fault_away': true},
+          {'depot': 'd1', 'owner': 'a1', 'replica': 'b1', 'takes_facts': true, 'one_fault_away': true,
+           'slow_machines': [{'node': 'b1', 'detail': 'b1 is slow'}]},
           {'depot': 'd2', 'owner': 'a2', 'replica': 'b2', 'takes_facts': false},
           {'depot': 'd3', 'owner': 'a3', 'replica': 'b3', 'takes_facts': false, 'write_off': {'reason': 'fire'}}],
          'tallies': [{'node': 't0', 'build': 'new'}, {'node': 't1'}, {'node': 't2'}, {'node': 't3'}, {'node': 't4'}],
