@@ -3,6 +3,7 @@
 
 A wait runs from when a close was due to its `progress`, at the first of the tally nodes. The benchmark checks the facts and answers.
 A fault is `waves`, or KIND-ROLE. KIND is pause (for 2 s), kill or stop (by SIGTERM), and the process is then started again.
+Or it is a fault that lasts 12 s: slow200 makes each sync take 200 ms more, and starve lets the process run for a tenth of the time.
 ROLE is owner, replica or spare, of the hub; or tally, of which each takes its turn.
 A fault comes at a random moment of the second, unless that follows its name: `kill-owner@950` is 50 ms before a close.
 
@@ -32,11 +33,15 @@ ALLOWANCE_SECONDS = 5
 CALM_SECONDS = 12
 PAUSE_SECONDS = 2
 SECONDS_AFTER_FAULT = 3
+LASTING_SECONDS = 12
+SETTLING_SECONDS = 5
+SLOW_SYNCS = HOME / "lab/bench/src/main/resources/dev/tallymark/bench/run/slow-syncs.c"
 REPORTED = re.compile(r"close to progress: missing|ack |facts:|NOT LIVE|BEHIND|\d+ answers checked")
 
 
 class Fleet:
-    def __init__(self, folder: pathlib.Path) -> None:
+    def __init__(self, folder: pathlib.Path, slow_syncs: pathlib.Path) -> None:
+        self.slow_syncs = slow_syncs
         self.folder = folder
         self.cluster = json.loads((folder / "cluster.json").read_text())
         self.nodes = {node["name"]: node for node in self.cluster["nodes"]}
@@ -74,7 +79,17 @@ class Fleet:
             return
         kind, role = fault.split("-")
         node = self.node_in(role)
+        if kind.startswith("slow"):
+            control = self.slow_syncs / node["name"]
+            control.write_text(f"{kind[4:]} {kind[4:]}")
+            time.sleep(LASTING_SECONDS)
+            control.unlink()
+            return
         process = os.pidfd_open(int(pathlib.Path(node["pid_file"]).read_text()))
+        if kind == "starve":
+            starve(process)
+            os.close(process)
+            return
         signal.pidfd_send_signal(process, {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}[kind])
         time.sleep(PAUSE_SECONDS)
         if kind == "pause":
@@ -92,6 +107,15 @@ class Fleet:
         return {close: self.waits[close] for close in closes}
 
 
+def starve(process: int) -> None:
+    end = time.time() + LASTING_SECONDS
+    while time.time() < end:
+        signal.pidfd_send_signal(process, signal.SIGSTOP)
+        time.sleep(random.uniform(0.06, 0.12))
+        signal.pidfd_send_signal(process, signal.SIGCONT)
+        time.sleep(0.01)
+
+
 def measure(fleet: Fleet, faults: list[str]) -> None:
     began = time.time() + 1
     time.sleep(CALM_SECONDS)
@@ -104,7 +128,12 @@ def measure(fleet: Fleet, faults: list[str]) -> None:
         fleet.suffer(name)
         time.sleep(SECONDS_AFTER_FAULT)
         waits = fleet.waits_since(began)
-        worst = sorted(sorted(waits, key=lambda close: waits[close])[-8:])
+        if name.startswith(("slow", "starve")):
+            early = [wait for close, wait in waits.items() if close < began + SETTLING_SECONDS]
+            later = [wait for close, wait in waits.items() if SETTLING_SECONDS <= close - began < LASTING_SECONDS]
+            print(f"{fault}: worst {max(early)}, after {SETTLING_SECONDS} s median {statistics.median(later):.0f}, worst {max(later)}", flush=True)
+            continue
+        worst = sorted(sorted(waits, key=lambda close: waits[close])[-3:])
         print(f"{fault}:", *(f"{waits[close]}@{close - began:.1f}s" for close in worst), flush=True)
 
 
@@ -112,13 +141,17 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         log = pathlib.Path(scratch, "log")
         environment = {**os.environ, "TALLYMARK_JAVA_OPTIONS": "-Djava.io.tmpdir=" + scratch}
+        if "slow" in sys.argv[1]:
+            library = scratch + "/slow-syncs.so"
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, SLOW_SYNCS, "-ldl"], check=True)
+            environment |= {"LD_PRELOAD": library, "TALLYMARK_SLOW_SYNCS": scratch}
         command = [TALLYMARK, "bench", "--up=--spares=1", "--attach=2", *sys.argv[2:]]
         with log.open("w") as out, subprocess.Popen(command, env=environment, stdout=out, stderr=out) as bench:
             while not (start := re.search("measuring from (.*)Z", log.read_text())):
                 assert bench.poll() is None, log.read_text()
                 time.sleep(0.5)
             time.sleep(max(0, datetime.datetime.fromisoformat(start[1] + "+00:00").timestamp() - time.time()))
-            measure(Fleet(next(pathlib.Path(scratch).glob("*/fleet"))), sys.argv[1].split(","))
+            measure(Fleet(next(pathlib.Path(scratch).glob("*/fleet")), pathlib.Path(scratch)), sys.argv[1].split(","))
         print(*(" ".join(line.split()) for line in log.read_text().splitlines() if REPORTED.match(line)), sep="\n")
         sys.exit(bench.returncode)
 
