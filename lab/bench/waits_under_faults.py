@@ -145,7 +145,7 @@ def main() -> None:
             library = scratch + "/slow-syncs.so"
             subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, SLOW_SYNCS, "-ldl"], check=True)
             environment |= {"LD_PRELOAD": library, "TALLYMARK_SLOW_SYNCS": scratch}
-        command = [TALLYMARK, "bench", "--up=--spares=1", "--attach=2", *sys.argv[2:]]
+        command = [TALLYMARK, "bench", "--spares=1", "--attach=2", *sys.argv[2:]]
         with log.open("w") as out, subprocess.Popen(command, env=environment, stdout=out, stderr=out) as bench:
             while not (start := re.search("measuring from (.*)Z", log.read_text())):
                 assert bench.poll() is None, log.read_text()
