@@ -93,6 +93,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Recursions and streaming counts of one subject are recomputed from its rows](steps-of-one-subject-are-recomputed.md): a scratch engine in place of state.
 
 ## The depot
+
+- [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.

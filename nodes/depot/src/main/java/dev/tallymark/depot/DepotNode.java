@@ -277,7 +277,8 @@ public final class DepotNode implements Depot {
     return log.setAside()
         .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
         .or(() -> site == null ? Optional.empty() : site.member.warning())
-        .or(() -> site == null ? Optional.empty() : site.uplink.fullness().map(FullLine::describe));
+        .or(() -> site == null ? Optional.empty() : site.uplink.fullness().map(FullLine::describe))
+        .or(() -> site == null ? Optional.empty() : site.member.slowness());
   }
 
   @Override

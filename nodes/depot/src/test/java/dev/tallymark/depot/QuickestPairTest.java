@@ -84,7 +84,7 @@ class QuickestPairTest {
     rig.world.run(60_000);
 
     assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
-    assertThat(rig.b.node().warning()).asString().contains("d000-b", "commits wait for it");
+    assertThat(rig.a.node().warning()).asString().contains("d000-b", "commits wait for it");
   }
 
   @Test
@@ -120,12 +120,7 @@ class QuickestPairTest {
   void healthNamesASlowMachineAndWhatWasDoneForAsLongAsItIsSlow() {
     rig.a.disk().setSyncMillis(120, 120);
     rig.world.run(12_000);
-    for (Machine<DepotNode> machine : rig.site) {
-      assertThat(machine.node().warning())
-          .asString()
-          .as(machine.name())
-          .contains("d000-a", "120 ms", "is a spare");
-    }
+    assertThat(rig.a.node().warning()).asString().contains("d000-a", "120 ms", "is a spare");
 
     rig.a.disk().setSyncMillis(1, 1);
     rig.world.run(5000);

@@ -176,8 +176,15 @@ public final class Member {
     } else if (self.fitness.hasSlowDisk()) {
       return Optional.of("its disk is too slow for a member");
     }
-    Optional<String> clocks = inStep() ? self.time.warning(self.partner()) : Optional.empty();
-    return clocks.or(() -> slowMachines.list().stream().findFirst().map(SlowMachine::describe));
+    return inStep() ? self.time.warning(self.partner()) : Optional.empty();
+  }
+
+  /** Of a member, or of this node. */
+  public Optional<String> slowness() {
+    return slowMachines.list().stream()
+        .filter(slow -> slow.isMember() || slow.node().equals(self.name()))
+        .map(SlowMachine::describe)
+        .findFirst();
   }
 
   public String owner() {
