@@ -515,6 +515,11 @@ public final class DepotNode implements Depot {
     }
 
     @Override
+    public void expectsToLead(long epoch) {
+      feeds.expectToLead(epoch);
+    }
+
+    @Override
     public void secondPassed() {
       feeds.tick();
     }

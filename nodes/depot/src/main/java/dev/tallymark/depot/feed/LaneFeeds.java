@@ -68,6 +68,7 @@ public final class LaneFeeds {
 
   private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
 
+  private final EarlyOpenings earlyOpenings;
   private final Predicate<Fleet> hasKey;
   private ReplyListener overhearing = (_, _, _) -> {};
   private BooleanSupplier held = () -> false;
@@ -96,6 +97,7 @@ public final class LaneFeeds {
     this.catalog = catalog;
     this.log = log;
     clock = host.clock();
+    earlyOpenings = new EarlyOpenings(host);
     this.committed = committed;
     hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
     Map<Lane, MemoryPool> pools =
@@ -138,6 +140,13 @@ public final class LaneFeeds {
     mayTakeOver = condition;
   }
 
+  /** This member has asked the catalog to make it the owner, in this epoch. */
+  public void expectToLead(long epoch) {
+    if (catalog.current().hasRunsIn(Lane.CRITICAL)) {
+      earlyOpenings.askFor(catalog.current(), epoch);
+    }
+  }
+
   /** To be called about once a second. */
   public void tick() {
     if (!leading && (standingBy != mayTakeOver.getAsBoolean() || toldThrough != log.committed())) {
@@ -172,6 +181,7 @@ public final class LaneFeeds {
       return;
     }
     boolean onlyGrown = leads == leading && standsBy == standingBy && fleet.version() == version;
+    boolean beginsToLead = leads && !leading;
     term += wasOn == (leads || standsBy) ? 0 : 1;
     leading = leads;
     standingBy = standsBy;
@@ -197,6 +207,9 @@ public final class LaneFeeds {
       } else if (!postponed.contains(lane)) {
         tell(lane);
       }
+    }
+    if (beginsToLead) {
+      earlyOpenings.handTo((from, route, open) -> of(route.lane()).receive(from, route, open));
     }
   }
 
@@ -235,7 +248,10 @@ public final class LaneFeeds {
     Route route = Route.read(in);
     Reply reply = Reply.read(in);
     overhearing.heard(from, route, reply);
-    if (reply instanceof Reply.Open) {
+    if (reply instanceof Reply.Open open) {
+      if (!leading) {
+        earlyOpenings.keep(from, route, open);
+      }
       catchUp(route.lane()); // the twin may have seen more of the log in another lane
     }
     of(route.lane()).receive(from, route, reply);

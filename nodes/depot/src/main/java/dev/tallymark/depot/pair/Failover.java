@@ -30,9 +30,12 @@ final class Failover {
     @Nullable Reconcile recruiting();
 
     boolean inStep();
+
+    /** It has asked for a pair of this epoch, with itself as the owner. */
+    void expectToLead(long epoch);
   }
 
-  /** The catalog is not asked again so soon after an answer. */
+  /** The catalog is not asked again so soon after it has committed. */
   private static final long CATALOG_FRESH_MILLIS = 150;
 
   // The part of each second in which a planned failover may begin, clear of the closes.
@@ -154,9 +157,9 @@ final class Failover {
       prepare();
       if (!asking && spareDue().isPresent()) {
         // Without the catalog no pair can change, and the old one is then the best hope.
-        ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
+        ifCatalogCommits(() -> spareDue().ifPresent(this::recruit), () -> {});
       } else if (!asking && relief().isPresent()) {
-        ifCatalogAnswers(this::relievePartner, () -> unfitSince = Long.MAX_VALUE);
+        ifCatalogCommits(this::relievePartner, () -> unfitSince = Long.MAX_VALUE);
       }
     }
   }
@@ -213,7 +216,7 @@ final class Failover {
       calm.within(millisToCalm());
     }
     if (!asking && spares().anyMatch(spare -> !spare.silence.lasted(TIMES.spareSilenceMillis()))) {
-      ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
+      ifCatalogCommits(() -> spareDue().ifPresent(this::recruit), () -> {});
     }
   }
 
@@ -229,22 +232,22 @@ final class Failover {
 
   /** The spare has the whole log on its disk. */
   void recruited(Reconcile session) {
-    // Only a change of the catalog lifts a fence, and voters whose disks hang still answer reads.
-    // So it first commits a change that is always refused: a pair of one node.
-    asking = true;
-    self.catalog.propose(
-        new Change.ChangePair(self.depot, self.pair().epoch(), self.name(), self.name()),
-        outcome -> {
-          asking = false;
-          if (session.ended()) {
-            return;
-          }
-          if (outcome != Catalog.Outcome.UNKNOWN && lostChanges.areRuledOut()) {
-            fence(session.peer);
-          } else {
+    Runnable giveUp =
+        () -> {
+          if (!session.ended()) {
             sessions.reset();
           }
-        });
+        };
+    // A warm spare is done while the catalog's last commit is fresh, so that costs no second trip.
+    ifCatalogCommits(
+        () -> {
+          if (!session.ended() && lostChanges.areRuledOut()) {
+            fence(session.peer);
+          } else {
+            giveUp.run();
+          }
+        },
+        giveUp);
   }
 
   private boolean maySurvive() {
@@ -340,6 +343,7 @@ final class Failover {
     change = self.pairChange(self.pair().epoch(), self.name(), spare);
     self.save(self.standing().fence());
     sessions.reset();
+    sessions.expectToLead(self.pair().epoch() + 1);
     fenceDurable = false;
     self.host
         .disk()
@@ -361,14 +365,20 @@ final class Failover {
     }
   }
 
-  private void ifCatalogAnswers(Runnable then, Runnable otherwise) {
+  /**
+   * Only a change of the catalog lifts a fence, and voters whose disks hang still answer reads. So
+   * it has them commit a change that is always refused: a pair of one node.
+   */
+  private void ifCatalogCommits(Runnable then, Runnable otherwise) {
     if (now() < catalogFreshUntil) {
       then.run();
       return;
     }
     asking = true;
-    self.catalog.refresh(
-        fresh -> {
+    self.catalog.propose(
+        new Change.ChangePair(self.depot, self.pair().epoch(), self.name(), self.name()),
+        outcome -> {
+          boolean fresh = outcome != Catalog.Outcome.UNKNOWN;
           asking = false;
           catalogFreshUntil = fresh ? now() + CATALOG_FRESH_MILLIS : Long.MIN_VALUE;
           (fresh ? then : otherwise).run();

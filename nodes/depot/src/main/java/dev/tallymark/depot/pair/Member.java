@@ -36,6 +36,9 @@ public final class Member {
 
     void committed();
 
+    /** This node will probably own the pair of this epoch, a round trip to the catalog from now. */
+    void expectsToLead(long epoch);
+
     void secondPassed();
 
     void called(String from, long id, byte[] request);
@@ -831,6 +834,11 @@ public final class Member {
     @Override
     public boolean inStep() {
       return Member.this.inStep();
+    }
+
+    @Override
+    public void expectToLead(long epoch) {
+      listener.expectsToLead(epoch);
     }
 
     @Override

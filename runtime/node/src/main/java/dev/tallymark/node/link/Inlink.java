@@ -120,6 +120,13 @@ public final class Inlink implements Link {
     heard();
     switch (message) {
       case Forward.Hello hello -> greeted(from, hello.rank());
+      case Forward.Takeover(long theirRank) -> {
+        if (theirRank > rank) {
+          rank = theirRank;
+          speaker = from;
+          reopen();
+        }
+      }
       case Forward.Inquiry(long question) ->
           say(from, new Reply.Durable(question, receiver.saved()));
       case Forward.Expired(long half, List<Long> readers, long keptFrom) -> {

@@ -38,6 +38,9 @@ public sealed interface Forward {
   /** "I can serve you." Of two nodes that say so for one sender, the higher rank is the newer. */
   record Hello(long rank) implements Forward {}
 
+  /** "I am about to speak with this rank, and have no flow: open one now." It may prove wrong. */
+  record Takeover(long rank) implements Forward {}
+
   /** "What have you saved for good?" The answer repeats the fresh {@code question}. */
   record Inquiry(long question) implements Forward {}
 
@@ -66,6 +69,7 @@ public sealed interface Forward {
       }
       case Gone(var flow) -> flow.write(out.octet(3));
       case Hello(long rank) -> out.octet(4).natural(rank);
+      case Takeover(long rank) -> out.octet(20).natural(rank);
     }
   }
 
@@ -78,6 +82,7 @@ public sealed interface Forward {
       case 2 -> new Probe(FlowName.read(in), in.natural(), in.natural());
       case 3 -> new Gone(FlowName.read(in));
       case 4 -> new Hello(in.natural());
+      case 20 -> new Takeover(in.natural());
       case 5 -> new Inquiry(in.fixed());
       case 6 -> new Expired(in.fixed(), in.list(In::natural), in.signed());
       default -> throw new In.Malformed("not a sender's message");
