@@ -38,8 +38,9 @@ Our first plan asked the host at each start. But the host vouches again once the
 | Wait only for the present twins | The silent twin is replaced after 20 s, and still is the one that knows |
 | Wait also while no tally node answers | That is a site which is cut off, and must take facts. `rolledBackMachinesAcknowledgeNothingWhileEveryTallyNodeIsDown` stays an expected failure |
 
-**One dead tally node.** At first that stopped any site that had a power cut. Now the owner's reports carry its last commit, and a tally node that has run without a break since such a report says so.
-It has then been told whatever any other node saw later, since twins tell all nodes before their answers leave. If the log has the reported point, one silent node is left out. A node that has restarted, or whose timer came 1 s late, does not count.
+**One dead tally node.** At first that stopped any site that had a power cut. Now the owner's reports carry the length that is committed, and a tally node that has run without a break since such a report says so.
+It has then been told whatever any other node saw later, since twins tell all nodes before their answers leave. If the log is that long, one silent node is left out. A node that has restarted, or whose timer came 1 s late, does not count.
+The reports first carried the digest too, which depends on private values, and `PrivateWireTest` caught that.
 
 | option | why not |
 | --- | --- |

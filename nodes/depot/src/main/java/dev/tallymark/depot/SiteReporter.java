@@ -74,7 +74,7 @@ final class SiteReporter {
                 health.get(),
                 lateness.recent(),
                 traffic.profile(),
-                lead.lastCommitted(),
+                lead.committed(),
                 line.get())
             .encode();
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));

@@ -6,12 +6,10 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
-import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Pace;
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -140,9 +138,8 @@ public final class Lead extends Session {
     return outageMillis;
   }
 
-  public LogPoint lastCommitted() {
-    Point point = log.point(log.committed());
-    return new LogPoint(point.position(), point.digest());
+  public long committed() {
+    return log.committed();
   }
 
   public String replica() {

@@ -92,7 +92,7 @@ final class RestoreCheck {
   /** The catalog in a backup is old too, and may name other twins. */
   private boolean catalogIsFresh;
 
-  /** Some node has run without a break since the site reported a point that this log has. */
+  /** Some node has run without a break since the site reported a length that this log has. */
   private boolean isWatched;
 
   private boolean asking;
@@ -189,7 +189,7 @@ final class RestoreCheck {
     cutOffAt = waitedMillis + CUT_OFF_MILLIS;
     if (!finished && seen.round() == round && !mayYetTakeATail()) {
       namedNodes.addAll(seen.tallies());
-      isWatched |= seen.watchedFrom().filter(point -> !self.oldCopies.isLacking(point)).isPresent();
+      isWatched |= seen.watchedFrom().filter(length -> length <= self.log.length()).isPresent();
       weigh(List.of(seen.of(self.depot)), () -> agreedNodes.add(from));
       finishIfAllAgree();
     }

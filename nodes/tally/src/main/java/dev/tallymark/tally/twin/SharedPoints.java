@@ -26,7 +26,7 @@ public final class SharedPoints {
 
   /** What the sites have themselves said of their logs. */
   public interface Reports {
-    Optional<LogPoint> committedSince(String depot, long steadyMillis);
+    Optional<Long> committedSince(String depot, long steadyMillis);
   }
 
   private final Reports reports;
@@ -106,7 +106,7 @@ public final class SharedPoints {
   private void tell(String node, Site site, long round) {
     LogPoint point = FurthestPoints.saved(host.disk(), site.depot());
     var told = SeenPoints.telling(round, Map.of(site.depot(), point));
-    Optional<LogPoint> watched = reports.committedSince(site.depot(), unbrokenSince());
+    Optional<Long> watched = reports.committedSince(site.depot(), unbrokenSince());
     send(
         node,
         round == SeenPoints.UNASKED ? told : told.toSite(catalog.current().tallies(), watched));

@@ -4,7 +4,6 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.link.SiteReport;
@@ -104,7 +103,7 @@ public final class SiteReports {
   }
 
   /** What the site last reported to be committed, if that report came at or after a steady time. */
-  public Optional<LogPoint> committedAsReportedSince(String depot, long steadyMillis) {
+  public Optional<Long> committedAsReportedSince(String depot, long steadyMillis) {
     return Optional.ofNullable(heard.get(depot))
         .filter(last -> last.steadyMillis >= steadyMillis)
         .map(last -> last.report.committed());

@@ -16,15 +16,15 @@ import java.util.TreeMap;
  * @param asks whether the sender wants those that the receiver knows
  * @param round names a question, and the reply to it
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
- * @param watchedFrom in such a reply, a point that the site reported as the end of what it had
- *     committed. The sender has run without a break since, so it was told what others saw later.
+ * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
+ *     has run without a break since, so it was told what others saw later.
  */
 public record SeenPoints(
     boolean asks,
     long round,
     SortedMap<String, LogPoint> points,
     List<String> tallies,
-    Optional<LogPoint> watchedFrom) {
+    Optional<Long> watchedFrom) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
@@ -34,7 +34,7 @@ public record SeenPoints(
     this(asks, round, points, List.of(), Optional.empty());
   }
 
-  public SeenPoints toSite(List<String> nodes, Optional<LogPoint> watched) {
+  public SeenPoints toSite(List<String> nodes, Optional<Long> watched) {
     return new SeenPoints(asks, round, points, nodes, watched);
   }
 
@@ -57,7 +57,9 @@ public record SeenPoints(
             .fixed(round)
             .list(points.entrySet(), (one, out) -> one.getValue().write(out.text(one.getKey())))
             .list(tallies, (node, out) -> out.text(node));
-    new TaggedFields().putIfPresent(WATCHED_TAG, watchedFrom, LogPoint::write).write(bytes);
+    new TaggedFields()
+        .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
+        .write(bytes);
     return bytes.toBytes();
   }
 
@@ -67,6 +69,6 @@ public record SeenPoints(
     for (int left = in.index(); left > 0; left--) {
       seen.points.put(in.text(), LogPoint.read(in));
     }
-    return seen.toSite(in.list(In::text), TaggedFields.read(in).get(WATCHED_TAG, LogPoint::read));
+    return seen.toSite(in.list(In::text), TaggedFields.read(in).get(WATCHED_TAG, In::natural));
   }
 }

@@ -2,7 +2,6 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.FullLine;
 import dev.tallymark.node.estimate.DepotProfile;
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -18,7 +17,7 @@ import java.util.OptionalLong;
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
  * @param lateness of the facts of the last hour or two
  * @param profile its traffic, for estimates of what a program would cost
- * @param committed the end of what it has committed
+ * @param committed how many entries it has committed
  */
 public record SiteReport(
     String depot,
@@ -28,7 +27,7 @@ public record SiteReport(
     SiteHealth health,
     Lateness lateness,
     DepotProfile profile,
-    LogPoint committed,
+    long committed,
     Optional<FullLine> fullLine) {
   private static final int FULL_LINE_TAG = 0;
 
@@ -38,7 +37,7 @@ public record SiteReport(
     health.write(out.signed(clockGapMillis));
     lateness.write(out);
     profile.write(out);
-    committed.write(out);
+    out.natural(committed);
     new TaggedFields().putIfPresent(FULL_LINE_TAG, fullLine, FullLine::write).write(out);
     return out.toBytes();
   }
@@ -53,7 +52,7 @@ public record SiteReport(
         SiteHealth.read(in),
         Lateness.read(in),
         DepotProfile.read(in),
-        LogPoint.read(in),
+        in.natural(),
         TaggedFields.read(in).get(FULL_LINE_TAG, FullLine::read));
   }
 
