@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
@@ -27,10 +28,11 @@ class FailoverTripsTest {
     fleet.startDepotNode("d000-c");
     var add = new Change.AddProgram("missing", ScriptedFleet.example("missing"), 0, true);
     Deployment missing =
-        fleet
-            .propose(add.with(add.options().withPriority(Lane.CRITICAL)))
-            .programs()
-            .get("missing");
+        requireNonNull(
+            fleet
+                .propose(add.with(add.options().withPriority(Lane.CRITICAL)))
+                .programs()
+                .get("missing"));
     List<String> site = List.of("d000-a", "d000-b", "d000-c");
     fleet
         .world
