@@ -182,6 +182,31 @@ describe.runIf(process.env.FAULTS)("the console does not mislead", () => {
     await see("It waits for a close through 2026-03-02 15:00:00. Not closed that far: d002.");
   });
 
+  test("a draft with no bound runs as of a time, and says how many rows wait", async () => {
+    await openAsk(`.decl n(scans: number) .output n n(c) :- c = count : scan{}.
+.decl quiet(parcel: symbol) .output quiet
+quiet(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.`);
+    await page.getByText("could never be final").first().waitFor();
+    await page.getByLabel("As of then").check();
+    await click("button", "Run on real facts");
+    await see("complete through 2026-03-02 13:00:00");
+    await see("1 final answer");
+    await see("2 more rows would come later");
+  });
+
+  test("a question that has skipped a depot is not called complete", async () => {
+    const question = { through: 5, outputs: { r: [{ name: "parcel", type: "symbol" }] } };
+    const lines = [{ question }, { done: false, unreached: ["d002"] }];
+    await page.route("**/ask?*partial=true*", (route) =>
+      route.fulfill({ body: lines.map((line) => `${JSON.stringify(line)}\n`).join("") }),
+    );
+    await openAsk();
+    await page.getByLabel("Skip silent depots").check();
+    await click("button", "Run on real facts");
+    await see("No reply came from d002.");
+    await see("not complete");
+  });
+
   test("a filter outlasts a reload", async () => {
     await watchNew("filtered");
     await page.getByLabel(/^Filter/).fill("parcel=P2");

@@ -21,6 +21,19 @@ export type Asked = {
   writtenOff?: string[];
   warnings?: string[];
   undefinedResults?: number | null;
+  /** It has ended without these sites, so there may be other answers. */
+  unreached?: string[];
+  /** So many more rows wait for a time after its end. */
+  waiting?: number | null;
+};
+
+export type AskOptions = {
+  start?: number;
+  since: string;
+  through: string;
+  atDepots: boolean;
+  asOf: boolean;
+  partial: boolean;
 };
 
 type Line = Partial<Answer> & {
@@ -30,6 +43,8 @@ type Line = Partial<Answer> & {
   progress?: { backfill?: { percent?: number } };
   error?: { detail: string };
   done?: boolean;
+  unreached?: string[];
+  waiting?: number | null;
   written_off?: string[];
   warnings?: string[];
   undefined_results?: number | null;
@@ -38,12 +53,7 @@ type Line = Partial<Answer> & {
 /** Runs a program once over history. Only the node's last line makes the answers complete. */
 export async function ask(
   source: string,
-  {
-    start,
-    since,
-    through,
-    atDepots,
-  }: { start?: number; since: string; through: string; atDepots: boolean },
+  { start, since, through, atDepots, asOf, partial }: AskOptions,
   signal: AbortSignal,
   show: (asked: Asked) => void,
 ) {
@@ -55,7 +65,10 @@ export async function ask(
       (start === undefined ? "" : `&start=${start}ms`) +
       (atDepots ? "&local_work=depots" : "") +
       (since && `&since=${encodeURIComponent(since)}`) +
-      (through && `&through=${encodeURIComponent(through)}`);
+      (partial ? "&partial=true" : "") +
+      (asOf
+        ? `&as_of=${encodeURIComponent(through || "closed")}`
+        : through && `&through=${encodeURIComponent(through)}`);
     const init = { method: "POST", body: source, signal };
     const response = await request(`ask?progress=true${query}`, init);
     const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
@@ -83,9 +96,10 @@ function take(asked: Asked, line: Line) {
   if (line.error) throw new Error(line.error.detail);
   if (line.row) asked.answers.push(line as Answer);
   if (line.progress) asked.percent = line.progress.backfill?.percent;
-  if (line.done) {
+  if (line.done !== undefined) {
     const { written_off: writtenOff, warnings, undefined_results: undefinedResults } = line;
     Object.assign(asked, { state: "complete", writtenOff, warnings, undefinedResults });
+    Object.assign(asked, { unreached: line.unreached, waiting: line.waiting });
   }
   if (line.question) {
     const outputs = Object.entries(line.question.outputs);

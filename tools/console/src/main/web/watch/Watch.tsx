@@ -113,7 +113,7 @@ function Watched({ program }: { program: Program }) {
   const isReader = useIsReader();
   return (
     <section className="pane">
-      <div className="toolbar title" key={program.id}>
+      <div className="toolbar title" key={program.name}>
         <h1>{program.name}</h1>
         <span className="muted grow whole">
           by {program.author},{" "}
@@ -122,7 +122,7 @@ function Watched({ program }: { program: Program }) {
             : `answers after ${time(program.first_start)}`}
           {program.since !== 0 && ` on facts since ${time(program.since)}`}
         </span>
-        <ChangePriority program={program} />
+        <ChangePriority key={`priority ${program.id}`} program={program} />
         {!isReader && (
           <>
             <Link className="button" href={`/why/${program.name}`}>
@@ -133,9 +133,9 @@ function Watched({ program }: { program: Program }) {
             </Link>
           </>
         )}
-        <Readers program={program} />
+        <Readers key={`readers ${program.id}`} program={program} />
         <Versions program={program} />
-        <Remove program={program} />
+        <Remove key={`remove ${program.id}`} program={program} />
       </div>
       <Suspension program={program} />
       <ChangeWarnings program={program.name} />

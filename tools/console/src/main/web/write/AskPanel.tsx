@@ -37,11 +37,14 @@ export function AskPanel(props: {
   const [asked, setAsked] = useRemembered<Run | undefined>("ask.outcome", undefined);
   const [through, setThrough] = useRemembered("ask.through", "");
   const [since, setSince] = useRemembered<string | undefined>("ask.since", undefined);
-  const inputs = JSON.stringify([source, length, through, since ?? "", atDepots]);
+  const [asOf, setAsOf] = useRemembered("ask.asOf", false);
+  const [partial, setPartial] = useRemembered("ask.partial", false);
+  const inputs = JSON.stringify([source, length, through, since ?? "", atDepots, asOf, partial]);
   const running = useRef<AbortController>(undefined);
   useEffect(() => () => running.current?.abort(), []);
 
-  async function run({ relations }: Accepted) {
+  async function run() {
+    const relations = ready?.relations ?? [];
     running.current?.abort();
     const own = (running.current = new AbortController());
     const all = schema.streams.map(({ name }) => name);
@@ -54,7 +57,7 @@ export function AskPanel(props: {
     try {
       const times = { since: timeParameter(since ?? ""), through: timeParameter(through) };
       span = await spanOf(length, times.through, streams, schema);
-      await ask(source, { ...times, start: span.start, atDepots }, own.signal, show);
+      await ask(source, { ...times, start: span.start, atDepots, asOf, partial }, own.signal, show);
     } catch (error) {
       show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
     }
@@ -80,6 +83,24 @@ export function AskPanel(props: {
           value={through}
           onChange={(event) => setThrough(event.target.value)}
         />
+        <label
+          className="choice"
+          title="Asks what was true then. A negation or an aggregate needs no bound of its own."
+        >
+          <input type="checkbox" checked={asOf} onChange={(it) => setAsOf(it.target.checked)} /> As
+          of then
+        </label>
+        <label
+          className="choice"
+          title="Gives the answers that are final without the depots that do not reply."
+        >
+          <input
+            type="checkbox"
+            checked={partial}
+            onChange={(it) => setPartial(it.target.checked)}
+          />{" "}
+          Skip silent depots
+        </label>
         {(since !== undefined || asked?.trouble?.includes("`since`")) && (
           <>
             <label htmlFor="ask-since">on facts since</label>
@@ -99,7 +120,8 @@ export function AskPanel(props: {
             <Square /> Cancel
           </button>
         ) : (
-          <button className="primary" disabled={!ready} onClick={() => run(ready!)}>
+          // The editor refuses a draft that has no bound, but the node takes it as of a time.
+          <button className="primary" disabled={!ready && !asOf} onClick={run}>
             <Play /> Run on real facts
           </button>
         )}
@@ -123,7 +145,7 @@ function Outcome({ asked, old }: { asked: Run; old: boolean }) {
   const relation = asked.outputs.find(({ name }) => name === chosen) ?? asked.outputs[0];
   const rows = asked.answers.filter((answer) => answer.relation === relation?.name);
   const covered = asked.state === "complete" ? coverage(asked, asked.span) : undefined;
-  const complete = covered === "all" || covered === "part";
+  const complete = (covered === "all" || covered === "part") && !asked.unreached;
   return (
     <>
       {old && (
@@ -145,6 +167,12 @@ function Outcome({ asked, old }: { asked: Run; old: boolean }) {
         <Unclosed through={asked.span.end!} streams={asked.streams} always>
           The span was not final to its end.
         </Unclosed>
+      )}
+      {asked.unreached && (
+        <Notice tone="warn">
+          These answers are final, but there may be more. No reply came from{" "}
+          {listed(asked.unreached, 5)}.
+        </Notice>
       )}
       {asked.span.hasNoNow && (
         <Notice tone="warn">
@@ -199,6 +227,11 @@ function Outcome({ asked, old }: { asked: Run; old: boolean }) {
           />
         </>
       )}
+      {!!asked.waiting && (
+        <p className="muted foot">
+          {some(asked.waiting, "more row")} would come later, unless a later fact refutes them.
+        </p>
+      )}
       {(asked.start != null || asked.since != null) && (
         <p className="muted foot">
           {asked.start != null && `These are the answers after ${time(asked.start)}. `}
@@ -232,7 +265,7 @@ function Standing({ asked }: { asked: Run }) {
     return <Badge tone="plain">reading{percent === undefined ? "…" : `, ${percent}%`}</Badge>;
   }
   const covered = state === "complete" ? coverage(asked, asked.span) : "none";
-  if (covered === "none") return <Badge tone="warn">not complete</Badge>;
+  if (covered === "none" || asked.unreached) return <Badge tone="warn">not complete</Badge>;
   return (
     <Badge tone={writtenOff || covered === "part" ? "warn" : "good"}>
       complete {covered === "part" && "only "}through {time(through ?? null)}
