@@ -242,7 +242,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The upgrade to formats 4 stops the fleet, and recorded fleets guard the stores](the-upgrade-to-formats-4-stops-the-fleet.md)
 - [Versions are judged by the facts of each derivation](versions-are-judged-by-the-facts-of-each-derivation.md)
 - [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
-- [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md): three runs, what waits for the old version, and expired waits.
+- [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md): three runs, and what waits for the old version.
+- [A new run takes over the open waits on expired facts](a-new-run-takes-over-the-waits-on-expired-facts.md): the shards list them, and the new plan holds them as rows.
 - [The modules lie in five groups, and the test suites run side by side](the-modules-lie-in-five-groups.md)
 
 ## The store in files, all cores, and quick failover

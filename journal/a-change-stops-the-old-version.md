@@ -37,15 +37,14 @@ It also trusted the logs for `P` after every tally disk was lost. An earlier rep
 ## Expired facts
 
 A wait for each fact's own `due` has no bound, so a new run would read all facts. Where some are gone it leaves out the rows that rest on them.
+We first let it go on with a warning, which lost the waits that were open on those. Now it [takes them over](a-new-run-takes-over-the-waits-on-expired-facts.md).
 
-| option | why not, or what it costs |
-| --- | --- |
-| Keep the old run for those waits | that is W49 again, and old runs pile up with no known end |
-| Refuse the change | every daily table is refused from the first expiry on |
-| Ask the old run whether it holds such a wait | the right answer, and not built. Candidates lie in engines, in arrangements and at the depots, and a wrong "none" would lose rows in silence |
-| **Go on, warn, and show `gave_up_before`** | chosen. It warns also when nothing was lost. Formats 9 kept these alerts under daily tables, so this is a loss that the design brings |
+We also left rows out for every reader of all history at first. A join with no bound then went on without its old facts, and with no warning, since it has no wait. Only a version whose waits outlast the facts may leave rows out. The others are suspended or refused, as before.
 
-We first did the same for every reader of all history. A join with no bound then went on without its old facts, and with no warning, since it has no wait. Only a version whose waits outlast the facts may leave rows out. The others are suspended or refused, as before.
+## A change at the program's start
+
+It has no catch-up, and we asked whether one is owed. A row catches up if the old version could still have been waiting on it, and a version that is replaced at the start has been in force at no time, like one that is overridden before it begins.
+The program then gives exactly what its new text gives from that start. A catch-up would add only rows that were final by the start, which is what its author asked to go without. So none is owed.
 
 ## The same rules make no version
 

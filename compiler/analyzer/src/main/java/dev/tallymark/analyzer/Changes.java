@@ -13,6 +13,7 @@ import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TableReader;
+import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.need.SteppedRanges;
 import dev.tallymark.analyzer.plan.Layout;
@@ -22,6 +23,7 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +112,21 @@ public final class Changes {
             analysis ->
                 FirstFact.toBeKeptFor(analysis, bounded(analysis, StartPoint.at(at), tables)))
         .orElse(Time.NEVER);
+  }
+
+  /** How long after its clock a fact that the version reads can come. */
+  public static long lateness(VersionRules version) {
+    return LateUnions.latenessIn(version.rules()).values().stream().reduce(0L, Math::max);
+  }
+
+  /** See {@link KeptGuards#forTakingOver}. */
+  public static Optional<TakenWaits> forTakingOver(
+      VersionRules version, long at, long kept, TableReader tables) {
+    return Analyzer.analyze(
+            ScopedProgram.of(version.rules(), startOf(version, Time.NEVER, OptionalLong.empty())))
+        .value()
+        .flatMap(
+            own -> KeptGuards.forTakingOver(own, bounded(own, StartPoint.at(at), tables), kept));
   }
 
   private static Result<List<CatchUpRules.Earlier>> stillWaiting(

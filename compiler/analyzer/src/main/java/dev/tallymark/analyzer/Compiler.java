@@ -145,7 +145,7 @@ public final class Compiler {
 
   static Result<Run> scoped(Analysis own, StartPoint startPoint) {
     RunScope scope = startPoint.scope();
-    return scope.isDivided() || scope.catchUp().isPresent()
+    return scope.isDivided() || scope.hasTakenWaits() || scope.catchUp().isPresent()
         ? Result.refused(
             List.of(Diagnostic.error("other-versions", OTHER_VERSIONS, Span.NOWHERE, "")))
         : Result.of(new Run(own, KeptGuards.within(own, startPoint), false), List.of());

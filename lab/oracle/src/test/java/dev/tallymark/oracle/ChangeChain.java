@@ -1,5 +1,7 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import java.util.ArrayList;
@@ -72,5 +74,20 @@ record ChangeChain(String name, Reading reading, List<Step> steps, OptionalLong 
     }
     lines.add("-- " + steps.getFirst().version.facts());
     return lines.stream().collect(Collectors.joining("\n", name + "\n", "\n"));
+  }
+
+  /** The facts and closes up to a time. */
+  static List<Event> through(long last, List<Event> history, Schema schema) {
+    return history.stream()
+        .filter(
+            event ->
+                switch (event) {
+                  case Event.Close close -> close.through() <= last;
+                  case Fact fact -> {
+                    int clock = schema.find(fact.stream()).orElseThrow().indexOf(Column.Role.CLOCK);
+                    yield (Long) fact.values().get(clock) <= last;
+                  }
+                })
+        .toList();
   }
 }

@@ -3,8 +3,12 @@ package dev.tallymark.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.ChangeChain.Step;
+import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.oracle.change.ChangeJudge;
 import dev.tallymark.oracle.change.Goal;
 import dev.tallymark.oracle.change.Goal.Breach;
@@ -101,10 +105,17 @@ final class ChangeChecker {
       breaches.addAll(
           ChangeJudge.breaches(new Succession(versions, output), chain.reading(), given));
     }
-    for (Step step : outcome.refused()) {
+    for (VersionChain.Refusal refusal : outcome.refused()) {
+      Step step = refusal.step();
       if (chain.retention().stream()
-          .noneMatch(kept -> readsAllHistory(step) || listsALongerWait(step, kept))) {
-        breaches.add(Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach("%s", step.beginning()));
+          .noneMatch(
+              kept ->
+                  readsAllHistory(step)
+                      || listsALongerWait(step, kept)
+                      || mayLoseAnOpenWait(refusal, kept))) {
+        breaches.add(
+            Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach(
+                "%s: %s", step.beginning(), refusal.reason()));
       }
     }
     Set<Row> once = allOf(outcome.given());
@@ -119,9 +130,15 @@ final class ChangeChecker {
   private void count(ChangeChain chain, VersionChain.Outcome outcome, Set<Row> rows) {
     counts.merge("chains", 1, Integer::sum);
     counts.merge("changes", outcome.steps().size() - 1, Integer::sum);
+    counts.merge("waits handed over", outcome.handedOver(), Integer::sum);
     counts.merge("rows", rows.size(), Integer::sum);
     counts.merge("rows that caught up", outcome.caughtUp(), Integer::sum);
-    outcome.refused().forEach(_ -> counts.merge("refused: " + chain.name(), 1, Integer::sum));
+    outcome
+        .refused()
+        .forEach(
+            one ->
+                counts.merge(
+                    "refused: %s, as %s".formatted(chain.name(), one.reason()), 1, Integer::sum));
     for (Step step : outcome.steps()) {
       var beginning = step.beginning();
       counts.merge("suspended", beginning.from() < beginning.orderedAt() ? 1 : 0, Integer::sum);
@@ -146,6 +163,21 @@ final class ChangeChecker {
       }
     }
     return false;
+  }
+
+  /** The old version waits on a fact that is gone, or is suspended and so cannot tell. */
+  private static boolean mayLoseAnOpenWait(VersionChain.Refusal refusal, long retention) {
+    Beginning change = refusal.step().beginning();
+    Case old = refusal.old().version();
+    Schema schema = Language.schema(new Source("schema.dl", old.schema())).orElseThrow();
+    Case soFar = old.withHistory(ChangeChain.through(change.from(), old.history(), schema));
+    var alone = new Succession(List.of(Version.of(soFar, Beginning.at(change.from()))), "o");
+    return change.from() < change.orderedAt()
+        || alone.rows(0).stream()
+            .anyMatch(
+                row ->
+                    alone.mayBeFinalAfterItBegan(0, row)
+                        && alone.needsAFactBefore(0, row, change.from() - retention));
   }
 
   /** With no fact at all, each listed deadline has a row. */

@@ -29,6 +29,12 @@ class ChangesAgainstEachAloneTest {
   }
 
   @Test
+  void everydayChangesWhileWaitsOutlastTheirFacts() {
+    ChangeChecker.run(
+        48, seed -> Optional.of(EverydayChanges.withFarDeadlines(seed)), "waits handed over");
+  }
+
+  @Test
   void listsTimetablesAndWindows() {
     check(102, ChangeFamilies.WRITTEN);
   }

@@ -44,6 +44,7 @@ final class EverydayChanges {
   private final Map<String, String> chosen = new HashMap<>();
   private final Map<String, Long> pickups = new LinkedHashMap<>();
   private final Map<String, Long> dues = new LinkedHashMap<>();
+  private boolean hasFarDeadlines;
 
   private EverydayChanges(long seed, List<EverydayShapes.Shape> shapes) {
     random = new SplittableRandom(seed);
@@ -72,6 +73,13 @@ final class EverydayChanges {
     boolean waitsForDays =
         chain.steps().getFirst().version().program().matches("(?s).*[tx] \\+ (48|72).*");
     return chain.keepingFactsFor((waitsForDays ? 200 : 72) + seed % 13);
+  }
+
+  /** A third of the parcels are due long after their facts have expired. */
+  static ChangeChain withFarDeadlines(long seed) {
+    var changes = new EverydayChanges(seed, EverydayShapes.UNTIL_DUE);
+    changes.hasFarDeadlines = true;
+    return changes.chain().keepingFactsFor(45 + seed % 13);
   }
 
   private ChangeChain chain() {
@@ -115,6 +123,12 @@ final class EverydayChanges {
       String parcel = "p" + i;
       long at = 2 + 7L * i + random.nextLong(7);
       long due = (at + random.nextLong(15, 50)) / 6 * 6;
+      if (hasFarDeadlines && random.nextInt(3) == 0) {
+        due += 6 * random.nextLong(8, 25);
+        if (random.nextInt(3) == 0) {
+          history.add(scan(parcel, due + random.nextLong(-30, 30), "done", due));
+        }
+      }
       pickups.put(parcel, at);
       dues.put(parcel, due);
       history.add(scan(parcel, at, "new", due));

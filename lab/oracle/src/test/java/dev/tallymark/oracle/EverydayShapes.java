@@ -31,6 +31,48 @@ final class EverydayShapes {
                 at: u}, counts(s), u <= y + $G }.
               """);
 
+  /** Each waits for a parcel's own deadline, in some of its versions at least. */
+  static final List<Shape> UNTIL_DUE =
+      List.of(
+          alert(
+              "due, or cancelled",
+              FIRST_TWO,
+              "o(p, y) :- PICKUP, !cancelled(p), UNMET_SINCE[y + $G]."),
+          alert("a hidden due", FIRST, "o(p) :- PICKUP, !cancelled(p), UNMET_SINCE[y + $G]."),
+          alert(
+              "a shown grace",
+              FIRST,
+              "o(p, x) :- PICKUP, !cancelled(p), x = y + $D, UNMET_SINCE[x]."),
+          alert(
+              "due, but for holidays",
+              FIRST_TWO,
+              "o(p, y, d) :- PICKUP, !holiday(d, bucket(y, 24)), UNMET_SINCE[y + $G]."),
+          alert(
+              "a depot's patience after due",
+              FIRST_TWO,
+              "o(p, y, d) :- PICKUP, patience(d, h), UNMET_SINCE[y + h]."),
+          alert(
+              "a hidden depot's patience",
+              FIRST_TWO,
+              "o(p, y) :- PICKUP, !cancelled(p), patience(d, h), UNMET_SINCE[y + h]."),
+          alert(
+              "due, or a fixed wait",
+              FIRST_TWO,
+              "o(p, t) :- PICKUP, !cancelled(p), UNMET_SINCE[y].",
+              "o(p, t) :- PICKUP, !cancelled(p), UNMET_SINCE[t + $W].",
+              "o(p, t) :- PICKUP, UNMET_SINCE[max(y, t + $W)]."),
+          alert(
+              "due, in two steps",
+              FIRST_TWO,
+              """
+              open(p, t, y) :- PICKUP, !cancelled(p).
+              o(p, y) :- open(p, t, y), UNMET_SINCE[y + $G].
+              """,
+              """
+              late(p, y) :- PICKUP, UNMET_SINCE[y + $G].
+              o(p, y) :- late(p, y), !cancelled(p).
+              """));
+
   private static final List<Shape> PLAIN =
       List.of(
           alert("missing", ROW, "o(p, d, t) :- UNDELIVERED, NO_SCAN[t + $W]."),

@@ -3,11 +3,17 @@ package dev.tallymark.oracle;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
+import dev.tallymark.analyzer.waits.OpenRows;
+import dev.tallymark.analyzer.waits.PlanWaits;
+import dev.tallymark.analyzer.waits.WaitingStep;
+import dev.tallymark.engine.Constants;
+import dev.tallymark.engine.JoinedRows;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -22,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An engine for each depot, and for each later stage on each shard, perhaps on twins. A stage takes
@@ -44,7 +51,12 @@ final class Fleet implements Runner {
 
   Fleet(Case subject, Plan plan, int shards, RandomGenerator random, Consumer<Answer> answers) {
     this.subject = subject;
-    this.plan = plan;
+    this.plan =
+        plan.with(
+            Stream.concat(
+                    Stream.of(blinder.reveal(plan.stages().getFirst())),
+                    plan.stages().stream().skip(1))
+                .toList());
     this.shards = shards;
     this.random = random;
     this.answers = answers;
@@ -146,6 +158,36 @@ final class Fleet implements Runner {
         }
       }
     }
+  }
+
+  /** Once it has settled: the candidates of the shards that rest on facts before a clock. */
+  List<OpenRows> openRows(long first) {
+    List<WaitingStep> steps = WaitingStep.in(plan);
+    var open = new ArrayList<OpenRows>();
+    for (WaitingStep waiting : steps) {
+      var rows = new ArrayList<OpenRows.Row>();
+      List<Term> columns = waiting.step().candidate().arguments();
+      nodes.stream()
+          .filter(node -> node.stage > 0 && node.stage == waiting.stage())
+          .forEach(
+              node ->
+                  node.pump
+                      .engine()
+                      .showPending(
+                          waiting.step(),
+                          waiting.clockColumn(),
+                          waiting.oldBefore(first),
+                          (values, due) ->
+                              rows.add(new OpenRows.Row(Constants.of(values, columns), due))));
+      open.add(new OpenRows(plan, steps.indexOf(waiting), rows));
+    }
+    return open;
+  }
+
+  boolean holdsRowsBefore(long first, PlanWaits.JoinedTable table) {
+    return nodes.stream()
+        .filter(node -> node.stage == table.stage())
+        .anyMatch(node -> JoinedRows.latestTime(node.pump.engine(), table, first) != Time.NEVER);
   }
 
   private Tuple disclosed(Tuple answer, int output) {

@@ -13,10 +13,14 @@ import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.analyzer.waits.OpenRows;
+import dev.tallymark.analyzer.waits.PlanWaits;
+import dev.tallymark.analyzer.waits.TakeOver;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -51,10 +55,34 @@ final class VersionChain {
    * @param steps those that made a version, each with what it said of expired facts
    * @param given the rows that came from each of them
    */
-  record Outcome(List<Step> steps, List<Set<Row>> given, List<Step> refused, int caughtUp) {}
+  record Outcome(
+      List<Step> steps,
+      List<Set<Row>> given,
+      List<Refusal> refused,
+      int caughtUp,
+      int handedOver) {}
 
   private record Version(
-      Step step, VersionRules rules, StartPoint start, Optional<Compiler.Compiled> catchUp) {}
+      Step step,
+      VersionRules rules,
+      StartPoint start,
+      Optional<Compiler.Compiled> catchUp,
+      List<OpenRows> open) {
+    Version(Step step, VersionRules rules, StartPoint start, Optional<Compiler.Compiled> catchUp) {
+      this(step, rules, start, catchUp, List.of());
+    }
+  }
+
+  /** {@code old} is the version that stays. */
+  record Refusal(Step step, Step old, String reason) {}
+
+  private static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Refused(String reason) {
+      super(reason);
+    }
+  }
 
   private static final long LONG_AGO = -LookBack.LAST_CLOCK / 2;
 
@@ -65,7 +93,9 @@ final class VersionChain {
   private final Schema schema;
   private final List<Version> versions = new ArrayList<>();
   private final Map<List<Object>, Compiler.Compiled> plans = new HashMap<>();
-  private final List<Step> refused = new ArrayList<>();
+  private final List<Refusal> refused = new ArrayList<>();
+
+  private int handedOver;
 
   /** By the names that plans have for them. */
   private final Map<String, List<List<Object>>> tables;
@@ -104,8 +134,12 @@ final class VersionChain {
     if (firstKept <= 0) {
       versions.add(plan(step, rules, start));
     } else {
-      withinKeptFacts(step, rules, start, firstKept)
-          .ifPresentOrElse(versions::add, () -> refused.add(step));
+      try {
+        versions.add(withinKeptFacts(step, rules, start, firstKept));
+      } catch (Refused refusal) {
+        refused.add(
+            new Refusal(step, versions.getLast().step, String.valueOf(refusal.getMessage())));
+      }
     }
   }
 
@@ -113,18 +147,104 @@ final class VersionChain {
    * A version that would read all facts leaves out the rows of those that are gone. So does a
    * catch-up, which may look further back than its version.
    */
-  private Optional<Version> withinKeptFacts(
-      Step step, VersionRules rules, StartPoint start, long firstKept) {
+  private Version withinKeptFacts(Step step, VersionRules rules, StartPoint start, long firstKept) {
     Analysis scoped = Analyzer.analyze(ScopedProgram.of(rules.rules(), start)).orElseThrow();
     RunScope ranged = start.scope().with(ColumnRange.after(start.start(), scoped, this::answers));
     Version version = plan(step, rules, new StartPoint(start.start(), start.since(), ranged));
     long ownFirst = compile(version, start.start(), Time.FOR_EVER).lookBack().earliest();
     if (firstFactOf(version) < firstKept && (ownFirst < LONG_AGO || ownFirst >= firstKept)) {
-      var narrow = new StartPoint(start.start(), start.since(), ranged.keepingFrom(firstKept));
+      RunScope scope = ranged.keepingFrom(firstKept);
+      Optional<TakenWaits> first =
+          step.beginning().catchesUp()
+              ? guardsOfLongWaits(rules, start.start(), firstKept)
+              : Optional.empty();
+      scope = first.map(scope::taking).orElse(scope);
+      var narrow = new StartPoint(start.start(), start.since(), scope);
       version =
           plan(new Step(step.version(), step.beginning().keepingFrom(firstKept)), rules, narrow);
+      if (first.isPresent() && firstFactOf(version) >= firstKept) {
+        version = withOpenWaits(version, first.orElseThrow(), firstKept);
+      }
     }
-    return firstFactOf(version) >= firstKept ? Optional.of(version) : Optional.empty();
+    if (firstFactOf(version) < firstKept) {
+      throw new Refused("its facts have expired");
+    }
+    return version;
+  }
+
+  /** Empty if neither the last version nor the next can wait for longer than facts are kept. */
+  private Optional<TakenWaits> guardsOfLongWaits(VersionRules next, long at, long firstKept) {
+    return Stream.of(versions.getLast().rules, next)
+        .filter(rules -> waitsLong(rules, at, firstKept))
+        .map(
+            rules ->
+                Changes.forTakingOver(rules, at, firstKept, this::answers)
+                    .orElseThrow(() -> new Refused("later rows need them")))
+        .reduce(TakenWaits::and);
+  }
+
+  private boolean waitsLong(VersionRules rules, long at, long firstKept) {
+    return Changes.lastWait(rules, firstKept - 1, this::answers) > at;
+  }
+
+  /** Runs the last version up to the change, and has the next take what that has open. */
+  private Version withOpenWaits(Version next, TakenWaits guards, long firstKept) {
+    long first = guards.first();
+    Version old = versions.getLast();
+    long at = next.start.start();
+    Compiler.Compiled running = compile(old, old.start.start(), Time.FOR_EVER);
+    if (next.step.beginning().orderedAt() > at) {
+      throw new Refused("it is suspended");
+    }
+    PlanWaits waits = PlanWaits.of(running.plan(), guards, at);
+    if (at - Changes.lateness(old.rules) < first - 1 || waits.hidesSome()) {
+      throw new Refused("its waits are hidden");
+    }
+    Fleet soFar = runThrough(running, at, _ -> {});
+    if (waits.joined().stream().anyMatch(table -> soFar.holdsRowsBefore(first, table))) {
+      throw new Refused("a later fact can join an old one");
+    }
+    List<OpenRows> open =
+        soFar.openRows(first).stream()
+            .map(rows -> rows.dueAfter(at))
+            .filter(rows -> !rows.rows().isEmpty())
+            .toList();
+    boolean ownWaitsLong = waitsLong(next.rules, at, firstKept);
+    var taking =
+        new Version(
+            next.step,
+            next.rules,
+            next.start,
+            next.catchUp.map(
+                run -> takeOver(run, open, at, Changes.lateness(old.rules), !ownWaitsLong)),
+            ownWaitsLong ? open : List.of());
+    var _ = compile(taking, at, Time.FOR_EVER);
+    handedOver += open.stream().mapToInt(rows -> rows.rows().size()).sum();
+    return taking;
+  }
+
+  private static Compiler.Compiled takeOver(
+      Compiler.Compiled run,
+      List<OpenRows> open,
+      long progress,
+      long lateness,
+      boolean isLastResort) {
+    if (open.isEmpty()) {
+      return run;
+    }
+    long first = run.lookBack().startPoint().scope().taken().orElseThrow().first();
+    try {
+      var times =
+          new TakeOver.Times(first, run.lookBack().earliest(), progress - lateness, progress);
+      TakeOver.Outcome outcome = TakeOver.of(run.plan(), open, times);
+      if (isLastResort && !outcome.untaken().isEmpty()) {
+        throw new Refused("an open wait has no taker");
+      }
+      return new Compiler.Compiled(
+          run.analysis(), outcome.plan(), run.lookBack(), run.mayWaitLonger());
+    } catch (TakeOver.Impossible impossible) {
+      throw new Refused("an open wait: " + impossible.getMessage());
+    }
   }
 
   /** Only those that the text names, since no other makes a version. */
@@ -192,7 +312,8 @@ final class VersionChain {
       }
       given.add(rows);
     }
-    return new Outcome(versions.stream().map(Version::step).toList(), given, refused, caughtUp);
+    return new Outcome(
+        versions.stream().map(Version::step).toList(), given, refused, caughtUp, handedOver);
   }
 
   private static UnaryOperator<Row> keysOf(Program program) {
@@ -217,7 +338,7 @@ final class VersionChain {
     long from = version.start.start();
     long midway = Math.min(next.from(), Math.max(from, 0) + random.nextLong(1, 20));
     var rows = new LinkedHashSet<Row>();
-    if (midway < next.from() && random.nextInt(6) == 0) {
+    if (midway < next.from() && version.open.isEmpty() && random.nextInt(6) == 0) {
       rows.addAll(rowsOf(compile(version, from, midway)));
       from = midway;
     }
@@ -233,8 +354,16 @@ final class VersionChain {
   private Compiler.Compiled compile(Version version, long after, long until) {
     var start = new StartPoint(after, version.start.since(), version.start.scope().endingAt(until));
     Source source = sourceOf(version.step);
-    return plans.computeIfAbsent(
-        List.of(source, start), _ -> Compiler.compile(schema, source, layout, start).orElseThrow());
+    Compiler.Compiled run =
+        plans.computeIfAbsent(
+            List.of(source, start),
+            _ -> Compiler.compile(schema, source, layout, start).orElseThrow());
+    return takeOver(
+        run,
+        version.open,
+        version.start.start(),
+        Changes.lateness(version.rules),
+        after == version.start.start() && until == Time.FOR_EVER);
   }
 
   private Set<Row> rowsOf(Compiler.Compiled run) {
@@ -247,18 +376,24 @@ final class VersionChain {
             rows.add(answer.row());
           }
         };
+    var _ = runThrough(run, Event.FOR_EVER, keep);
+    return rows;
+  }
+
+  /** With the facts and closes up to a time. */
+  private Fleet runThrough(Compiler.Compiled run, long last, Consumer<Answer> keep) {
     Plan plan = PlanCodec.decode(PlanCodec.encode(run.plan()), schema);
     var subject =
         new Case(
             first.schema(), tables, first.depots(), "", run.lookBack().earliest(), first.history());
-    Runner runner = new Fleet(subject, plan, layout.shards(), random, keep);
+    var runner = new Fleet(subject, plan, layout.shards(), random, keep);
     runner.announce();
-    subject.history().forEach(runner::take);
+    ChangeChain.through(last, subject.history(), schema).forEach(runner::take);
     for (Relation stream : schema.streams()) {
-      subject.depots().forEach(d -> runner.take(new Event.Close(stream.name(), d, Event.FOR_EVER)));
+      subject.depots().forEach(d -> runner.take(new Event.Close(stream.name(), d, last)));
     }
     runner.settle();
-    return rows;
+    return runner;
   }
 
   private Optional<List<List<Object>>> answers(Program probe) {

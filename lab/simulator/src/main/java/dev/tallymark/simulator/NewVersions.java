@@ -157,6 +157,7 @@ final class NewVersions {
         outcome ->
             !(outcome instanceof ReplaceOutcome.Silent
                 || outcome instanceof ReplaceOutcome.Unsure
+                || outcome instanceof ReplaceOutcome.Unlisted
                 || outcome instanceof ReplaceOutcome.TooFewDepots
                 || outcome instanceof ReplaceOutcome.SwitchedOff
                 || outcome instanceof ReplaceOutcome.Unknown

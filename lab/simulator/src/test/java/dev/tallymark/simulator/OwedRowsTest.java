@@ -73,12 +73,11 @@ class OwedRowsTest {
     expireTheFirstFacts();
 
     assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
-        .isInstanceOf(ReplaceOutcome.CannotStart.class)
-        .asString()
-        .contains("longer than facts are kept", "`handover=false`");
-    close(500);
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class, done -> assertThat(done.warnings()).isEmpty());
+    close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("gone v1", "kept v1");
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("gone v2", "kept v2");
   }
 
   @Test

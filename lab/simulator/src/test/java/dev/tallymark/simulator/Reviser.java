@@ -99,7 +99,7 @@ record Reviser(ScriptedFleet fleet, String node) {
     return begin(program, source, at, true, LocalWork.AT_DEPOTS);
   }
 
-  private List<ReplaceOutcome> begin(
+  List<ReplaceOutcome> begin(
       Deployment program, String source, OptionalLong at, boolean handover, LocalWork where) {
     var outcome = new ArrayList<ReplaceOutcome>();
     var request =

@@ -279,9 +279,14 @@ final class ScriptedFleet {
   }
 
   void scans(List<String> parcels, String depot, long at, String status) {
+    dueScans(parcels, depot, at, status, 0);
+  }
+
+  /** Scans that are due at a time. */
+  void dueScans(List<String> parcels, String depot, long at, String status, long due) {
     List<byte[]> rows =
         parcels.stream()
-            .map(parcel -> Values.encode(List.of(parcel, depot, at, "r", status, 0L, "a signer")))
+            .map(parcel -> Values.encode(List.of(parcel, depot, at, "r", status, due, "a signer")))
             .toList();
     call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
   }

@@ -72,12 +72,16 @@ class TablesAfterExpiryTest {
 
   @Test
   void andOneThatWaitsForEachFactsOwnDeadline() {
-    deployAndExpire("sla(r, _), scan{parcel: p, at: t, due: e}, " + NO_OTHER + "t < u, u <= e }");
+    putHours(8, true);
+    admin.deploy(
+        "o",
+        READER
+            .replace("route: r,", "route: r, due: e,")
+            .formatted("sla(r, _), " + NO_OTHER + "t < u, u <= e }"));
+    scans("open", 99);
+    expire();
 
-    assertThat(putHours(9, true))
-        .isInstanceOf(ReplaceOutcome.CannotStart.class)
-        .asString()
-        .contains("longer than facts are kept", "`handover=false`");
+    assertThat(((ReplaceOutcome.Done) putHours(10, true)).warnings()).isEmpty();
     assertThat(((ReplaceOutcome.Done) putHours(9, false)).warnings())
         .singleElement()
         .asString()
@@ -91,7 +95,7 @@ class TablesAfterExpiryTest {
     assertThat(putHours(9, false)).isInstanceOf(ReplaceOutcome.Done.class);
     scans("late", 106);
     fleet.closeOneStream("scan", 106 * HOUR, "d000");
-    assertThat(putHours(10, false)).isInstanceOf(ReplaceOutcome.Done.class);
+    assertThat(putHours(10, true)).isInstanceOf(ReplaceOutcome.Done.class);
     fleet.closeOneStream("scan", 130 * HOUR, "d000");
     fleet.world.run(20_000);
 

@@ -9,6 +9,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.twin.PendingRows;
 import dev.tallymark.tally.twin.Preview;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Collection;
@@ -37,7 +38,8 @@ final class Inquiries {
     METERS,
     CLOSES,
     PREVIEW,
-    STOP
+    STOP,
+    PENDING_ROWS
   }
 
   private record Inquiry(
@@ -144,6 +146,16 @@ final class Inquiries {
         done);
   }
 
+  void pendingRows(
+      Deployment run, PendingRows.Question question, Consumer<Optional<List<PendingRows>>> done) {
+    start(
+        Kind.PENDING_ROWS,
+        run.priority(),
+        run.id(),
+        _ -> question.encode(),
+        replies -> done.accept(replies.map(all -> all.stream().map(PendingRows::read).toList())));
+  }
+
   private void start(Kind kind, Lane lane, long program, Consumer<Optional<Collection<In>>> done) {
     start(kind, lane, program, _ -> new byte[0], done);
   }
@@ -229,6 +241,10 @@ final class Inquiries {
           twin.readings().isBehind(program, details.signed())
               ? Optional.empty()
               : twin.readings().meters(program).map(Meters::encode);
+      case PENDING_ROWS ->
+          twin.readings()
+              .pendingRows(program, PendingRows.Question.read(details))
+              .map(PendingRows::encode);
       case STOP -> {
         twin.suspend(program, details.text());
         yield Optional.empty();

@@ -16,6 +16,7 @@ import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.replace.RetentionForChanges;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
@@ -275,9 +276,9 @@ public interface Tally {
     done.accept(SwitchedOffSites.NONE);
   }
 
-  /** Calls back once, with the retention that a change would need now, unless that is all facts. */
-  default void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
-    done.accept(OptionalLong.empty());
+  /** Calls back once, with the retention that a change would need now. */
+  default void findRetentionForChanges(Deployment program, Consumer<RetentionForChanges> done) {
+    done.accept(new RetentionForChanges(OptionalLong.empty(), false));
   }
 
   /** Gives programs and static relations new versions. */

@@ -36,6 +36,7 @@ import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.replace.RetentionForChanges;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.replace.Workers;
@@ -202,6 +203,7 @@ public final class TallyNode implements Tally {
             answers,
             witnesses,
             done -> questions().pollDepots(done),
+            inquiries::pendingRows,
             this::hasCaughtUp,
             recovery::unknownHighWater,
             recovery::mayLackAnswers);
@@ -477,7 +479,7 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
+  public void findRetentionForChanges(Deployment program, Consumer<RetentionForChanges> done) {
     replacements.findRetentionForChanges(program, done);
   }
 

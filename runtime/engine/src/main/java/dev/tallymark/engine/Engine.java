@@ -1,6 +1,7 @@
 package dev.tallymark.engine;
 
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -11,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Evaluates one stage of a plan, incrementally. Facts, tuples and cuts go in, in any order and any
@@ -157,6 +160,14 @@ public interface Engine {
   default HoldupSearch beginHoldups() {
     return this::holdups;
   }
+
+  /**
+   * At rest: shows each candidate of a step that no witness has refuted, in the form of {@link
+   * Values} and with the latest time that it waits for, if it is from before a time. That goes by
+   * the given column, or else by its stamp.
+   */
+  void showPending(
+      Step.Decide step, OptionalInt column, long before, ObjLongConsumer<byte[]> shown);
 
   /** Only when nothing is left to do, and one at a time. */
   Saving beginSave();

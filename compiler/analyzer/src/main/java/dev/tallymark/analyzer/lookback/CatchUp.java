@@ -32,7 +32,7 @@ public record CatchUp(Analysis analysis, StartPoint startPoint) {
     if (program.rules().isEmpty()) {
       return Optional.empty();
     }
-    RunScope scope = run.scope().endingAt(run.start());
+    RunScope scope = run.scope().endingAt(run.start()).catchingUp(List.of());
     var whole =
         new StartPoint(Time.NEVER, run.since(), scope.with(ColumnRange.allIn(program, tables)));
     Analysis kept = KeptGuards.within(rules, whole);

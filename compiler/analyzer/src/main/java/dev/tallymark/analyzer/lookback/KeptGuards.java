@@ -10,89 +10,172 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Rewrites a program so that it needs no fact that has expired. It then gives no row that rests on
  * one, or whose wait reads one. Each row that it still gives is true of all facts.
+ *
+ * <p>A run that {@linkplain TakenWaits takes waits over} leaves rows out only by the clocks of
+ * their facts, since an old run can tell which of those it has open.
  */
 public final class KeptGuards {
-  private static final String KEPT = "/kept";
+  /**
+   * @param first no row rests on an earlier fact
+   * @param ofWindows whether each window gets a guard of its own
+   */
+  private record Guard(String suffix, long first, boolean ofWindows) {}
+
+  private record Copy(String relation, Guard guard) {}
 
   /** A window over a derived relation may begin before its fact, by a distance that varies. */
   private static final int TRIES = 4;
 
+  private static final int MOST_RULES_DEEP = 32;
+
   private final Derivations version;
   private final long kept;
-
-  /** No row rests on an earlier fact. */
-  private final long first;
-
   private final ProgramDraft draft;
-  private final ArrayDeque<String> pending = new ArrayDeque<>();
+  private final ArrayDeque<Copy> pending = new ArrayDeque<>();
+  private final Map<String, Boolean> ofOneFact = new HashMap<>();
 
-  private KeptGuards(Analysis analysis, long kept, long first) {
+  private KeptGuards(Analysis analysis, long kept) {
     this.kept = kept;
-    this.first = first;
     version = new Derivations(analysis);
     draft = new ProgramDraft(analysis.program());
   }
 
   /** The same analysis if it needs no guards, or if a wait reads all the past whatever they are. */
   public static Analysis within(Analysis whole, StartPoint start) {
-    long kept = start.scope().keptFrom();
+    RunScope scope = start.scope();
+    long kept = scope.keptFrom();
     if (kept == Time.NEVER || FirstFact.neededFor(whole, start) >= kept) {
       return whole;
     }
+    Optional<Guard> single = scope.taken().map(waits -> ofClocks(waits.first()));
+    boolean isForAll = scope.taken().filter(TakenWaits::ofAllRules).isPresent();
+    // A catch-up's tests may reach further back than any open wait does.
+    boolean guardsOthers = single.isEmpty() || scope.catchUp().isPresent();
+    return raised(
+            kept,
+            start,
+            first -> {
+              Optional<Guard> other =
+                  Optional.of(new Guard("/kept", first, true)).filter(_ -> guardsOthers);
+              return new KeptGuards(whole, kept)
+                  .rewritten(single.or(() -> other), isForAll ? single : other);
+            })
+        .map(Fitted::analysis)
+        .orElse(whole);
+  }
+
+  /** The narrowest guards of clocks that let the rules do without the facts before {@code kept}. */
+  public static Optional<TakenWaits> forTakingOver(Analysis whole, StartPoint start, long kept) {
+    return forTakingOver(whole, start, kept, false)
+        .or(() -> forTakingOver(whole, start, kept, true));
+  }
+
+  private static Optional<TakenWaits> forTakingOver(
+      Analysis whole, StartPoint start, long kept, boolean ofAllRules) {
+    return raised(
+            kept,
+            start,
+            first -> {
+              Optional<Guard> guard = Optional.of(ofClocks(first));
+              return new KeptGuards(whole, kept).rewritten(guard, guard.filter(_ -> ofAllRules));
+            })
+        .map(fitted -> new TakenWaits(fitted.first, ofAllRules, 0));
+  }
+
+  private static Guard ofClocks(long first) {
+    return new Guard("/taken", first, false);
+  }
+
+  private record Fitted(Analysis analysis, long first) {}
+
+  private static Optional<Fitted> raised(long kept, StartPoint start, LongFunction<Program> rules) {
     long first = kept;
     for (int tries = 0; tries < TRIES; tries++) {
-      Optional<Analysis> guarded =
-          Analyzer.analyzeGuarded(new KeptGuards(whole, kept, first).rewritten()).value();
+      Optional<Analysis> guarded = Analyzer.analyzeGuarded(rules.apply(first)).value();
       long needed = guarded.map(one -> FirstFact.neededFor(one, start)).orElse(Time.NEVER);
       if (needed >= kept) {
-        return guarded.orElseThrow();
+        return Optional.of(new Fitted(guarded.orElseThrow(), first));
       }
       if (needed < -LookBack.LAST_CLOCK) {
         break;
       }
       first += (kept - needed) << tries;
     }
-    return whole;
+    return Optional.empty();
   }
 
-  private Program rewritten() {
+  private Program rewritten(Optional<Guard> single, Optional<Guard> other) {
     for (String output : version.program().outputs()) {
-      version.rulesOf(output).forEach(rule -> draft.addToOutput(output, guarded(rule)));
+      for (Rule rule : version.rulesOf(output)) {
+        Optional<Guard> guard = restsOnOneFact(rule, 0) ? single : other;
+        draft.addToOutput(output, guard.map(one -> guarded(rule, one)).orElse(rule));
+      }
     }
-    while (!pending.isEmpty()) {
-      String relation = pending.remove();
-      version.rulesOf(relation).forEach(rule -> draft.add(relation + KEPT, guarded(rule)));
+    while (pending.poll() instanceof Copy(String relation, Guard guard)) {
+      version
+          .rulesOf(relation)
+          .forEach(rule -> draft.add(relation + guard.suffix, guarded(rule, guard)));
     }
     return draft.finish();
   }
 
-  private Rule guarded(Rule rule) {
-    return new Rule(rule.head(), guarded(rule.body()), rule.span());
+  /** Or on none. What its points read does not count. */
+  private boolean restsOnOneFact(Rule rule, int depth) {
+    List<Literal> inputs =
+        rule.body().stream()
+            .filter(one -> version.isDerived(one) || version.clockOf(one).isPresent())
+            .toList();
+    return inputs.size() <= 1
+        && rule.body().stream()
+            .noneMatch(one -> version.isThreshold(one) || version.tickOf(one).isPresent())
+        && inputs.stream()
+            .filter(version::isDerived)
+            .allMatch(atom -> restsOnOneFact(((Literal.Atom) atom).relation(), depth + 1));
   }
 
-  private List<Literal> guarded(List<Literal> body) {
+  /** A recursion meets its own relation while that still counts as resting on several. */
+  private boolean restsOnOneFact(String relation, int depth) {
+    if (ofOneFact.putIfAbsent(relation, false) == null && depth <= MOST_RULES_DEEP) {
+      ofOneFact.put(
+          relation,
+          version.rulesOf(relation).stream().allMatch(rule -> restsOnOneFact(rule, depth)));
+    }
+    return ofOneFact.getOrDefault(relation, false);
+  }
+
+  private Rule guarded(Rule rule, Guard guard) {
+    return new Rule(rule.head(), guarded(rule.body(), guard), rule.span());
+  }
+
+  private List<Literal> guarded(List<Literal> body, Guard guard) {
     var guarded = new ArrayList<Literal>();
     for (Literal literal : body) {
       if (literal instanceof Literal.Point threshold && version.isThreshold(threshold)) {
-        guarded.add(Points.with(threshold, guarded(threshold.body())));
+        guarded.add(Points.with(threshold, guarded(threshold.body(), guard)));
       } else if (literal instanceof Literal.Atom atom && version.isDerived(atom)) {
-        if (!draft.has(atom.relation() + KEPT)) {
-          draft.declareLike(atom.relation() + KEPT, atom.relation());
-          pending.add(atom.relation());
+        String copy = atom.relation() + guard.suffix;
+        if (!draft.has(copy)) {
+          draft.declareLike(copy, atom.relation());
+          pending.add(new Copy(atom.relation(), guard));
         }
-        guarded.add(new Literal.Atom(atom.relation() + KEPT, atom.arguments(), atom.span()));
+        guarded.add(new Literal.Atom(copy, atom.arguments(), atom.span()));
       } else {
         guarded.add(literal);
-        version.clockOf(literal).ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, first)));
-        if (literal instanceof Literal.Point point) {
+        version
+            .clockOf(literal)
+            .ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, guard.first)));
+        if (guard.ofWindows && literal instanceof Literal.Point point) {
           guarded.addAll(windowsAreKept(point));
         }
       }
@@ -100,7 +183,9 @@ public final class KeptGuards {
     return List.copyOf(guarded);
   }
 
-  /** Only for the facts that the point reads itself. Other windows need a later {@link #first}. */
+  /**
+   * Only for the facts that the point reads itself. Other windows need a later {@link Guard#first}.
+   */
   private List<Literal> windowsAreKept(Literal.Point point) {
     Function<Linear, List<Linear>> above =
         version.needs().upperBounds(point.body(), new LinkedHashSet<>(point.outer()));

@@ -33,7 +33,8 @@ public final class RuleTexts {
         .collect(Collectors.toSet());
   }
 
-  private static Rule plain(Rule rule) {
+  /** With numbered variables, and no places in a text. */
+  public static Rule plain(Rule rule) {
     var numbers = new HashMap<Variable, Term>();
     Rule named =
         Substitution.by(
@@ -48,7 +49,8 @@ public final class RuleTexts {
     return body.stream().map(RuleTexts::plain).toList();
   }
 
-  private static Literal plain(Literal literal) {
+  /** With no places in a text. */
+  public static Literal plain(Literal literal) {
     return switch (literal) {
       case Literal.Atom(var relation, var arguments, _) ->
           new Literal.Atom(relation, arguments, Span.NOWHERE);

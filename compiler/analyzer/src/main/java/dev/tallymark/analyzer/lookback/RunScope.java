@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param ranges of the numbers in its tables. They are given only where the look-back needs them.
  * @param keptFrom the facts before this clock are gone, so the run leaves out each row that rests
  *     on one, or whose wait reads one. {@link Time#NEVER} leaves out nothing.
+ * @param taken present if it leaves out no row that an earlier run was still waiting on
  * @param catchUp present if the run is a catch-up. It names the later tables of earlier versions
  *     that the run reads.
  * @param division present only for a stored plan of formats 3 to 9
@@ -35,6 +36,7 @@ public record RunScope(
     List<String> outputs,
     List<ColumnRange> ranges,
     long keptFrom,
+    Optional<TakenWaits> taken,
     Optional<List<String>> catchUp,
     Optional<StoredDivision> division) {
   public static final RunScope WHOLE =
@@ -44,7 +46,15 @@ public record RunScope(
   private static final Pattern TABLE = Pattern.compile("([^@]+)@[0-9a-f]{16}");
 
   public RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
-    this(until, tables, outputs, List.of(), Time.NEVER, Optional.empty(), Optional.empty());
+    this(
+        until,
+        tables,
+        outputs,
+        List.of(),
+        Time.NEVER,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -77,15 +87,31 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, ranges, keptFrom, catchUp, division);
+    return new RunScope(time, tables, outputs, ranges, keptFrom, taken, catchUp, division);
   }
 
   public RunScope keepingFrom(long firstKept) {
-    return new RunScope(until, tables, outputs, ranges, firstKept, catchUp, division);
+    return new RunScope(until, tables, outputs, ranges, firstKept, taken, catchUp, division);
+  }
+
+  public RunScope taking(TakenWaits waits) {
+    return new RunScope(
+        until, tables, outputs, ranges, keptFrom, Optional.of(waits), catchUp, division);
+  }
+
+  /** The waits on facts before this clock were given up. {@link Time#NEVER} if none was. */
+  public long gaveUpBefore() {
+    return taken.isPresent() ? Time.NEVER : keptFrom;
+  }
+
+  /** Whether its plan holds waits of an earlier run, which its source cannot give again. */
+  public boolean hasTakenWaits() {
+    return taken.filter(waits -> waits.count() > 0).isPresent();
   }
 
   public RunScope catchingUp(List<String> oldTables) {
-    return new RunScope(until, tables, outputs, ranges, keptFrom, Optional.of(oldTables), division);
+    return new RunScope(
+        until, tables, outputs, ranges, keptFrom, taken, Optional.of(oldTables), division);
   }
 
   /**
@@ -97,7 +123,7 @@ public record RunScope(
   }
 
   public RunScope with(List<ColumnRange> known) {
-    return new RunScope(until, tables, outputs, known, keptFrom, catchUp, division);
+    return new RunScope(until, tables, outputs, known, keptFrom, taken, catchUp, division);
   }
 
   /** The names of the later tables that the run reads. */

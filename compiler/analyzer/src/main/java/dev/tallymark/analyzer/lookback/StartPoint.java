@@ -27,6 +27,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
 
   private static final int KEPT_FROM_TAG = 8;
   private static final int CATCH_UP_TAG = 9;
+  private static final int TAKEN_WAITS_TAG = 10;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -83,9 +84,8 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                   Optional.of(scope.keptFrom()).filter(time -> time != Time.NEVER),
                   (time, o) -> o.signed(time))
               .putIfPresent(
-                  CATCH_UP_TAG,
-                  scope.catchUp(),
-                  (all, o) -> o.list(all, (one, to) -> to.text(one)));
+                  CATCH_UP_TAG, scope.catchUp(), (all, o) -> o.list(all, (one, to) -> to.text(one)))
+              .putIfPresent(TAKEN_WAITS_TAG, scope.taken(), TakenWaits::write);
       scope.division().ifPresent(stored -> stored.write(fields));
       fields.write(out);
     }
@@ -116,6 +116,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                 .get(RANGES_TAG, all -> List.copyOf(all.list(ColumnRange::read)))
                 .orElse(List.of()),
             fields.get(KEPT_FROM_TAG, In::signed).orElse(Time.NEVER),
+            fields.get(TAKEN_WAITS_TAG, TakenWaits::read),
             fields.get(CATCH_UP_TAG, all -> List.copyOf(all.list(In::text))),
             StoredDivision.read(fields)));
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,10 +58,14 @@ public final class SplitAtPoints {
     }
     Set<Variable> kept = Variables.of(head);
     clause.order().ifPresent(order -> kept.addAll(Variables.of(order)));
-    var schedule = new Schedule(clause.rule().body());
+    List<Literal> body = clause.rule().body();
+    Set<Variable> waiting = new LinkedHashSet<>(kept);
+    waiting.addAll(
+        ColumnsForChanges.in(body, body.stream().filter(this::waits).toList(), feeds, names));
+    var schedule = new Schedule(body);
     List<Literal> found = advance(clause, schedule);
     while (schedule.rest().stream().anyMatch(this::waits)) {
-      Atom candidate = candidates(clause, found, schedule.live(kept));
+      Atom candidate = candidates(clause, found, schedule.live(waiting));
       Point point = next(head.relation(), schedule);
       schedule.take(point);
       List<Literal> atoms = schedule.rest().stream().filter(Atom.class::isInstance).toList();

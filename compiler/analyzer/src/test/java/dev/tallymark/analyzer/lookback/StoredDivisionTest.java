@@ -61,6 +61,7 @@ class StoredDivisionTest {
             List.of(),
             Time.NEVER,
             Optional.empty(),
+            Optional.empty(),
             StartPoint.read(new In(STORED)).scope().division());
     var source = new Source("program", ".decl o(d: symbol) .output o o(d) :- s(d, _).");
     assertThat(

@@ -85,7 +85,12 @@ public enum Functor {
    * Its argument, computed as the time of a wait is, or the earliest of all times if it has no
    * value. No program can spell it, and no analysis takes a bound from it.
    */
-  WAIT_TIME;
+  WAIT_TIME,
+  /**
+   * The blinded value whose token is its argument, a constant in Base64. No program can spell it,
+   * and a depot puts the value in its place before an engine sees it.
+   */
+  REVEAL;
 
   /** The comparison that this makes into a number, if it is one of those. */
   public Optional<Literal.Operator> comparison() {

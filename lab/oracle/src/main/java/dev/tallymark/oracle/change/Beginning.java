@@ -8,7 +8,7 @@ import dev.tallymark.oracle.Event;
  * @param from the time of the change, or the progress of a program that was suspended
  * @param orderedAt the time of the change. A suspended program may have streamed rows up to then.
  * @param catchesUp false for a change with no hand-over
- * @param keptFrom the change has said that it leaves out what needs a fact from before this clock
+ * @param keptFrom the facts before this clock were gone, and the change would have read some
  * @param isWide it has warned that it could not test row by row, so that more rows catch up
  */
 public record Beginning(

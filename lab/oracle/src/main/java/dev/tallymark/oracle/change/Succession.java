@@ -175,14 +175,37 @@ public record Succession(List<Version> versions, String output) {
             way -> way.possibleFacts().stream().allMatch(fact -> fact.clock() <= until(place)));
   }
 
-  /** Whether it needs a fact that had expired, of which the change has told. */
+  /**
+   * Whether it needs a fact that had expired when its version began. That is no excuse if the
+   * version before was waiting on that fact, unless the change gave such waits up.
+   */
   public boolean mayBeLeftOut(int place, List<Object> row) {
     long keptFrom = beginning(place).keptFrom();
     return keptFrom != Event.NEVER
-        && (mayReadBefore(place, row, keptFrom)
-            || ways(place, row).stream()
-                .flatMap(way -> way.possibleFacts().stream())
-                .anyMatch(fact -> fact.clock() < keptFrom));
+        && needsAFactBefore(place, row, keptFrom)
+        && !(beginning(place).catchesUp() && wasWaitedOn(place, row));
+  }
+
+  /** Whether the row rests on a fact from before that clock, or its wait may read one. */
+  public boolean needsAFactBefore(int place, List<Object> row, long clock) {
+    return mayReadBefore(place, row, clock)
+        || ways(place, row).stream()
+            .flatMap(way -> way.possibleFacts().stream())
+            .anyMatch(fact -> fact.clock() < clock);
+  }
+
+  /** Whether the version before surely had a row open that rests on the very same facts. */
+  private boolean wasWaitedOn(int place, List<Object> row) {
+    int old = place - 1;
+    Predicate<Derivation> isShared =
+        open ->
+            !open.facts().isEmpty()
+                && open.finalTime().isSurelyWithin(from(place), Event.FOR_EVER)
+                && ways(place, row).stream().anyMatch(way -> way.facts().equals(open.facts()));
+    return old >= 0
+        && rows(old).stream()
+            .anyMatch(
+                open -> ways(old, open).stream().anyMatch(isShared) && !mayBeLeftOut(old, open));
   }
 
   /** Whether a wait for the row may read a fact from before that clock. */

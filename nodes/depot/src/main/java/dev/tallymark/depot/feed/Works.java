@@ -99,12 +99,16 @@ record Works(
 
   /** For one that is shared. A program's own engine runs its extracts as they are. */
   Fitting fitExtract(Form form) {
-    Stage stage = UnfoldedExtract.of(form.stage(genesis.schema()));
+    Stage stage = UnfoldedExtract.of(stageOf(form));
     return new Fitting(stage, genesis.schema(), statics, depot);
   }
 
   Fitting fit(Form form) {
-    return new Fitting(form.stage(genesis.schema()), genesis.schema(), statics, depot);
+    return new Fitting(stageOf(form), genesis.schema(), statics, depot);
+  }
+
+  private Stage stageOf(Form form) {
+    return blinder.reveal(form.stage(genesis.schema()));
   }
 
   Engine.Setup setup(Fitting fitting, long since) {

@@ -62,6 +62,10 @@ final class ReplaceProblems {
       case ReplaceOutcome.Unsure _ ->
           throw Problem.unavailable(
               "a tally node has restarted or was removed, so it is not yet known how far subscribers had come. Every depot must be heard, and the programs must work through what the depots hold, so a suspended one may need `handover=false`. Nothing was changed");
+      case ReplaceOutcome.Unlisted(var programs) ->
+          throw Problem.unavailable(
+              "a twin of each shard must say which waits of `%s` are open on facts that have expired, and some gave no reply or have yet to catch up. Nothing was changed"
+                  .formatted(String.join("` and `", programs)));
       case ReplaceOutcome.TooFewDepots _ ->
           throw Problem.unavailable(
               "half of the open depots must take note of the change, and fewer replied. Nothing was changed");

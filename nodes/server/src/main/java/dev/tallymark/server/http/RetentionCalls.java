@@ -10,6 +10,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.RetentionForChanges;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -125,17 +126,20 @@ final class RetentionCalls {
       Session<Tally> session, Deployment program, ObjectNode body, Runnable then) {
     OptionalLong kept =
         session.ask(machines -> machines.catalog().current().retention().factsMillis());
-    session.<OptionalLong>await(
+    session.<RetentionForChanges>await(
         (machines, done) -> machines.role().findRetentionForChanges(program, done),
-        needed -> {
+        found -> {
+          OptionalLong needed = found.millis();
           body.put("retention_for_changes", needed.isPresent() ? (Long) needed.getAsLong() : null);
-          if (kept.isPresent() && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {
+          if (kept.isPresent()
+              && !found.handsWaitsOver()
+              && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {
             body.withArrayProperty("warnings")
                 .add(
                     needed.isPresent()
                         ? "an edit or a new table would read %d ms of facts, and the fleet keeps %d. It is refused once those have expired"
                             .formatted(needed.getAsLong(), kept.getAsLong())
-                        : "an edit or a new table would read all facts, and the fleet lets them expire. It can then be refused, or give up rows that wait on expired facts. Bound the rules in time to avoid that");
+                        : "an edit or a new table would read all facts, and the fleet lets them expire. It is then refused, or suspends the program. Bound the rules in time to avoid that");
           }
           then.run();
         });

@@ -38,8 +38,8 @@ final class StartJson {
     if (program.resumedFrom() > program.tenure().from()) {
       json.put("resumed_from", program.resumedFrom());
     }
-    if (program.startPoint().scope().keptFrom() != Time.NEVER) {
-      json.put("gave_up_before", program.startPoint().scope().keptFrom());
+    if (program.startPoint().scope().gaveUpBefore() != Time.NEVER) {
+      json.put("gave_up_before", program.startPoint().scope().gaveUpBefore());
     }
     program.options().lookBack().ifPresent(lookBack -> json.set("reads_from", of(lookBack)));
     return json;

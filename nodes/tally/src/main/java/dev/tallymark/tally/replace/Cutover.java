@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -40,7 +41,8 @@ import java.util.stream.LongStream;
  * <ol>
  *   <li>Every tally node is asked how far the programs have come. If one is silent or the time has
  *       passed, that is the end, and no subscriber has noticed.
- *   <li>The new runs are planned.
+ *   <li>The new runs are planned. They take over the waits that the shards have said, before the
+ *       first step, to be open on facts that are gone.
  *   <li>An {@link AnswerFence} goes into the catalog, and every tally node is asked again from
  *       behind it. Now no subscriber can pass the time. Half of the sites save the fence too, as
  *       {@link Witnesses} for a node that goes back to an old disk. For a table, the depots are
@@ -65,8 +67,10 @@ final class Cutover {
       LogPoll poll,
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
+      WaitsPoll.Shards shards,
       Workers workers,
-      ReservedWorkers reservedWorkers) {}
+      ReservedWorkers reservedWorkers,
+      RecentPlans plans) {}
 
   private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
 
@@ -84,6 +88,7 @@ final class Cutover {
   private static final long KEEP_MILLIS = 250;
   private static final long RETRY_MILLIS = 100;
   private static final int MAX_ATTEMPTS = 8;
+  private static final int LOOKS_FOR_VERDICTS = 20;
 
   /** The fleet chooses no time that is further than this past both progress and the time of day. */
   private static final long MAX_AHEAD_MILLIS = 600_000;
@@ -109,6 +114,9 @@ final class Cutover {
 
   /** Of the runs that were planned last. */
   private final List<String> warnings = new ArrayList<>();
+
+  /** By the programs' names. */
+  private SortedMap<String, ExpiredWaits> waits = new TreeMap<>();
 
   private int attempts;
   private boolean isRehearsal;
@@ -139,12 +147,7 @@ final class Cutover {
     this.catalog = catalog;
     this.revision = revision;
     this.done = done;
-    planner =
-        new RunPlanner(context.genesis)
-            .with(
-                revision.handover()
-                    ? RunPlanner.ExpiredWaits.BAR_THE_CHANGE
-                    : RunPlanner.ExpiredWaits.ARE_GIVEN_UP);
+    planner = new RunPlanner(context.genesis, context.plans);
     keeping = new Alarm(context.host.clock(), this::keepFence);
     fleet = catalog.current();
     bearable = revision.at().orElse(Time.NEVER);
@@ -202,12 +205,54 @@ final class Cutover {
           unaffected =
               findings.stream().filter(one -> !one.concerned).map(one -> one.program.id()).toList();
           if (objections.isEmpty()) {
-            pollDepots(
-                () -> poll(Optional.empty(), LogPoll.Vote.PROVISIONAL, POLL_MILLIS, this::begin));
+            pollDepots(() -> pollWaits(() -> pollLogs(LOOKS_FOR_VERDICTS)));
           } else {
             finish(new ReplaceOutcome.CannotStart(objections));
           }
         });
+  }
+
+  private void pollWaits(Runnable then) {
+    Fleet basis = fleet;
+    new WaitsPoll(context, basis)
+        .start(
+            revision.handover() ? programs : List.of(),
+            one -> revision.edit(one, basis, planner),
+            result -> {
+              waits = result.waits();
+              if (result.silent().isEmpty()) {
+                then.run();
+              } else {
+                finish(new ReplaceOutcome.Unlisted(result.silent()));
+              }
+            });
+  }
+
+  /** What the shards had decided before they listed their waits is given a moment to be saved. */
+  private void pollLogs(int looksLeft) {
+    poll(
+        Optional.empty(),
+        LogPoll.Vote.PROVISIONAL,
+        POLL_MILLIS,
+        replies -> {
+          if (looksLeft > 0
+              && IntStream.range(0, programs.size())
+                  .anyMatch(
+                      i ->
+                          replies.of(i, LogMark::progress).min().orElseThrow()
+                              < passed(programs.get(i)))) {
+            context.host.clock().after(RETRY_MILLIS, () -> pollLogs(looksLeft - 1));
+          } else {
+            begin(replies);
+          }
+        });
+  }
+
+  /** A wait that was due by then is on no list, so the old version must give its answer. */
+  private long passed(Deployment program) {
+    return waits.get(program.name()) instanceof ExpiredWaits.Found found
+        ? found.passed()
+        : Time.NEVER;
   }
 
   private void pollDepots(Runnable then) {
@@ -486,10 +531,21 @@ final class Cutover {
     }
     Fleet basis = fleet;
     List<Site> off = silentAhead;
+    SortedMap<String, ExpiredWaits> found = waits;
+    Function<Deployment, RunPlanner> plannerOf =
+        program ->
+            planner.with(
+                revision.handover()
+                    ? found.getOrDefault(program.name(), ExpiredWaits.NOT_ASKED)
+                    : new ExpiredWaits.GivenUp());
     Workers workers = reserved.orElse(context.workers);
     workers.map(
         subjects,
-        subject -> withDepots(subject, revision.plan(subject, at, basis, planner), off),
+        subject ->
+            withDepots(
+                subject,
+                revision.plan(subject, at, basis, plannerOf.apply(subject.program())),
+                off),
         verdicts -> {
           releaseWorkers();
           warnings.clear();
@@ -667,6 +723,7 @@ final class Cutover {
         outcome -> {
           if (outcome == Catalog.Outcome.CHANGED) {
             token = OptionalLong.empty();
+            context.plans.forget();
             finish(
                 new ReplaceOutcome.Done(
                     at, programs.stream().map(Deployment::name).toList(), List.copyOf(warnings)));
@@ -731,7 +788,8 @@ final class Cutover {
   /** For each program, over all nodes. */
   private LongStream highWater(LogPoll.Replies replies) {
     return IntStream.range(0, programs.size())
-        .mapToLong(i -> replies.of(i, LogMark::highWater).max().orElse(Time.NEVER));
+        .mapToLong(
+            i -> replies.of(i, LogMark::highWater).reduce(passed(programs.get(i)), Math::max));
   }
 
   private List<Long> origins() {

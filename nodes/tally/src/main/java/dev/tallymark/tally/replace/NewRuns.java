@@ -5,6 +5,8 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.waits.OpenRows;
+import dev.tallymark.analyzer.waits.TakeOver;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -12,14 +14,15 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.replace.RunPlanner.ExpiredWaits;
 import dev.tallymark.tally.replace.RunPlanner.Stranding;
+import dev.tallymark.tally.twin.PendingRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +41,7 @@ record NewRuns(
     Deployment program,
     List<String> outputs,
     VersionAnalyses analyses,
+    RecentPlans recent,
     Stranding stranding,
     ExpiredWaits waits,
     Set<String> warnings) {
@@ -52,6 +56,9 @@ record NewRuns(
 
   private static final String HOW_TO_GIVE_UP =
       ". To go without the catch-up, make this call with `handover=false`";
+
+  private static final String HOW_TO_GIVE_UP_WAITS =
+      ". To give such rows up, make this call with `handover=false`";
 
   /** The run that gives a version's answers after a time. */
   Deployment ofVersion(Timeline.Period period, long from) {
@@ -78,14 +85,21 @@ record NewRuns(
     BooleanSupplier mayLeaveOut =
         () ->
             program.id() != Deployment.NO_ID
-                && (stranding == Stranding.NEVER || waits == ExpiredWaits.ARE_GIVEN_UP)
+                && (stranding == Stranding.NEVER || waits instanceof ExpiredWaits.GivenUp)
                 && waitsOnMissingFacts(version, from)
                 && readsAll(analyses.firstFactOfChange(version, from));
-    Deployment run = plan(version, start, compile, mayLeaveOut, subject, "").orElseThrow();
-    if (leavesOut(run)) {
-      giveUpExpiredWaits();
-    }
-    return run.withTenure(period.tenure());
+    Deployment run =
+        plan(
+                version,
+                start,
+                compiler(version, List.of(), compile),
+                mayLeaveOut,
+                () -> true,
+                subject,
+                "")
+            .orElseThrow();
+    return (leavesOut(run) ? withOpenWaits(run, version, from, true) : run)
+        .withTenure(period.tenure());
   }
 
   /** The run that gives what the earlier versions were waiting on, unless that can be nothing. */
@@ -103,14 +117,19 @@ record NewRuns(
         plan(
             version,
             startOf(version, version.from(), Time.FOR_EVER),
-            start -> analyses.catchUp(timeline, version, start, requested, layoutOf(version)),
+            compiler(
+                version,
+                List.of(timeline.versions().stream().map(this::basisOf).toList(), requested),
+                start -> analyses.catchUp(timeline, version, start, requested, layoutOf(version))),
             mayLeaveOut,
+            () -> waitsOnMissingFacts(old, stop),
             "version %d must catch up on what was open at %s"
                 .formatted(version.number(), timeText(stop)),
             HOW_TO_GIVE_UP);
     if (run.filter(NewRuns::leavesOut).isPresent()) {
       if (waitsOnMissingFacts(old, stop)) {
-        giveUpExpiredWaits();
+        boolean isLastResort = !waitsOnMissingFacts(version, version.from());
+        run = run.map(one -> withOpenWaits(one, version, stop, isLastResort));
       } else if (!analyses.haveSameRules(old, version)) {
         warnings.add(
             "`%s` catches up only on rows that need no fact from before %d, since those are gone"
@@ -134,18 +153,80 @@ record NewRuns(
     return run.startPoint().scope().keptFrom() != Time.NEVER && !run.isStranded();
   }
 
-  /** A new run cannot see a wait whose fact is gone, so only the caller may give that up. */
-  private void giveUpExpiredWaits() {
-    if (waits == ExpiredWaits.BAR_THE_CHANGE) {
-      throw new Refused(
-          ("it can wait for longer than facts are kept, and may be waiting on one from before %d."
-                  + " Those have expired. To give such rows up, make this call with `handover=false`")
-              .formatted(firstKept()));
+  /**
+   * A run that leaves facts out cannot find the waits that are open on them, so it is given those.
+   *
+   * @param after it owes the rows that become final later
+   * @param isLastResort whether no other run would take the waits that this one has no use for
+   */
+  private Deployment withOpenWaits(
+      Deployment run, ProgramVersion version, long after, boolean isLastResort) {
+    return switch (waits) {
+      case ExpiredWaits.GivenUp _ -> {
+        warnings.add(
+            ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
+                    + " before %d, that row is given up")
+                .formatted(program.name(), firstKept()));
+        yield run;
+      }
+      case ExpiredWaits.Unknown(String reason) -> throw unknown(reason);
+      case ExpiredWaits.Found found when after < found.passed() ->
+          throw unknown(
+              "its answers up to %d have yet to be saved. Try again".formatted(found.passed()));
+      case ExpiredWaits.Found found when found.lastDue() <= after -> run;
+      case ExpiredWaits.Found found -> takingOver(found, run, version, after, isLastResort);
+    };
+  }
+
+  private Deployment takingOver(
+      ExpiredWaits.Found found,
+      Deployment run,
+      ProgramVersion version,
+      long after,
+      boolean isLastResort) {
+    if (!found.areAll()) {
+      throw barredBy(found, "only %d can be handed over".formatted(PendingRows.MOST));
     }
-    warnings.add(
-        ("`%s` can wait for longer than facts are kept. If it was still waiting on a fact from"
-                + " before %d, that row is given up. Keep facts for longer than its longest wait")
-            .formatted(program.name(), firstKept()));
+    List<OpenRows> open =
+        found.open().stream()
+            .map(all -> all.dueAfter(after))
+            .filter(all -> !all.rows().isEmpty())
+            .toList();
+    TakeOver.Outcome outcome;
+    try {
+      outcome =
+          TakeOver.of(
+              Planned.of(run, genesis).plan(),
+              open,
+              new TakeOver.Times(
+                  found.guards().first(), run.since(), found.seen(), found.progress()));
+    } catch (TakeOver.Impossible impossible) {
+      throw barredBy(found, String.valueOf(impossible.getMessage()));
+    }
+    if (isLastResort && !outcome.untaken().isEmpty()) {
+      throw barredBy(found, "the new version would need other expired facts to decide them");
+    }
+    LookBack reads = run.options().lookBack().orElseThrow();
+    StartPoint start = reads.startPoint();
+    var taken = found.guards().withCount(open.stream().mapToInt(all -> all.rows().size()).sum());
+    var marked = new StartPoint(start.start(), start.since(), start.scope().taking(taken));
+    return CompiledProgram.of(
+            sourceOf(version), outcome.plan(), new LookBack(marked, reads.readsFrom()))
+        .value()
+        .map(compiled -> run.with(run.options().withCompiled(compiled)))
+        .orElseThrow(() -> barredBy(found, "they do not fit into one plan"));
+  }
+
+  private Refused unknown(String reason) {
+    return new Refused(
+        "it can wait for longer than facts are kept, and may be waiting on one from before %d. Those have expired, and %s%s"
+            .formatted(firstKept(), reason, HOW_TO_GIVE_UP_WAITS));
+  }
+
+  private Refused barredBy(ExpiredWaits.Found found, String reason) {
+    return new Refused(
+        "it is still waiting on facts from before %d, which have expired, and %s. The last of those waits ends at %d, so a change can pass from then on%s"
+            .formatted(found.guards().first(), reason, found.lastDue(), HOW_TO_GIVE_UP_WAITS));
   }
 
   private long firstKept() {
@@ -160,19 +241,13 @@ record NewRuns(
   private Optional<Deployment> plan(
       ProgramVersion version,
       StartPoint start,
-      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes,
+      Function<StartPoint, Result<Optional<CompiledProgram>>> compile,
       BooleanSupplier mayLeaveOut,
+      BooleanSupplier takesWaits,
       String subject,
       String wayOut) {
-    Source source = sourceOf(version);
-    Function<StartPoint, Result<Optional<CompiledProgram>>> compile =
-        one ->
-            RunPlanner.bounded(
-                source,
-                3 * CompiledProgram.STEPS_FOR_A_VERSION,
-                () -> passes.apply(one).then(made -> toStore(source, made)));
     Result<Optional<CompiledProgram>> result =
-        withinKeptFacts(version, start, compile, mayLeaveOut);
+        withinKeptFacts(version, start, compile, mayLeaveOut, takesWaits);
     if (result.value().isEmpty()) {
       throw new Refused(
           subject + ", which cannot be planned" + RunPlanner.firstError(result) + wayOut);
@@ -181,6 +256,34 @@ record NewRuns(
         .filter(found -> found.code().equals("wide-catch-up"))
         .forEach(found -> warnings.add("`%s`: %s".formatted(program.name(), found.message())));
     return result.orElseThrow().map(compiled -> deployed(version, compiled, subject, wayOut));
+  }
+
+  /** {@code basis} is all that the passes go by, beside the version's own text and its start. */
+  private Function<StartPoint, Result<Optional<CompiledProgram>>> compiler(
+      ProgramVersion version,
+      List<Object> basis,
+      Function<StartPoint, Result<Optional<Compiler.Compiled>>> passes) {
+    Source source = sourceOf(version);
+    return start ->
+        recent.of(
+            List.of(program.name(), basisOf(version), layoutOf(version), start, basis),
+            () ->
+                RunPlanner.bounded(
+                    source,
+                    3 * CompiledProgram.STEPS_FOR_A_VERSION,
+                    () -> passes.apply(start).then(made -> toStore(source, made))));
+  }
+
+  /** All of a version but who made it, and when. */
+  private List<Object> basisOf(ProgramVersion version) {
+    return List.of(
+        version.number(),
+        version.from(),
+        version.source(),
+        version.schemaRevision(),
+        version.tables(),
+        fleet.revisions().hasDroppedAny(version.tables().values()),
+        version.handover());
   }
 
   private static Result<Optional<CompiledProgram>> toStore(
@@ -200,7 +303,8 @@ record NewRuns(
       ProgramVersion version,
       StartPoint start,
       Function<StartPoint, Result<Optional<CompiledProgram>>> compile,
-      BooleanSupplier mayLeaveOut) {
+      BooleanSupplier mayLeaveOut,
+      BooleanSupplier takesWaits) {
     long kept = firstKept();
     Result<Optional<CompiledProgram>> whole = compile.apply(start);
     if (firstRead(whole) >= kept && (!readsAll(firstRead(whole)) || start.start() == Time.NEVER)) {
@@ -213,9 +317,12 @@ record NewRuns(
     if (firstRead(whole) >= kept || !mayLeaveOut.getAsBoolean()) {
       return whole;
     }
+    RunScope scope = bounded.scope().keepingFrom(kept);
+    if (waits instanceof ExpiredWaits.Found found && takesWaits.getAsBoolean()) {
+      scope = scope.taking(found.guards());
+    }
     Result<Optional<CompiledProgram>> part =
-        compile.apply(
-            new StartPoint(bounded.start(), bounded.since(), bounded.scope().keepingFrom(kept)));
+        compile.apply(new StartPoint(bounded.start(), bounded.since(), scope));
     return firstRead(part) >= kept ? later(whole, part) : whole;
   }
 

@@ -131,9 +131,7 @@ public record NewSource(
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
     Deployment program = subject.program();
-    ProgramVersion last = program.history().getLast();
-    Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
-    ProgramVersion next = version(last, time, fleet.revisions().tablesAfter(time, reads));
+    ProgramVersion next = versionAt(time, program, fleet, planner);
 
     if (makesNoVersion(subject, next, fleet, planner)) {
       return withNewText(program, fleet);
@@ -170,6 +168,17 @@ public record NewSource(
                     + " Resume it with larger `quotas`, or give them up with `handover=false`")
                 .formatted(name))
         : verdict;
+  }
+
+  @Override
+  public Optional<ProgramVersion> edit(Deployment program, Fleet fleet, RunPlanner planner) {
+    return Optional.of(versionAt(Time.FOR_EVER, program, fleet, planner));
+  }
+
+  private ProgramVersion versionAt(long time, Deployment program, Fleet fleet, RunPlanner planner) {
+    ProgramVersion last = program.history().getLast();
+    Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
+    return version(last, time, fleet.revisions().tablesAfter(time, reads));
   }
 
   /** An edit of comments or layout changes no answer. */

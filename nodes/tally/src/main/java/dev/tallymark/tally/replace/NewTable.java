@@ -121,7 +121,7 @@ public record NewTable(
     boolean hasStopped = subject.healthy().size() < subject.program().versionRuns().size();
     // To be suspended would cost it the very waits for whose sake it is refused.
     if (!hasStopped
-        && plan(subject, time, fleet, planner.with(RunPlanner.ExpiredWaits.ARE_GIVEN_UP), false)
+        && plan(subject, time, fleet, planner.with(new ExpiredWaits.GivenUp()), false)
             instanceof RunPlanner.Draft) {
       return whole;
     }

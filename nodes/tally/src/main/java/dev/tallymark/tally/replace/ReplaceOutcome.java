@@ -56,6 +56,9 @@ public sealed interface ReplaceOutcome {
   /** Some tally node has not yet worked out again how far subscribers had come. */
   record Unsure() implements ReplaceOutcome {}
 
+  /** The shards did not say which waits of these programs are open on facts that are gone. */
+  record Unlisted(List<String> programs) implements ReplaceOutcome {}
+
   /** Too few depots replied. */
   record TooFewDepots() implements ReplaceOutcome {}
 

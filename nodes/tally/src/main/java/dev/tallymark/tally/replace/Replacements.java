@@ -78,6 +78,7 @@ public final class Replacements {
       Answers answers,
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
+      WaitsPoll.Shards shards,
       Predicate<Lane> hasCaughtUp,
       BiFunction<Deployment, Long, OptionalLong> unknownHighWater,
       Predicate<Deployment> mayLackAnswers) {
@@ -93,8 +94,10 @@ public final class Replacements {
             poll,
             witnesses,
             depots,
+            shards,
             new Workers(host, "versions"),
-            new ReservedWorkers(host));
+            new ReservedWorkers(host),
+            new RecentPlans());
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
   }
@@ -314,14 +317,18 @@ public final class Replacements {
     return run.withBodiesFrom(bodies);
   }
 
-  /** Calls back once, with the retention that a change would need now, unless that is all facts. */
-  public void findRetentionForChanges(Deployment program, Consumer<OptionalLong> done) {
-    Revisions revisions = catalog.current().revisions();
+  /** Calls back once, with the retention that a change would need now. */
+  public void findRetentionForChanges(Deployment program, Consumer<RetentionForChanges> done) {
+    Fleet fleet = catalog.current();
     long now =
         Math.min(Math.max(progress(program), context.answers().timeOfDay()), LookBack.LAST_CLOCK);
     lookBackWorkers.map(
         List.of(new RunPlanner(context.genesis())),
-        planner -> planner.lookBackOfChange(program, now, revisions),
+        planner -> {
+          OptionalLong millis = planner.lookBackOfChange(program, now, fleet.revisions());
+          return new RetentionForChanges(
+              millis, millis.isEmpty() && new WaitsPoll(context, fleet).couldList(program, now));
+        },
         found -> done.accept(found.getFirst()));
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,11 @@ interface Revision {
    * @param seen how far the depots have come, if that is known
    */
   long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet);
+
+  /** The program's next version but for its time, if that has other rules. On a worker's thread. */
+  default Optional<ProgramVersion> edit(Deployment program, Fleet fleet, RunPlanner planner) {
+    return Optional.empty();
+  }
 
   Optional<StaticTable> table(long at, Fleet fleet);
 

@@ -70,12 +70,6 @@ final class RunPlanner {
     WHERE_FACTS_ARE_GONE
   }
 
-  /** What becomes of a wait that may be open on a fact which is gone. */
-  enum ExpiredWaits {
-    BAR_THE_CHANGE,
-    ARE_GIVEN_UP
-  }
-
   /** Each version that still owes answers is evaluated beside the others. */
   private static final int MAX_VERSIONS = 64;
 
@@ -95,23 +89,29 @@ final class RunPlanner {
 
   private final Stranding stranding;
   private final ExpiredWaits waits;
+  private final RecentPlans recent;
 
   RunPlanner(Genesis genesis) {
-    this(genesis, Stranding.NEVER, ExpiredWaits.BAR_THE_CHANGE);
+    this(genesis, new RecentPlans());
   }
 
-  private RunPlanner(Genesis genesis, Stranding stranding, ExpiredWaits waits) {
+  RunPlanner(Genesis genesis, RecentPlans recent) {
+    this(genesis, recent, Stranding.NEVER, ExpiredWaits.NOT_ASKED);
+  }
+
+  private RunPlanner(Genesis genesis, RecentPlans recent, Stranding stranding, ExpiredWaits waits) {
     this.genesis = genesis;
     this.stranding = stranding;
     this.waits = waits;
+    this.recent = recent;
   }
 
   RunPlanner with(Stranding other) {
-    return new RunPlanner(genesis, other, waits);
+    return new RunPlanner(genesis, recent, other, waits);
   }
 
   RunPlanner with(ExpiredWaits other) {
-    return new RunPlanner(genesis, stranding, other);
+    return new RunPlanner(genesis, recent, stranding, other);
   }
 
   /** Plans one program on a worker's thread, and calls back on the node's. */
@@ -362,6 +362,7 @@ final class RunPlanner {
         program,
         outputOrder(program),
         analyses,
+        recent,
         stranding,
         waits,
         new LinkedHashSet<>());
@@ -425,7 +426,7 @@ final class RunPlanner {
         && run.startPoint().start() <= from
         && (run.tenure().equals(period.tenure())
             || (period.tenure().until() < run.tenure().until()
-                && (!run.canBePlannedAgain()
+                && ((!run.canBePlannedAgain() && !run.startPoint().scope().hasTakenWaits())
                     || traitsOf(period.version()).filter(Traits::exactStamps).isPresent())));
   }
 

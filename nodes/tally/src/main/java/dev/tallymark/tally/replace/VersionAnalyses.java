@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
@@ -98,6 +99,16 @@ public final class VersionAnalyses {
   /** The least clock that a change of the version at this time would read. */
   long firstFactOfChange(ProgramVersion version, long at) {
     return ask(version, rules -> Changes.firstFactOfChange(rules, at, tables)).orElse(Time.NEVER);
+  }
+
+  long lateness(ProgramVersion version) {
+    return ask(version, Changes::lateness).orElse(0L);
+  }
+
+  /** What the version's rules must leave out to do without the facts before {@code kept}. */
+  Optional<TakenWaits> forTakingOver(ProgramVersion version, long at, long kept) {
+    return ask(version, rules -> Changes.forTakingOver(rules, at, kept, tables))
+        .flatMap(found -> found);
   }
 
   /** Whether the texts differ only in what no answer depends on, such as comments. */

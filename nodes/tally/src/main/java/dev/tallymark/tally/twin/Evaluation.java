@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Meters;
@@ -84,6 +85,7 @@ final class Evaluation implements InputOwner {
   private long workAtRest;
   private long received;
   private long bytesFromDepots;
+  private long latestVerdict = Time.NEVER;
 
   private boolean finishedMore = true;
 
@@ -138,6 +140,9 @@ final class Evaluation implements InputOwner {
                 }
                 if (!(planned.send(stage, send) instanceof Send.Answer)) {
                   readWindow.sentToLaterStage();
+                }
+                if (!tuple.need().equals(Need.NOTHING)) {
+                  latestVerdict = Math.max(latestVerdict, tuple.stamp());
                 }
                 if (unsent.isEmpty()) {
                   outlet.expect(this);
@@ -493,6 +498,11 @@ final class Evaluation implements InputOwner {
   /** What its engines held when it last worked. Unlike {@link #stateBytes}, this costs nothing. */
   long weighedBytes() {
     return weighedBytes;
+  }
+
+  /** The latest stamp of a tuple that has passed a wait, since this twin started. */
+  long latestVerdict() {
+    return latestVerdict;
   }
 
   long tuplesReceived() {

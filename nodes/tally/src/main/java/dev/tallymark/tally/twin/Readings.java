@@ -40,6 +40,14 @@ public final class Readings {
         .isPresent();
   }
 
+  /** Empty unless the run is at rest here, and has worked through the question's progress. */
+  public Optional<PendingRows> pendingRows(long run, PendingRows.Question question) {
+    return evaluations
+        .atRest(run)
+        .filter(_ -> !isBehind(run, question.progress()))
+        .map(evaluation -> PendingRows.of(evaluation, frontier.cuts().of(run), question));
+  }
+
   long undefinedOfRun(long run) {
     return evaluations.meters(run).undefinedResults() + frontier.status().undefinedResults(run);
   }

@@ -11,6 +11,7 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
@@ -20,15 +21,18 @@ import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -141,6 +145,8 @@ public final class ArrangedEngine implements Engine {
 
   /** Copying so much state takes some ten milliseconds. */
   private static final long MAX_TRIAL_BYTES = 1 << 20;
+
+  private static final long MAX_FUEL_FOR_HELD_ROWS = 10_000_000;
 
   private final Wiring wiring;
   private final List<ArrangedInput> inputs;
@@ -518,6 +524,34 @@ public final class ArrangedEngine implements Engine {
     return earliest.values().stream()
         .sorted(Comparator.comparingLong(one -> cut.through(one.stream(), one.depot())))
         .toList();
+  }
+
+  /**
+   * At rest, with a progress finished: an engine with the candidates from before {@code first} that
+   * are still in the arrangements. Empty if they are too many, or could not be tried there.
+   */
+  public Optional<Engine> withHeldCandidates(long first, long progress) {
+    Engine trial = Engines.create(wiring.setup, (_, _) -> {});
+    for (ArrangedInput input : inputs) {
+      var rows = new ArrayList<Tuple>();
+      if (!input.showHeldRows(first, progress, batch, rows::add)
+          || (!rows.isEmpty() && wiring.hasOwnWitnesses())) {
+        return Optional.empty();
+      }
+      rows.forEach(row -> trial.receive(input.read().relation(), row));
+    }
+    try {
+      return Optional.of(trial).filter(one -> one.run(MAX_FUEL_FOR_HELD_ROWS));
+    } catch (Runaway | StackOverflowError _) {
+      return Optional.empty();
+    }
+  }
+
+  /** But for those that are {@linkplain #withHeldCandidates still in the arrangements}. */
+  @Override
+  public void showPending(
+      Step.Decide step, OptionalInt column, long before, ObjLongConsumer<byte[]> shown) {
+    engine.showPending(step, column, before, shown);
   }
 
   @Override

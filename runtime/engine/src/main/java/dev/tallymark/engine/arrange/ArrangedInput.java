@@ -282,4 +282,12 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
       due.awaitClose(number, Depots.ALL, Saturating.add(closed, stepMillis));
     }
   }
+
+  /**
+   * At rest, with a progress finished: shows the rows from before {@code first} that may stand for
+   * waits which the engine has not been given. Says whether those were all.
+   */
+  boolean showHeldRows(long first, long progress, RowBatch batch, Consumer<Tuple> shown) {
+    return Saturating.add(first - 1, read().windowMillis()) <= progress;
+  }
 }

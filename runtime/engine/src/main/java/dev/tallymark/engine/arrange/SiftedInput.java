@@ -38,6 +38,9 @@ final class SiftedInput extends ArrangedInput {
   /** Candidates are sifted up to this fraction of their delay early, so that batches are full. */
   private static final int LOOKAHEAD_DIVISOR = 16;
 
+  /** So many are sifted in some tenths of a second. */
+  private static final long MOST_HELD_ROWS = 1_000_000;
+
   /** How far rows fall due under a cut, and the depots whose own rows are all due. */
   private record DueRows(long dueThrough, List<String> ahead) {}
 
@@ -99,6 +102,21 @@ final class SiftedInput extends ArrangedInput {
   public boolean hasNewRows() {
     return (cursor != null && !canPutOffNewRows(cursor) && cursor.hasNewRows())
         || (joinedKeys != null && joinedKeys.hasNewRows());
+  }
+
+  @Override
+  boolean showHeldRows(long first, long progress, RowBatch batch, Consumer<Tuple> shown) {
+    if (cursor == null || Saturating.add(first - 1, delayMillis()) <= progress) {
+      return true;
+    }
+    queueNewRows();
+    TriggerCursor.Preview rows = cursor.new Preview(MOST_HELD_ROWS);
+    while (rows.hasRowsBefore(first)) {
+      if (!rows.showNext(batch, at -> shown.accept(tupleAt(at)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A candidate that is later than those it waits for can be queued when one of those is due. */

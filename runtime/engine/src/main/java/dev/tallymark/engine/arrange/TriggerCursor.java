@@ -357,6 +357,10 @@ final class TriggerCursor {
           .forEach(range -> left.add(new Range(range.start, range.end, range.from, null)));
     }
 
+    boolean hasRowsBefore(long time) {
+      return left.peek() instanceof Range range && range.from < time;
+    }
+
     /** Shows one more batch, or says that none is left. The cursor may move between calls. */
     boolean showNext(RowBatch batch, LongConsumer survivors) {
       if (rowsLeft <= 0 || workLeft <= 0 || !(left.poll() instanceof Range range)) {

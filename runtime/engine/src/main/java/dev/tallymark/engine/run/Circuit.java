@@ -70,6 +70,7 @@ final class Circuit implements QueryBuilder.Sources {
   final Shape shape;
   final Map<String, LiveTable> tables = new LinkedHashMap<>();
   final List<Decision> decisions = new ArrayList<>();
+  final Map<Step.Decide, Decision> decisionsBySteps = new HashMap<>();
   private final List<Decision> decisionsWithoutWaits = new ArrayList<>();
   private final Map<String, Store> watchedCandidates = new HashMap<>();
   final List<Decider> deciders = new ArrayList<>();
@@ -323,6 +324,7 @@ final class Circuit implements QueryBuilder.Sources {
                         new TurnOrder(level, time -> delta(List.of(candidate), 0, List.of(time))))
                 .orElse(null));
     decisions.add(decision);
+    decisionsBySteps.put(step, decision);
     if (shape.tier(head) == Tier.DECIDED) {
       decisionsWithoutWaits.add(decision);
     }

@@ -14,6 +14,8 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.OptionalInt;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Step.Decide} at work: its pending candidates, and the verdict on each. */
@@ -22,6 +24,8 @@ final class Decision implements Holder {
 
   /** What the searches of more candidates read would not stay in the cache. */
   private static final int MOST_FETCHED = 1_024;
+
+  private static final int FUEL_FOR_A_SEARCH = 50_000;
 
   private final Machine machine;
   private final Cuts cuts;
@@ -78,6 +82,34 @@ final class Decision implements Holder {
       }
     }
     refuted.forEach(waiting::cancel);
+  }
+
+  /** See {@link dev.tallymark.engine.Engine#showPending}. It shows the rows' numbers. */
+  void showUnrefuted(OptionalInt column, long before, ObjLongConsumer<Integer> shown) {
+    long[] tuple = new long[pending.types().size()];
+    Rows rows = pending.rows();
+    for (int row = rows.after(NONE); row != NONE; row = rows.after(row)) {
+      if (!pending.isGone(row) && !waiting.cancelled().has(row)) {
+        pending.read(row, tuple);
+        long time = column.isPresent() ? tuple[column.getAsInt()] : pending.stamp(row);
+        if (time < before && survives(row)) {
+          shown.accept(row, waiting.latestWait(row));
+        }
+      }
+    }
+  }
+
+  private boolean survives(int row) {
+    if (survival == null) {
+      return true;
+    }
+    survival.start(row);
+    Outcome outcome;
+    do {
+      machine.refuel(FUEL_FOR_A_SEARCH);
+      outcome = survival.next();
+    } while (outcome != Outcome.FOUND && outcome != Outcome.DONE);
+    return outcome == Outcome.FOUND;
   }
 
   void arrive(Query candidate) {

@@ -3,6 +3,7 @@ package dev.tallymark.engine.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
@@ -33,7 +34,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -518,6 +521,15 @@ public final class StageEngine implements Engine {
     var holdups = new Holdups(cut);
     circuit.decisions.forEach(decision -> decision.waiting().holdups(holdups));
     return holdups;
+  }
+
+  @Override
+  public void showPending(
+      Step.Decide step, OptionalInt column, long before, ObjLongConsumer<byte[]> shown) {
+    if (circuit.decisionsBySteps.get(step) instanceof Decision decision) {
+      decision.showUnrefuted(
+          column, before, (row, due) -> shown.accept(codec.encode(decision.store(), row), due));
+    }
   }
 
   @Override

@@ -3,15 +3,19 @@ package dev.tallymark.engine.token;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,29 @@ public final class Blinder {
         .map(send -> requireNonNull(relations.get(send.relation())))
         .map(relation -> relation.columnsWith(Column.Role.BLINDED))
         .toArray(int[][]::new);
+  }
+
+  /** The stage with the value of each token that its rows name. */
+  public Stage reveal(Stage stage) {
+    return stage.with(
+        stage.tables(),
+        stage.strata().stream().map(steps -> steps.stream().map(this::reveal).toList()).toList());
+  }
+
+  private Step reveal(Step step) {
+    if (!(step instanceof Step.Join(var head, var body)) || !body.isEmpty()) {
+      return step;
+    }
+    List<Term> values =
+        head.arguments().stream()
+            .map(term -> Token.namedBy(term).map(this::valueOf).orElse(term))
+            .toList();
+    return new Step.Join(new Literal.Atom(head.relation(), values, head.span()), body);
+  }
+
+  private Term valueOf(Token blinded) {
+    own = own == null ? shared.orElseThrow().copy() : own;
+    return new Term.Symbol(own.reveal(blinded).orElseThrow());
   }
 
   /** The columns are in ascending order. Throws {@link Runaway} if a value is too long. */

@@ -1,7 +1,13 @@
 package dev.tallymark.engine.token;
 
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +41,21 @@ public final class Token {
       hash = hash << Byte.SIZE | Byte.toUnsignedInt(buffer[at]);
     }
     return hash;
+  }
+
+  /** The token that a term of a plan names, if any. */
+  static Optional<Token> namedBy(Term term) {
+    return term instanceof Term.Call(var functor, var arguments, _)
+            && functor == Functor.REVEAL
+            && arguments.getFirst() instanceof Term.Symbol(String text)
+        ? Optional.of(new Token(Base64.getDecoder().decode(text)))
+        : Optional.empty();
+  }
+
+  /** How a plan for the depots names its value. */
+  public Term asConstant() {
+    var text = new Term.Symbol(Base64.getEncoder().encodeToString(bytes));
+    return new Term.Call(Functor.REVEAL, List.of(text), Type.SYMBOL);
   }
 
   public byte[] bytes() {

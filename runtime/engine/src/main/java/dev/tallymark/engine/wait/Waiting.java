@@ -323,6 +323,13 @@ public final class Waiting {
     }
   }
 
+  /** The latest time that a row waits for. */
+  public long latestWait(int row) {
+    var times = new LongArrayList();
+    showWaits(row, (_, time) -> times.add(time));
+    return times.longStream().max().orElse(Time.NEVER);
+  }
+
   int rowsWithSeveralWaits() {
     return parts.length > 1 ? store.rows().size() : 0;
   }

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -28,7 +29,7 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
   private static final int MAX_PLAN_BYTES = 2 << 20;
 
-  /** A catch-up copies the rules for each of its tests. */
+  /** A catch-up copies the rules for each of its tests, and a new version may hold open waits. */
   private static final int MAX_CATCH_UP_BYTES = 3 * MAX_PLAN_BYTES;
 
   /** The guards of a start or an end may cost several times a draft. */
@@ -45,8 +46,9 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
     var stored = StoredPlan.ofThisBuild(encoded, plan);
-    boolean isCatchUp = lookBack.startPoint().scope().catchUp().isPresent();
-    if (encoded.length > (isCatchUp ? MAX_CATCH_UP_BYTES : MAX_PLAN_BYTES)
+    RunScope scope = lookBack.startPoint().scope();
+    boolean isOfAChange = scope.catchUp().isPresent() || scope.hasTakenWaits();
+    if (encoded.length > (isOfAChange ? MAX_CATCH_UP_BYTES : MAX_PLAN_BYTES)
         || stored.decode(plan.schema()).isEmpty()) {
       var start = new Span(source, 0, 0);
       return Result.refused(

@@ -117,6 +117,7 @@ public record Deployment(
   public boolean canBePlannedAgain() {
     return startPoint().scope().catchUp().isEmpty()
         && !startPoint().scope().isDivided()
+        && !startPoint().scope().hasTakenWaits()
         && !mayWaitLonger();
   }
 

@@ -1,0 +1,66 @@
+package dev.tallymark.analyzer.waits;
+
+import dev.tallymark.analyzer.arrange.RetentionLag;
+import dev.tallymark.analyzer.lookback.TakenWaits;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.waits.PlanWays.Placed;
+import dev.tallymark.language.core.Literal.Atom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where a running plan can hold something that rests on a fact which the next run leaves out, and
+ * that may yet give a row.
+ *
+ * @param joined the tables whose rows wait for later facts to join them
+ * @param hidesSome whether it can also be where no shard would find it
+ */
+public record PlanWaits(List<WaitingStep> steps, List<JoinedTable> joined, boolean hidesSome) {
+  /** {@code clockColumn} has the clock of the oldest fact in any row that it joins. */
+  public record JoinedTable(int stage, Table table, int clockColumn) {}
+
+  /** For a plan that has worked through a progress. */
+  public static PlanWaits of(Plan plan, TakenWaits next, long progress) {
+    var ways = new PlanWays(plan);
+    long age = progress - (next.first() - 1);
+    List<WaitingStep> steps = WaitingStep.in(ways);
+    // A candidate that moves between shards could be missed at both.
+    boolean hidesSome =
+        steps.stream()
+            .anyMatch(
+                one -> (one.stage() == 0 || one.crossesStages()) && one.longestMillis() > age);
+    var joined = new ArrayList<JoinedTable>();
+    for (Placed placed : ways.steps()) {
+      if (placed.step() instanceof Step.Rank) {
+        hidesSome |= next.ofAllRules();
+      } else if (placed.step() instanceof Step.Join join && ways.inputsOf(join).size() > 1) {
+        Optional<Atom> oldest = ways.oldestInputOf(join);
+        hidesSome |= oldest.isEmpty() && next.ofAllRules();
+        for (Atom input : oldest.map(List::of).orElse(ways.inputsOf(join))) {
+          Table table = tableOf(input, plan, placed.stage());
+          Optional<Integer> clock = ways.clockColumnOf(input);
+          if (clock.filter(column -> isKeptLonger(table, column, age)).isPresent()) {
+            hidesSome |= oldest.isEmpty() || placed.stage() == 0 || table.arranged().isPresent();
+            joined.add(new JoinedTable(placed.stage(), table, clock.orElseThrow()));
+          }
+        }
+      }
+    }
+    return new PlanWaits(steps, List.copyOf(joined), hidesSome);
+  }
+
+  private static Table tableOf(Atom input, Plan plan, int stage) {
+    return plan.stages().get(stage).tables().stream()
+        .filter(table -> table.relation().name().equals(input.relation()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isKeptLonger(Table table, int clockColumn, long millis) {
+    return RetentionLag.of(table.spent(), table.row().get(clockColumn)).stream()
+        .anyMatch(lag -> lag.millis() > millis);
+  }
+}

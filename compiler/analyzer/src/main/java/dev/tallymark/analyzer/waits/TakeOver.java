@@ -1,0 +1,269 @@
+package dev.tallymark.analyzer.waits;
+
+import dev.tallymark.analyzer.blind.TokenCheck;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.privacy.LeakCheck;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.waits.PlanWays.Placed;
+import dev.tallymark.analyzer.waits.PlanWays.Ways;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Has a new plan go on with the waits that old ones have open on facts which it cannot read.
+ *
+ * <p>An open candidate says two things: some columns of its fact, and that no fact so far refutes
+ * it. The first is enough for the new tests of that fact, if they read no other column. The second
+ * stands in for the witnesses that have expired, if the new negation has no more of them than the
+ * old. Its deadline may differ, since the old one lies after all that is gone.
+ */
+public final class TakeOver {
+  /** The new plan cannot go on with some open wait. The message completes "but ...". */
+  public static final class Impossible extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Impossible(String reason) {
+      super(reason);
+    }
+  }
+
+  /**
+   * @param first the new plan takes no candidate from a fact with an earlier clock
+   * @param since it reads no fact with an earlier clock
+   * @param seen the old plans have met every witness up to this clock
+   * @param progress of the old plans. Every fact from before {@code first} had come by then.
+   */
+  public record Times(long first, long since, long seen, long progress) {}
+
+  /** {@code untaken} are the rows that no rule of the plan has a use for. */
+  public record Outcome(Plan plan, List<OpenRows> untaken) {}
+
+  /** What is known of the facts behind some open rows. Each has come by one of the ways. */
+  private record Known(
+      OpenRows rows,
+      PlanWays plan,
+      Relation candidates,
+      List<FactWay> ways,
+      List<Set<String>> witnesses) {}
+
+  /** How a step gets its candidates from the rows. */
+  private record Use(List<Term> row, List<Literal> tests, List<FactWay> witnesses) {}
+
+  private static final String UNCLEAR = "the shards cannot tell which fact each rests on";
+  private static final String OTHER_FACTS = "their outcome depends on other expired facts";
+
+  private final PlanWays next;
+  private final Times times;
+  private final TakenSteps added;
+
+  private TakeOver(Plan plan, Times times) {
+    this.times = times;
+    next = new PlanWays(plan);
+    added = new TakenSteps(plan, next);
+  }
+
+  public static Outcome of(Plan plan, List<OpenRows> open, Times times) throws Impossible {
+    var pass = new TakeOver(plan, times);
+    var untaken = new ArrayList<OpenRows>();
+    for (OpenRows rows : open) {
+      Known known = knownOf(rows);
+      boolean isTaken = false;
+      for (WaitingStep step : WaitingStep.in(pass.next)) {
+        isTaken |= pass.offer(known, step);
+      }
+      if (!isTaken) {
+        untaken.add(rows);
+      }
+    }
+    return new Outcome(
+        TokenCheck.check(pass.added.plan())
+            .then(LeakCheck::check)
+            .value()
+            .orElseThrow(
+                () -> new Impossible("its blinded or private values would leave the depots")),
+        List.copyOf(untaken));
+  }
+
+  private static Known knownOf(OpenRows rows) throws Impossible {
+    var old = new PlanWays(rows.plan());
+    List<WaitingStep> steps = WaitingStep.in(old);
+    WaitingStep model = steps.get(steps.get(rows.step()).model());
+    Step.Decide step = model.step();
+    List<FactWay> ways =
+        old.ofCandidates(step)
+            .filter(all -> all.areAll() && model.tellsItsAge())
+            .map(Ways::each)
+            .filter(all -> all.stream().map(FactWay::row).distinct().count() == 1)
+            .orElseThrow(() -> new Impossible(UNCLEAR));
+    List<FactWay> witnesses =
+        old.ofWitnesses(step, ways.getFirst())
+            .filter(_ -> ways.stream().allMatch(one -> one.waitsIn().isEmpty()))
+            .orElseThrow(() -> new Impossible(OTHER_FACTS));
+    return new Known(
+        rows,
+        old,
+        old.relation(step.candidate().relation()),
+        ways,
+        witnesses.stream().map(one -> conditions(one, ways.getFirst(), old)).toList());
+  }
+
+  /** All that makes a fact a witness, but for the bounds of its time that play no part here. */
+  private static Set<String> conditions(FactWay witness, FactWay candidate, PlanWays plan) {
+    Set<Variable> outer = Variables.ofTerms(candidate.row());
+    Set<String> texts =
+        witness.tests().stream()
+            .filter(test -> !witness.isDeadline(test, outer) && witness.leastClock(test).isEmpty())
+            .map(plan::text)
+            .collect(Collectors.toCollection(HashSet::new));
+    texts.add(witness.fact().relation());
+    return texts;
+  }
+
+  /** Says whether the step now decides those of the rows that pass its tests. */
+  private boolean offer(Known known, WaitingStep waiting) throws Impossible {
+    List<Use> uses = usesOf(known.ways.getFirst(), known, waiting);
+    for (FactWay other : known.ways.subList(1, known.ways.size())) {
+      if (!Set.copyOf(usesOf(other, known, waiting)).equals(Set.copyOf(uses))) {
+        throw new Impossible(UNCLEAR);
+      }
+    }
+    for (Use use : uses) {
+      Atom rows = added.table(known.candidates, known.ways.getFirst().row(), known.rows.rows());
+      added.decide(waiting, use.row, Literals.concat(List.of(rows), use.tests), use.witnesses);
+    }
+    return !uses.isEmpty();
+  }
+
+  private List<Use> usesOf(FactWay old, Known known, WaitingStep waiting) throws Impossible {
+    Step.Decide step = waiting.step();
+    var uses = new LinkedHashSet<Use>();
+    for (FactWay way : next.ofCandidates(step).map(Ways::each).orElse(List.of())) {
+      if (mayHaveTheFacts(way, old)
+          && way.waitsIn().isEmpty()
+          && next.ofWitnesses(step, way).orElse(null) instanceof List<FactWay> witnesses
+          && witnesses.stream().allMatch(one -> wasSought(one, way, known))) {
+        requireAllWitnesses(witnesses);
+        requireOnlyTestsAfter(waiting);
+        uses.add(new Use(way.row(), tests(way, old, known.plan), witnesses));
+      }
+    }
+    return List.copyOf(uses);
+  }
+
+  private boolean mayHaveTheFacts(FactWay way, FactWay old) {
+    return way.fact().relation().equals(old.fact().relation())
+        && way.tests().stream()
+            .flatMap(test -> way.leastClock(test).stream())
+            .allMatch(least -> least <= times.first)
+        && way.tests().stream()
+            .allMatch(test -> way.outcomeIfComeBy(times.progress, test).orElse(true))
+        && way.fact().arguments().stream()
+            .allMatch(
+                column ->
+                    way.constantIn(column).isEmpty()
+                        || old.constantIn(column).isEmpty()
+                        || way.constantIn(column).equals(old.constantIn(column)));
+  }
+
+  private boolean wasSought(FactWay witness, FactWay candidate, Known known) {
+    return known.witnesses.stream().anyMatch(conditions(witness, candidate, next)::containsAll);
+  }
+
+  private void requireAllWitnesses(List<FactWay> witnesses) throws Impossible {
+    long read =
+        witnesses.stream()
+            .flatMap(one -> one.tests().stream().flatMap(test -> one.leastClock(test).stream()))
+            .reduce(times.since, Math::max);
+    if (read - 1 > times.seen) {
+      throw new Impossible(
+          "the program has come only to %d, and not to %d".formatted(times.seen, read - 1));
+    }
+  }
+
+  /** A further wait or join would need facts of its own. */
+  private void requireOnlyTestsAfter(WaitingStep waiting) throws Impossible {
+    String head = waiting.step().head().relation();
+    boolean isPlain =
+        waiting.stage() > 0 && waiting.step().then().stream().noneMatch(this::isGuard);
+    for (Placed placed : next.steps()) {
+      if (next.beneath(Steps.inputs(placed.step())).contains(head)) {
+        isPlain &=
+            placed.step() instanceof Step.Join join
+                && join.body().stream().filter(next::changes).count() == 1
+                && join.body().stream().noneMatch(this::isGuard);
+      }
+    }
+    if (!isPlain || added.isRecomputed(waiting)) {
+      throw new Impossible(OTHER_FACTS);
+    }
+  }
+
+  private boolean isGuard(Literal test) {
+    return test instanceof Literal.Comparison(_, _, Term.Numeric time, _)
+        && time.bits() == times.first;
+  }
+
+  /**
+   * The tests that are to be made on the rows. One that reads a lost column is left out if the old
+   * plan has made the very same.
+   */
+  private List<Literal> tests(FactWay way, FactWay old, PlanWays oldPlan) throws Impossible {
+    var tests = new ArrayList<Literal>();
+    Set<Variable> given = Variables.ofTerms(old.row());
+    var lost = new HashSet<Variable>();
+    for (Variable column : Variables.of(way.fact())) {
+      if (!given.contains(column)) {
+        old.constantIn(column)
+            .ifPresentOrElse(
+                value -> tests.add(Literals.equal(column, value)), () -> lost.add(column));
+      }
+    }
+    way.tests().stream()
+        .filter(test -> !way.leastClock(test).equals(Optional.of(times.first)))
+        .filter(test -> way.outcomeIfComeBy(times.progress, test).isEmpty())
+        .forEach(tests::add);
+    Set<String> passed = old.tests().stream().map(oldPlan::text).collect(Collectors.toSet());
+    for (int before = -1; before != tests.size(); ) {
+      before = tests.size();
+      for (Literal test : List.copyOf(tests)) {
+        if (!Collections.disjoint(Variables.of(test), lost) && passed.contains(next.text(test))) {
+          tests.remove(test);
+          Variables.of(test).stream().filter(one -> !given.contains(one)).forEach(lost::add);
+        }
+      }
+    }
+    Set<Variable> used = Variables.of(tests);
+    used.addAll(Variables.ofTerms(way.row()));
+    if (!Collections.disjoint(used, lost) || !Variables.bound(tests, given).containsAll(used)) {
+      throw new Impossible("no node has kept their " + columnsAmong(lost, used, way));
+    }
+    return tests;
+  }
+
+  private String columnsAmong(Set<Variable> lost, Set<Variable> used, FactWay way) {
+    List<Term> columns = way.fact().arguments();
+    String names =
+        Variables.of(way.fact()).stream()
+            .filter(column -> lost.contains(column) && used.contains(column))
+            .map(
+                column ->
+                    next.relation(way.fact().relation()).columns().get(columns.indexOf(column)))
+            .map(column -> "`" + column.name() + "`")
+            .collect(Collectors.joining(" and "));
+    return (names.isEmpty() ? "other columns" : names) + ", which the new version reads";
+  }
+}

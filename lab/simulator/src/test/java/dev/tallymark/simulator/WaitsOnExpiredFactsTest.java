@@ -1,0 +1,358 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Facts are kept for 50 hours, and pickups are due long after that. */
+class WaitsOnExpiredFactsTest {
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, route: symbol, status: symbol, due: time, signer: symbol private)
+      .static cancelled(parcel: symbol)
+      .static holiday(day: time)
+      .static grace(hours: number)
+      .static sla(route: symbol, hours: number)
+      """;
+  private static final String PICKUP =
+      "scan{parcel: p, depot: d, at: t, route: r, due: e, status: \"pickup\"}";
+  private static final String UNDONE =
+      "!{ scan{parcel: p, at: u, status: \"done\"}, t < u, u <= e }";
+  private static final String OUTPUT = ".decl o(parcel: symbol, due: time) .output o\n";
+  private static final String LATE = rule("!cancelled(p), " + UNDONE);
+
+  private final ScriptedFleet fleet =
+      ScriptedFleet.seeded(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2, 2, 2);
+  private final Reviser admin = new Reviser(fleet, "t0");
+
+  static Stream<Arguments> readersOfCancellations() {
+    return Stream.of(
+            LATE,
+            LATE.replace(", due: time)", ")").replace("o(p, e)", "o(p)"),
+            LATE.replace("t < u", "t - 30m <= u"),
+            LATE.replace("u <= e", "u <= e + 2h"),
+            LATE.replace("due: e,", "due: e, signer: \"a signer\",")
+                .replace("!canc", "r != \"x\", !canc"),
+            OUTPUT
+                + """
+                .decl pickup, done(parcel: symbol, at: time, due: time)
+                pickup(p, t, e) :- %s, !cancelled(p).
+                done(p, u, e) :- scan{parcel: p, at: u, due: e, status: "done"}.
+                done(p, u, e) :- scan{parcel: p, at: u, due: e, status: "returned"}.
+                o(p, e) :- pickup(p, t, e), !{ done(p, u, _), t < u, u <= e }.
+                """
+                    .formatted(PICKUP),
+            OUTPUT
+                + """
+                .decl late(parcel: symbol, due: time)
+                late(p, e) :- %s, %s.
+                o(p, e) :- late(p, e), !cancelled(p).
+                """
+                    .formatted(PICKUP, UNDONE),
+            LATE
+                + """
+                .decl daily(day: time, n: number) .output daily
+                daily(w, n) :- scan{at: t, status: "never"}, w = bucket(t, 1d),
+                  n = count : { scan{parcel: q, at: u, status: "never"}, bucket(u, 1d) = w }.
+                """)
+        .flatMap(
+            text ->
+                Stream.of(LocalWork.AT_DEPOTS, LocalWork.ALL_ON_SHARDS)
+                    .map(where -> Arguments.of(where, text)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersOfCancellations")
+  void theyAlertWhenDueUnlessATableOrAFactStopsThem(LocalWork where, String text) {
+    Deployment reader = deploy(text, where);
+    pickUp(1, 200, "open", "first", "second", "doneEarly", "doneKept", "doneLate", "doneLast");
+    done(10, "doneEarly");
+    done(70, "doneKept");
+    pickUp(80, 200, "recent");
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "first"));
+    done(120, "doneLate");
+    closeAndExpire(180);
+    expectQuietly(put("cancelled", "second"));
+    done(190, "doneLast");
+    close(199);
+    assertThat(admin.rowsAt("t1", reader)).isEmpty();
+    close(210);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactlyInAnyOrder("open v3", "recent v3");
+    assertThat(admin.now("o").startPoint().scope().gaveUpBefore()).isEqualTo(Time.NEVER);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void aHolidayStopsThoseOfItsDay(LocalWork where) {
+    Deployment reader = deploy(rule("!holiday(bucket(e, 1d)), " + UNDONE), where);
+    pickUp(1, 200, "onHoliday");
+    pickUp(1, 220, "dayAfter");
+    closeAndExpire(100);
+
+    expectQuietly(put("holiday", 192 * HOUR));
+    close(230);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("dayAfter v2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void aTableThatMovesTheirDeadlinesIntoThePastHasThemCatchUp(LocalWork where) {
+    put("grace", 100L);
+    Deployment reader = deploy(rule("grace(h), " + UNDONE.replace("<= e", "<= e + h * 1h")), where);
+    pickUp(1, 60, "overdue", "done");
+    pickUp(1, 120, "open");
+    done(10, "done");
+    closeAndExpire(100);
+
+    expectQuietly(put("grace", 1L));
+    close(101);
+    assertThat(admin.rowsAt("t1", reader)).singleElement().asString().startsWith("overdue");
+    close(121);
+
+    assertThat(fleet.answers("t1", reader))
+        .containsExactly(List.of("overdue", 60 * HOUR), List.of("open", 120 * HOUR));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ON_SHARDS", "ALL_ON_SHARDS"})
+  void anEditDecidesThemByItsOwnRules(LocalWork where) {
+    Deployment reader = deploy(rule(UNDONE), where);
+    pickUp(1, 200, "open", "inGrace", "done");
+    done(10, "done");
+    closeAndExpire(100);
+
+    expectQuietly(edit(rule(UNDONE.replace("<= e", "<= e + 10h")), where));
+    done(205, "inGrace");
+    close(209);
+    assertThat(admin.rowsAt("t1", reader)).isEmpty();
+    close(210);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void aTableIsReadByAColumnThatTheRowDoesNotShow(LocalWork where) {
+    put("sla", "r", 1L);
+    Deployment reader =
+        deploy(rule("sla(r, h), " + UNDONE.replace("<= e", "<= e + h * 1h")), where);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    expectQuietly(put("sla", "r", 9L));
+    close(208);
+    assertThat(fleet.answers("t1", reader)).isEmpty();
+    close(209);
+
+    assertThat(fleet.answers("t1", reader)).containsExactly(List.of("open", 200 * HOUR));
+  }
+
+  @Test
+  void soAreThoseThatWaitForTheirOwnDepot() {
+    Deployment reader = deploy(LATE.replace("at: u", "depot: d, at: u"), LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open", "cancelled", "doneElsewhere", "done");
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "cancelled"));
+    done(120, "doneElsewhere");
+    fleet.scan("done", "d000", 120 * HOUR, "done");
+    fleet.closeOneStream("scan", 200 * HOUR, "d000");
+    fleet.world.run(5_000);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactlyInAnyOrder("open v2", "doneElsewhere v2");
+  }
+
+  @Test
+  void aChangeThatReadsALostColumnPassesOnceTheyHaveEnded() {
+    put("sla", "r", 1L);
+    Deployment reader = deploy(rule(UNDONE), LocalWork.ALL_ON_SHARDS);
+    String edited = rule("sla(r, _), " + UNDONE);
+    pickUp(1, 200, "open");
+    pickUp(1, 900, "done");
+    done(10, "done");
+    closeAndExpire(100);
+
+    expectRefusal(edit(edited, LocalWork.ALL_ON_SHARDS), "`route`", "ends at " + 200 * HOUR);
+    close(200);
+
+    assertThat(fleet.answers("t1", reader)).containsExactly(List.of("open", 200 * HOUR));
+    expectQuietly(edit(edited, LocalWork.ALL_ON_SHARDS));
+  }
+
+  @Test
+  void soDoesOneThatLooksForOtherWitnesses() {
+    deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    fleet.scan("open", "d001", 10 * HOUR, "returned");
+    closeAndExpire(100);
+    String edited = LATE.replace("\"done\"", "\"returned\"");
+
+    expectRefusal(
+        edit(edited, LocalWork.ALL_ON_SHARDS), "other expired facts", "ends at " + 200 * HOUR);
+    close(200);
+    expectQuietly(edit(edited, LocalWork.ALL_ON_SHARDS));
+  }
+
+  @Test
+  void orThatWaitsASecondTime() {
+    deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    fleet.scan("open", "d001", 10 * HOUR, "returned");
+    closeAndExpire(100);
+
+    expectRefusal(
+        edit(rule(UNDONE + ", " + UNDONE.replace("done", "returned")), LocalWork.ALL_ON_SHARDS),
+        "other expired facts");
+  }
+
+  @Test
+  void soDoesOneOfARuleThatLooksForTheFirstScanUpToTheDeadline() {
+    String first = rule("!cancelled(p), m = min u : { scan{parcel: p, at: u}, t < u, u <= e }");
+    Deployment reader = deploy(first, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    expectRefusal(put("cancelled", "other"), "can still join", "" + 200 * HOUR);
+    done(120, "open");
+    close(200);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v1");
+    expectQuietly(put("cancelled", "other"));
+  }
+
+  @Test
+  void theyAreFoundBeforeAnEngineHasLookedAtThem() {
+    Deployment reader = deploy(rule(UNDONE), LocalWork.ALL_ON_SHARDS);
+    pickUp(90, 200, "open", "done");
+    done(91, "done");
+    closeAndExpire(100, 5);
+
+    expectQuietly(edit(rule(UNDONE.replace("<= e", "<= e + 1h")), LocalWork.ALL_ON_SHARDS));
+    close(201);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
+  void theyOutliveTheNodesThatListedThem() {
+    Deployment reader = deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open", "cancelled", "done");
+    closeAndExpire(100);
+    expectQuietly(put("cancelled", "cancelled"));
+    done(120, "done");
+    closeAndExpire(180);
+
+    fleet.tally("t1").crash();
+    fleet.wipeAndStart("t1");
+    fleet.world.run(20_000);
+    fleet.tally("t0").crash();
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(20_000);
+    close(200);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
+  void thousandsAreHandedOver() {
+    Deployment reader = deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, IntStream.range(0, 9_000).mapToObj(i -> "P" + i).toArray(String[]::new));
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "P0"));
+    done(120, IntStream.range(2, 9_000).mapToObj(i -> "P" + i).toArray(String[]::new));
+    close(200);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("P1 v2");
+  }
+
+  private static String rule(String conditions) {
+    return OUTPUT + "o(p, e) :- " + PICKUP + ", " + conditions + ".\n";
+  }
+
+  private Deployment deploy(String text, LocalWork where) {
+    CompiledProgram compiled =
+        CompiledProgram.compile(
+                fleet.genesis().schema(),
+                new Layout.Fleet(2, where),
+                new Source("o", text),
+                StartPoint.BEGINNING)
+            .orElseThrow();
+    Change.AddProgram plain = new Change.AddProgram("o", text, 0, true).with(compiled);
+    Change.AddProgram add = plain.with(plain.options().withLocalWork(where));
+    fleet.tally("t0").call(tally -> tally.add(fleet.catalogOf("t0"), add, _ -> {}));
+    fleet.settle();
+    return admin.now("o");
+  }
+
+  private void pickUp(long hour, long dueHour, String... parcels) {
+    fleet.dueScans(List.of(parcels), "d000", hour * HOUR, "pickup", dueHour * HOUR);
+  }
+
+  private void done(long hour, String... parcels) {
+    fleet.scans(List.of(parcels), "d001", hour * HOUR, "done");
+  }
+
+  private void close(long hour) {
+    fleet.closeOneStream("scan", hour * HOUR, "d000");
+    fleet.closeOneStream("scan", hour * HOUR, "d001");
+    fleet.world.run(5_000);
+  }
+
+  private void closeAndExpire(long hour) {
+    closeAndExpire(hour, 50);
+  }
+
+  private void closeAndExpire(long hour, long keptHours) {
+    close(hour);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(keptHours * HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire((hour - keptHours) * HOUR, keptHours * HOUR));
+    fleet.world.run(20_000);
+  }
+
+  private ReplaceOutcome put(String relation, Object... row) {
+    return admin.putRow(relation, List.of(row), OptionalLong.empty(), true);
+  }
+
+  private ReplaceOutcome edit(String text, LocalWork where) {
+    return admin.finish(admin.begin(admin.now("o"), text, OptionalLong.empty(), true, where));
+  }
+
+  private static void expectQuietly(ReplaceOutcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class, done -> assertThat(done.warnings()).isEmpty());
+  }
+
+  private static void expectRefusal(ReplaceOutcome outcome, String... words) {
+    assertThat(outcome)
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains(words)
+        .contains("`handover=false`");
+  }
+}

@@ -1,0 +1,240 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.lookback.TakenWaits;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.waits.OpenRows;
+import dev.tallymark.analyzer.waits.PlanWaits;
+import dev.tallymark.analyzer.waits.WaitingStep;
+import dev.tallymark.engine.Constants;
+import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.twin.PendingRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Asks the shards which waits of some programs are open on facts that are gone. */
+public final class WaitsPoll {
+  /** Calls back once, with the reply of a twin of each shard, unless some shard gave none. */
+  public interface Shards {
+    void ask(
+        Deployment run, PendingRows.Question question, Consumer<Optional<List<PendingRows>>> done);
+  }
+
+  /** By the programs' names. */
+  record Result(SortedMap<String, ExpiredWaits> waits, List<String> silent) {}
+
+  private record Run(Deployment run, Plan plan, List<WaitingStep> steps) {}
+
+  /** {@code runs} are to be asked, unless it is clear already what they could tell. */
+  private record Inquiry(
+      TakenWaits guards, long progress, long seen, List<Run> runs, Optional<ExpiredWaits> clear) {
+    static Inquiry needless(ExpiredWaits waits) {
+      return new Inquiry(
+          new TakenWaits(Time.NEVER, false, 0),
+          Time.NEVER,
+          Time.NEVER,
+          List.of(),
+          Optional.of(waits));
+    }
+
+    static Inquiry futile(String reason) {
+      return needless(new ExpiredWaits.Unknown(reason));
+    }
+  }
+
+  private record Asked(Deployment program, long kept, long progress, boolean hasStopped) {}
+
+  private final Cutover.Context context;
+  private final Fleet fleet;
+  private Consumer<Result> done = _ -> {};
+  private final Result result = new Result(new TreeMap<>(), new ArrayList<>());
+  private int unanswered;
+
+  WaitsPoll(Cutover.Context context, Fleet fleet) {
+    this.context = context;
+    this.fleet = fleet;
+  }
+
+  /** Whether the shards could tell at that time, under the present retention. On any thread. */
+  boolean couldList(Deployment program, long now) {
+    return fleet.retention().factsMillis().stream()
+        .anyMatch(
+            kept ->
+                inquiryOf(new Asked(program, now + 1 - kept, now, false), Optional.empty())
+                    .clear
+                    .isEmpty());
+  }
+
+  /** {@code edit} gives a program's next version, if that has other rules. */
+  void start(
+      List<Deployment> programs,
+      Function<Deployment, Optional<ProgramVersion>> edit,
+      Consumer<Result> then) {
+    done = then;
+    List<Asked> asked =
+        programs.stream()
+            .map(
+                one ->
+                    new Asked(
+                        one,
+                        MissingFacts.firstKept(fleet, one.origin()),
+                        Math.max(context.answers().progress(one), one.requestedStart().start()),
+                        one.versionRuns().stream().anyMatch(context.answers()::hasStopped)))
+            .filter(one -> one.kept > one.program.requestedStart().firstFact())
+            .toList();
+    unanswered = asked.size();
+    if (asked.isEmpty()) {
+      done.accept(result);
+      return;
+    }
+    context
+        .workers()
+        .map(
+            asked,
+            one -> inquiryOf(one, edit.apply(one.program)),
+            inquiries -> {
+              for (int i = 0; i < asked.size(); i++) {
+                ask(asked.get(i).program.name(), inquiries.get(i), List.of());
+              }
+            });
+  }
+
+  /** On a worker's thread. */
+  private Inquiry inquiryOf(Asked asked, Optional<ProgramVersion> edit) {
+    Deployment program = asked.program;
+    long kept = asked.kept;
+    List<Deployment> runs =
+        program.versionRuns().stream()
+            .filter(run -> !run.isCatchUp() && run.tenure().until() > asked.progress)
+            .toList();
+    List<ProgramVersion> versions =
+        Stream.concat(
+                program.history().stream()
+                    .filter(
+                        one ->
+                            runs.stream().anyMatch(run -> run.tenure().version() == one.number())),
+                edit.stream())
+            .toList();
+    var analyses = new VersionAnalyses(context.genesis(), fleet.revisions());
+    List<Optional<TakenWaits>> firsts =
+        versions.stream()
+            .filter(version -> analyses.lastWait(version, kept - 1) > asked.progress)
+            .map(version -> analyses.forTakingOver(version, asked.progress, kept))
+            .toList();
+    if (firsts.isEmpty()) {
+      return Inquiry.needless(ExpiredWaits.NOT_ASKED);
+    }
+    if (firsts.stream().anyMatch(Optional::isEmpty)) {
+      return Inquiry.futile("its rules would read some of them for later rows too");
+    }
+    TakenWaits guards =
+        firsts.stream().flatMap(Optional::stream).reduce(TakenWaits::and).orElseThrow();
+    long first = guards.first();
+    if (asked.hasStopped) {
+      return Inquiry.futile("it is suspended, so its shards cannot tell");
+    }
+    long lateness = versions.stream().mapToLong(analyses::lateness).max().orElseThrow();
+    if (asked.progress < first - 1 + lateness) {
+      return Inquiry.futile(
+          "its shards can tell only once its progress is at " + (first - 1 + lateness));
+    }
+    var planned = new ArrayList<Run>();
+    for (Deployment run : runs) {
+      Planned loaded = Planned.of(run, context.genesis());
+      PlanWaits waits = PlanWaits.of(loaded.plan(), guards, asked.progress);
+      if (loaded.unusable().isPresent() || waits.hidesSome()) {
+        return Inquiry.futile(
+            "its shards cannot tell, since it waits at the depots or joins several facts");
+      }
+      planned.add(new Run(run, loaded.plan(), waits.steps()));
+    }
+    return new Inquiry(
+        guards, asked.progress, asked.progress - lateness, planned, Optional.empty());
+  }
+
+  private void ask(String name, Inquiry inquiry, List<List<PendingRows>> replies) {
+    if (replies.size() == inquiry.runs.size()) {
+      result.waits.put(name, inquiry.clear.orElseGet(() -> merged(inquiry, replies)));
+      answered();
+      return;
+    }
+    long latestClose =
+        ClosingClock.allowanceOf(fleet, context.genesis()).isPresent()
+            ? context.host().clock().wallMillis()
+            : Time.FOR_EVER - 1;
+    context
+        .shards()
+        .ask(
+            inquiry.runs.get(replies.size()).run,
+            new PendingRows.Question(
+                inquiry.guards.first(), inquiry.guards.ofAllRules(), inquiry.progress, latestClose),
+            reply -> {
+              if (reply.isPresent()) {
+                ask(name, inquiry, Stream.concat(replies.stream(), reply.stream()).toList());
+              } else {
+                result.silent.add(name);
+                answered();
+              }
+            });
+  }
+
+  private void answered() {
+    if (--unanswered == 0) {
+      done.accept(result);
+    }
+  }
+
+  private static ExpiredWaits merged(Inquiry inquiry, List<List<PendingRows>> replies) {
+    List<PendingRows> all = replies.stream().flatMap(List::stream).toList();
+    if (!all.stream().allMatch(PendingRows::areAll)) {
+      return new ExpiredWaits.Unknown(
+          "its shards have yet to look at too many of them, which they do within a day of each. Keep facts for longer than that");
+    }
+    long joinsUntil = all.stream().mapToLong(PendingRows::joinsUntil).max().orElse(Time.NEVER);
+    if (joinsUntil != Time.NEVER) {
+      return new ExpiredWaits.Unknown(
+          "later facts can still join some of them. The last of their deadlines is %d, and a change can pass once that wait has ended"
+              .formatted(joinsUntil));
+    }
+    boolean areFew = all.stream().mapToInt(one -> one.rows().size()).sum() <= PendingRows.MOST;
+    var open = new ArrayList<OpenRows>();
+    for (int i = 0; i < replies.size() && areFew; i++) {
+      Run run = inquiry.runs.get(i);
+      var bySteps = new TreeMap<Integer, List<OpenRows.Row>>();
+      replies.get(i).stream()
+          .flatMap(shard -> shard.rows().stream())
+          .sorted((one, other) -> Arrays.compare(one.values(), other.values()))
+          .forEach(
+              row ->
+                  bySteps
+                      .computeIfAbsent(row.step(), _ -> new ArrayList<>())
+                      .add(rowOf(row, run.steps.get(row.step()))));
+      bySteps.forEach((step, rows) -> open.add(new OpenRows(run.plan, step, rows)));
+    }
+    return new ExpiredWaits.Found(
+        inquiry.guards,
+        inquiry.seen,
+        inquiry.progress,
+        all.stream().mapToLong(PendingRows::passed).max().orElse(Time.NEVER),
+        List.copyOf(open),
+        all.stream().mapToLong(PendingRows::lastDue).max().orElse(Time.NEVER),
+        areFew);
+  }
+
+  private static OpenRows.Row rowOf(PendingRows.Row row, WaitingStep waiting) {
+    return new OpenRows.Row(
+        Constants.of(row.values(), waiting.step().candidate().arguments()), row.due());
+  }
+}
