@@ -9,8 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** How often a failover crosses the site's line, before a close gets through. Times are virtual. */
 class FailoverTripsTest {
@@ -21,9 +20,17 @@ class FailoverTripsTest {
 
   private final ScriptedFleet fleet = ScriptedFleet.withRealCatalog(1, 3);
 
-  @ParameterizedTest
-  @CsvSource({"d000-a, d000-b", "d000-b, d000-a"})
-  void aLostMemberCostsTheCriticalLaneTwoRoundTrips(String lost, String survivor) {
+  @Test
+  void aLostOwnerCostsTheCriticalLaneTwoRoundTrips() {
+    assertTwoRoundTrips("d000-a", "d000-b");
+  }
+
+  @Test
+  void soDoesALostReplica() {
+    assertTwoRoundTrips("d000-b", "d000-a");
+  }
+
+  private void assertTwoRoundTrips(String lost, String survivor) {
     fleet.propose(new Change.AddSpare("d000", "d000-c"));
     fleet.startDepotNode("d000-c");
     var add = new Change.AddProgram("missing", ScriptedFleet.example("missing"), 0, true);
