@@ -13,7 +13,7 @@ final class PartnerWatch {
     TRUSTED,
     /** A word is late, and the partner is being pinged. */
     ASKED,
-    /** Half of the patience has gone, so it is time to prepare a failover. */
+    /** A ping is unanswered. The rest of the patience is about a round trip to the catalog. */
     DOUBTED,
     /** It has answered no ping, or its socket has closed. */
     SILENT
@@ -90,7 +90,7 @@ final class PartnerWatch {
       state = State.SILENT;
     } else {
       askedAt = pings == 0 ? clock.steadyMillis() : askedAt;
-      state = pings < PINGS / 2 ? State.ASKED : State.DOUBTED;
+      state = pings == 0 ? State.ASKED : State.DOUBTED;
       pings++;
       listener.ping();
       alarm.within(listener.patienceMillis() / PINGS);
