@@ -46,6 +46,11 @@ We also left rows out for every reader of all history at first. A join with no b
 It has no catch-up, and we asked whether one is owed. A row catches up if the old version could still have been waiting on it, and a version that is replaced at the start has been in force at no time, like one that is overridden before it begins.
 The program then gives exactly what its new text gives from that start. A catch-up would add only rows that were final by the start, which is what its author asked to go without. So none is owed.
 
+## A change that is asked for again
+
+Each try after a 503 planned its runs afresh. A node now keeps them in `RecentPlans` until a change is made. That helps only if the time is the same.
+`tallymark simulate --seed 50000023 --seeds 1` took 88 s of CPU before and 68 s after, in one run of each, side by side on a busy machine. We did not profile what is left.
+
 ## The same rules make no version
 
 The text is stored in place. The test is that the checked rules are the same, and that this build would make the stored plan from the old text. The second half was an afterthought: a plan pins the rules of its time zones, and a replacement is the only way to take new ones.
