@@ -702,6 +702,7 @@ paths:
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: through, in: query, description: 'By default, how far the depots that it can read have closed its streams.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: as_of, in: query, description: 'In place of `through`: a time, or `closed`. It also bounds what the rules leave unbounded.', schema: {type: string}}
+        - {name: waiting, in: query, description: 'With `false`, it does not count the rows that still wait.', schema: {type: boolean}}
         - {name: partial, in: query, description: 'Does not wait for silent depots.', schema: {type: boolean}}
         - {name: schema_of, in: query, description: 'A running program. The text is read under its schema, and not under the newest.', schema: {type: string}}
         - {name: about, in: query, description: 'A running program, whose `local_work` and cap also bind the question. By default it is that of `schema_of`.', schema: {type: string}}

@@ -25,6 +25,24 @@ A question that needs no bound is not rewritten, and so follows the changes of t
 
 `WaitingRows` counts at the shards, so it discloses nothing. Its tests of the bounds are plain comparisons with `T`, from which the look-back follows: for `missing` it reads the last 24 hours.
 
+## Times
+
+Over HTTP, on 7.1 million of the benchmark's facts at four depots, with one shard. The machine was overloaded by other work. Lookups are medians of 21, and the others single runs.
+
+| question | rows | last row | last line |
+| --- | ---: | ---: | ---: |
+| one parcel's scans | 2 | 20 ms | 21 ms |
+| is that parcel missing? | 1 | 19 ms | 29 ms |
+| its latest status, as of `closed` | 1 | 24 ms | 26 ms |
+| `missing` in the last hour, with 511,289 rows waiting | 1,582 | 2.0 s | **8.9 s** |
+| all of `missing` | 41,390 | 4.4 s | **9.2 s** |
+| the count of those, as of `closed` | 1, which said 41,390 | | 5.6 s |
+| parcels by latest status | 5 | | 13.7 s |
+| every parcel's latest status | 1,121,057 | | 33 s |
+
+So the count makes a question about a busy window four times as slow. I guessed that its test for rows already given was the cost, and wrote the count by hand without it: 7.5 to 9.2 s with the command's start, so no gain.
+Each waiting row passes through the engine, where a decided window's rows are sifted in batches. `waiting=false` is the way out, and `programs compare` takes it.
+
 ## Checked by
 
 `AsOfTest` has the cases by hand. `RandomQuestionsTest` holds the count to the oracle's model on the facts so far, and demands that a count as of a time equals the rows that are given.

@@ -184,18 +184,22 @@ class Client:
         """The `name`, `version` and `author` of each module."""
         return self._call("GET", "/v1/modules")["modules"]
 
-    def ask(self, source, start=None, through=None, since=None, as_of=None, partial=False):
+    def ask(self, source, start=None, through=None, since=None, as_of=None, partial=False, waiting=True):
         """Runs a program once over history. It returns all of its answers, or raises.
 
         With `as_of`, which is a time or "closed", negations and aggregates need no bound. With `partial`
-        it does not wait for silent depots, and warns of those that are `unreached`.
+        it does not wait for silent depots, and warns of those that are `unreached`. `waiting=False` spares the
+        second run that counts the rows which still wait.
         """
         query = {"start": _time(start), "through": _time(through), "since": _time(since),
-                 "as_of": as_of if as_of == "closed" else _time(as_of), "partial": "true" if partial else None}
+                 "as_of": as_of if as_of == "closed" else _time(as_of), "partial": "true" if partial else None,
+                 "waiting": None if waiting else "false"}
         for _ in range(QUESTION_TRIES):
             try:
                 with self._open("POST", "/v1/ask", dict(query, progress="true"), source) as reply:
                     answers = _read_question(reply)
+                if not waiting or answers.unreached:
+                    answers.waiting = None
                 for name in ("start", "since"):
                     if getattr(answers, name) not in (None, query[name]):
                         _warn(f"facts have expired, so the question's `{name}` is {getattr(answers, name)}")

@@ -25,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param about a running program, whose {@code local_work} and cap also bind the question
  * @param isAsOf whether its end also bounds what the rules leave unbounded
  * @param isPartial whether it ends without the depots that do not reply
+ * @param countsWaiting whether a second run counts the rows that still wait at its end
  */
 public record Question(
     String source,
@@ -34,7 +35,8 @@ public record Question(
     Optional<String> schemaOf,
     Optional<String> about,
     boolean isAsOf,
-    boolean isPartial) {
+    boolean isPartial,
+    boolean countsWaiting) {
   /** A question that has broken off this often is not asked again. */
   private static final int MAX_TRIES = 3;
 
@@ -100,7 +102,7 @@ public record Question(
       OptionalLong since,
       OptionalLong through,
       Optional<String> schemaOf) {
-    this(source, start, since, through, schemaOf, Optional.empty(), false, false);
+    this(source, start, since, through, schemaOf, Optional.empty(), false, false, true);
   }
 
   public static Question of(String source) {
@@ -109,17 +111,41 @@ public record Question(
 
   public Question startingAt(long time) {
     return new Question(
-        source, OptionalLong.of(time), since, through, schemaOf, about, isAsOf, isPartial);
+        source,
+        OptionalLong.of(time),
+        since,
+        through,
+        schemaOf,
+        about,
+        isAsOf,
+        isPartial,
+        countsWaiting);
   }
 
   public Question through(long time) {
     return new Question(
-        source, start, since, OptionalLong.of(time), schemaOf, about, isAsOf, isPartial);
+        source,
+        start,
+        since,
+        OptionalLong.of(time),
+        schemaOf,
+        about,
+        isAsOf,
+        isPartial,
+        countsWaiting);
   }
 
   public Question about(String program) {
     return new Question(
-        source, start, since, through, schemaOf, Optional.of(program), isAsOf, isPartial);
+        source,
+        start,
+        since,
+        through,
+        schemaOf,
+        Optional.of(program),
+        isAsOf,
+        isPartial,
+        countsWaiting);
   }
 
   /** Its negations and aggregates then need no bound of their own. */
@@ -129,12 +155,19 @@ public record Question(
 
   /** As of its {@code through}, which by default is what every depot has closed. */
   public Question asOfClosed() {
-    return new Question(source, start, since, through, schemaOf, about, true, isPartial);
+    return new Question(
+        source, start, since, through, schemaOf, about, true, isPartial, countsWaiting);
   }
 
   /** The listener hears which depots were {@linkplain Listener#unreached unreached}. */
   public Question partial() {
-    return new Question(source, start, since, through, schemaOf, about, isAsOf, true);
+    return new Question(
+        source, start, since, through, schemaOf, about, isAsOf, true, countsWaiting);
+  }
+
+  /** It then ends sooner if many rows wait. */
+  public Question withoutCountingWaitingRows() {
+    return new Question(source, start, since, through, schemaOf, about, isAsOf, isPartial, false);
   }
 
   /** If a node is lost, it asks another about the same times, and passes on only what is new. */
@@ -166,7 +199,7 @@ public record Question(
     } else {
       through.ifPresent(time -> path.append("&through=").append(time).append(unit));
     }
-    path.append(isPartial ? "&partial=true" : "");
+    path.append(isPartial ? "&partial=true" : "").append(countsWaiting ? "" : "&waiting=false");
     schemaOf.ifPresent(name -> path.append("&schema_of=").append(URLEncoder.encode(name, UTF_8)));
     about.ifPresent(name -> path.append("&about=").append(URLEncoder.encode(name, UTF_8)));
     return nodes.post(node, path.toString(), source);
@@ -235,7 +268,8 @@ public record Question(
                 question.schemaOf,
                 question.about,
                 question.isAsOf,
-                question.isPartial);
+                question.isPartial,
+                question.countsWaiting);
         listener.started(json);
         if (isNarrowed) {
           listener.narrowed(json);

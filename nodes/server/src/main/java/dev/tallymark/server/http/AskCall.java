@@ -62,6 +62,7 @@ final class AskCall {
             asOf.isPresent(),
             VersionCalls.flag(exchange, "partial", false));
     boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
+    boolean countsWaiting = VersionCalls.flag(exchange, "waiting", true);
     bodies.whole(
         exchange,
         ProgramCalls.MAX_SOURCE_BYTES,
@@ -81,7 +82,8 @@ final class AskCall {
                                   exchange,
                                   steps,
                                   start(steps, source, start, through, options),
-                                  verbose)
+                                  verbose,
+                                  countsWaiting)
                               .send(),
                       problem -> fail(exchange, problem)));
           exchange.deadline(
@@ -139,7 +141,12 @@ final class AskCall {
   }
 
   /** Writes on the question's thread, and reads no more answers than the socket takes. */
-  private record Reply(Exchange exchange, QuestionThreads.Steps steps, Ask ask, boolean verbose) {
+  private record Reply(
+      Exchange exchange,
+      QuestionThreads.Steps steps,
+      Ask ask,
+      boolean verbose,
+      boolean countsWaiting) {
     void send() {
       long startedAt = System.nanoTime();
       long toldAt = startedAt;
@@ -180,11 +187,11 @@ final class AskCall {
 
     private void finish(Question.Complete complete, long countEndsAt) {
       ObjectNode last = Json.object().put("done", ask.unreached().isEmpty());
-      if (ask.unreached().isEmpty()) {
+      if (!ask.unreached().isEmpty()) {
+        last.set("unreached", Json.tree(ask.unreached()));
+      } else if (countsWaiting) {
         AskJson.putCount(
             last, "waiting", ask.countWaitingRows(() -> System.nanoTime() - countEndsAt < 0));
-      } else {
-        last.set("unreached", Json.tree(ask.unreached()));
       }
       last.setAll(AskJson.caveats(ask, verbose));
       if (!complete.writtenOff().isEmpty()) {

@@ -21,6 +21,7 @@ final class QueryParameters {
                   "through",
                   "as_of",
                   "partial",
+                  "waiting",
                   "progress",
                   "schema_of",
                   "about",

@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
     })
 public final class ApplyCommand extends RemoteCommand {
   private static final Duration LOOK = Duration.ofMillis(200);
+  private static final int FILES_AT_ONCE = 16;
   private static final int LOOKS_A_NOTE = 25;
 
   private enum Action {
@@ -59,7 +60,7 @@ public final class ApplyCommand extends RemoteCommand {
   private final Map<String, Action> actions = new HashMap<>();
   private final ObjectNode report = Json.object();
   private final ArrayNode steps = report.putArray("steps");
-  private Exit exit = Exit.DONE;
+  private volatile Exit exit = Exit.DONE;
 
   /** As the fleet had them before, by name. */
   private Map<String, JsonNode> modules = Map.of();
@@ -75,10 +76,12 @@ public final class ApplyCommand extends RemoteCommand {
     Calls tally = fleet.asAnalyst();
     modules = byName(tally.get("/v1/modules").path("modules"));
     programs = byName(tally.get("/v1/programs").path("programs"));
-    for (RuleFolder.Entry entry : entries) {
-      Action action = apply(entry, fleet);
-      actions.put(entry.name(), action);
-      tell(action, entry.kind(), entry.name());
+    for (List<RuleFolder.Entry> batch : RuleFolder.inBatches(entries, FILES_AT_ONCE)) {
+      List<Action> done = Together.each(batch, entry -> apply(entry, fleet));
+      for (int i = 0; i < batch.size(); i++) {
+        actions.put(batch.get(i).name(), done.get(i));
+        tell(done.get(i), batch.get(i).kind(), batch.get(i).name());
+      }
     }
     Set<String> wanted =
         entries.stream()

@@ -57,6 +57,13 @@ public final class AskCommand extends RemoteCommand {
       description = "Does not wait for depots that are silent. Exits with 5 if there are any.")
   private boolean partial;
 
+  // Spares the second run, which took 6 s beside a question of 2 s with half a million such rows.
+  // It
+  // is off so that "0 answers" cannot hide a wait. Turn it on in scripts that ask about busy
+  // windows. See journal/as-of-ends-every-clock-and-guards-each-bound.md.
+  @Option(names = "--no-waiting", description = "Does not count the rows that still wait.")
+  private boolean noWaiting;
+
   // Lets a question run although facts that it would read have expired. It is off because hiding
   // facts can change the answers. Use it only when those facts are gone (docs/programs.md). The
   // gain was not measured. See journal/expiry-is-an-entry-in-the-log.md.
@@ -116,6 +123,7 @@ public final class AskCommand extends RemoteCommand {
         throw Failure.usage("--as-of takes `closed` or a time: " + e.getMessage());
       }
     }
+    question = noWaiting ? question.withoutCountingWaitingRows() : question;
     return partial ? question.partial() : question;
   }
 

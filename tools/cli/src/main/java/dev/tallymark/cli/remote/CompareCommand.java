@@ -50,14 +50,22 @@ final class CompareCommand extends RemoteCommand {
     String running = program.path("source").asString();
     // Under a later schema the same text may count other facts, or be refused.
     asker(fleet)
-        .ask(new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
+        .ask(
+            new Question(running, after, since, OptionalLong.empty(), Optional.of(name))
+                .withoutCountingWaitingRows(),
+            before);
     if (before.through.isEmpty()) {
       throw new Failure(
           Exit.NO, "Some depot has closed nothing yet, so there is no history to compare.");
     }
     var now = new Collected();
 
-    asker(fleet).ask(new Question(proposed, after, since, before.through).about(name), now);
+    asker(fleet)
+        .ask(
+            new Question(proposed, after, since, before.through)
+                .about(name)
+                .withoutCountingWaitingRows(),
+            now);
 
     List<String> removed = before.rows.stream().filter(row -> !now.rows.contains(row)).toList();
     List<String> added = now.rows.stream().filter(row -> !before.rows.contains(row)).toList();

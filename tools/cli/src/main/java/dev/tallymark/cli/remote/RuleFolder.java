@@ -48,6 +48,20 @@ final class RuleFolder {
     return List.copyOf(ordered.values());
   }
 
+  /** In the same order. No file of a batch imports another of it. */
+  static List<List<Entry>> inBatches(List<Entry> entries, int most) {
+    var batches = new ArrayList<List<Entry>>();
+    for (Entry entry : entries) {
+      if (batches.isEmpty()
+          || batches.getLast().size() == most
+          || batches.getLast().stream().anyMatch(other -> entry.imports.contains(other.name))) {
+        batches.add(new ArrayList<>());
+      }
+      batches.getLast().add(entry);
+    }
+    return batches;
+  }
+
   private static Optional<Entry> entryOf(Path file) throws IOException {
     String text = Whereabouts.read(file.toString());
     Result<Tree> parsed = Language.parse(new Source(file.toString(), text));

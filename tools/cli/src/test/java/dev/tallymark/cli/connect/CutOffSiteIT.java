@@ -39,6 +39,8 @@ class CutOffSiteIT {
       assertThat(tally.insist("POST", "/v1/ask?as_of=closed", LATEST).is(200).text().lines())
           .filteredOn(line -> line.contains("\"as_of\":10"))
           .hasSize(2);
+      assertThat(tally.insist("POST", "/v1/ask?waiting=false", Cluster.program("missing")).text())
+          .isEqualToIgnoringWhitespace("{\"done\": true}");
       tally.insist("POST", "/v1/ask?as_of=1&through=1", LATEST).is(400);
       tally.insist("POST", "/v1/ask?partial=yes", SEEN).is(400);
 
