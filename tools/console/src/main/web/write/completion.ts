@@ -7,7 +7,12 @@ import {
 import type { Relation, Schema } from "../api/types";
 import { AGGREGATES, DIRECTIVES, FUNCTORS, TYPES } from "./language";
 
-const AGGREGATED: Record<string, string> = { count: "", percentile: "(${95}) ${x}" };
+const AGGREGATED: Record<string, string> = {
+  count: "",
+  percentile: "(${95}) ${x}",
+  top: "(${10}) ${x}",
+  bottom: "(${10}) ${x}",
+};
 
 /** Those that a text declares, whether or not it compiles. */
 function declaredIn(text: string): Relation[] {

@@ -29,6 +29,10 @@ class EverydayProgramsTest {
           "out(d, w, n) :- scan{depot: d, at: t}, w = bucket(t, 4), n = <FOLD> : { scan{parcel: p, depot: d, at: u, weight: x}, bucket(u, 4) = w }.",
           "out(r, w, n) :- tick(5, w), region(_, r), n = <FOLD> : { region(d, r), scan{parcel: p, depot: d, at: u, weight: x}, bucket(u, 5) = w }.",
           "out(\"all\", t, n) :- move{at: t}, n = <FOLD> : { scan{parcel: p, at: u, weight: x}, u <= t, u > t - 6 }.",
+          "out(p, w, n) :- scan{at: t}, w = bucket(t, 8), n = <RANK> : { scan{parcel: p, at: u, weight: x}, bucket(u, 8) = w }.",
+          "out(d, u, 0) :- move{parcel: p, at: t}, _ = <RANK> : { scan{parcel: p, depot: d, at: u, weight: x}, u <= t + 2 }.",
+          "out(d, w, s) :- scan{depot: d, at: t}, w = bucket(t, 8), s = sum n : { n = <RANK> : { scan{parcel: p, depot: d, at: u, weight: x}, bucket(u, 8) = w } }.",
+          "out(p, t, 0) :- move{parcel: p, at: t}, !{ n = <RANK> : { scan{parcel: p, at: u, weight: x}, u <= t }, n = 2 }.",
           "out(d, 0, 0) :- move{depot: d}, <DISTINCT> : { scan{parcel: p, depot: d, weight: x} } >= 2.",
           "out(\"all\", w, n) :- scan{at: t}, w = <EDGE>(t<STRETCH>), n = <FOLD> : { scan{parcel: p, at: u, weight: x}, <EDGE>(u<STRETCH>) = w }.",
           "out(p, t, 0) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, u > t, <EDGE>(u<STRETCH>) <= <OTHER_EDGE>(t<STRETCH>) }.",
@@ -47,8 +51,12 @@ class EverydayProgramsTest {
             "percentile(90) x",
             "percentile(0) (x - u)",
             "percentile(33.3) <NUMBER>",
+            "top(2) x",
+            "bottom(3) (x - u)",
+            "top(1) <NUMBER>",
             "sum <NUMBER>",
             "max <NUMBER>"));
+    CHOICES.put("RANK", List.of("top(2) x", "bottom(2) x", "top(3) x * x", "bottom(1) 12 / x"));
     CHOICES.put("COUNT", List.of("count", "<DISTINCT>", "<DISTINCT>"));
     CHOICES.put(
         "DISTINCT",
@@ -112,7 +120,7 @@ class EverydayProgramsTest {
   @Test
   void keepEveryPromise() {
     Campaign.run(
-        400,
+        500,
         seed ->
             seed % 10 == 0
                 ? RandomCases.lengthyAround(program(seed), seed)

@@ -168,7 +168,7 @@ public final class ValueRanges {
       case COUNT -> COUNT;
       case MIN, MAX ->
           new ValueRanges(columns, aggregate.body(), this::of).of(aggregate.target().orElseThrow());
-      case SUM, MEAN, PERCENTILE -> Interval.ALL;
+      case SUM, MEAN, PERCENTILE, TOP, BOTTOM -> Interval.ALL;
     };
   }
 

@@ -129,11 +129,14 @@ public final class Printer {
   }
 
   private static String wordOf(Literal.Aggregate aggregate) {
+    String word = aggregate.fold().name().toLowerCase(Locale.ROOT);
     return aggregate.target().orElse(null) instanceof Term.Call(var functor, var parts, _)
             && functor == Functor.AT_PERCENTILE
             && parts.getLast() instanceof Term.Numeric(long rank, _)
-        ? "percentile(" + BigDecimal.valueOf(rank, 3).stripTrailingZeros().toPlainString() + ")"
-        : aggregate.fold().name().toLowerCase(Locale.ROOT);
+        ? aggregate.fold().isCutoff()
+            ? "%s_cutoff(%d)".formatted(word, rank)
+            : "%s(%s)".formatted(word, BigDecimal.valueOf(rank, 3).stripTrailingZeros().toPlainString())
+        : word;
   }
 
   private static String condition(Term number) {

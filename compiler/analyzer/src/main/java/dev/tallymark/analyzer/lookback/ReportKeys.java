@@ -103,12 +103,12 @@ public final class ReportKeys {
     return group;
   }
 
-  /** Whether its result is matched with a value that the rest of the body has anyway. */
+  /** Whether its result picks among the values that the rest of the body has anyway. */
   private boolean picksAWinner(Literal.Aggregate fold, List<Literal> body) {
     List<Literal> others = body.stream().filter(one -> !one.equals(fold)).toList();
-    return Points.isExtreme(fold)
-        && !dependencies.timeless(fold)
-        && Variables.bound(others, Set.of()).contains(fold.result());
+    return !dependencies.timeless(fold)
+        && (fold.fold().isCutoff()
+            || (Points.isExtreme(fold) && Variables.bound(others, Set.of()).contains(fold.result())));
   }
 
   private List<Literal> withoutTotals(List<Literal> body) {

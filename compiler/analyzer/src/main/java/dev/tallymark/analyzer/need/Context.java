@@ -180,7 +180,7 @@ final class Context {
         witness.body(aggregate.body()).forEach(this::assume);
         assume(Literals.equal(aggregate.result(), witness.apply(aggregate.target().orElseThrow())));
       }
-      case SUM, MEAN, PERCENTILE -> {}
+      case SUM, MEAN, PERCENTILE, TOP, BOTTOM -> {}
     }
   }
 

@@ -5,7 +5,7 @@ grammar Rules;
 
 // `min` or `max` as a function of several arguments; see Extrema.
 // The others are names that mean something only in some places; see ContextualKeywords.
-tokens { EXTREMUM, CONDITIONAL, DISTINCT, MEDIAN, PERCENTILE }
+tokens { EXTREMUM, CONDITIONAL, DISTINCT, MEDIAN, PERCENTILE, TOP }
 
 @lexer::members {
 /** Tells `.state held` from the end of a rule that is followed by `state(...)` or `stateful`. */
@@ -75,7 +75,7 @@ expr
   | op=EXTREMUM '(' expr (',' expr)+ ')'                                        # extremum
   | CONDITIONAL '(' goal ',' expr ',' expr ')'                                  # conditional
   | (op=(COUNT | SUM | MIN | MAX | MEAN | MEDIAN) DISTINCT?
-    | op=PERCENTILE '(' rank=(INTEGER | FLOAT) ')') expr? ':' ('{' body '}' | atom) # aggregate
+    | op=(PERCENTILE | TOP) '(' rank=(INTEGER | FLOAT) ')') expr? ':' ('{' body '}' | atom) # aggregate
   | atom                                                                        # application
   | token=(IDENT | '_' | STRING | INTEGER | UNSIGNED | FLOAT | DURATION | ADDRESS) # leaf
   ;

@@ -123,14 +123,38 @@ public sealed interface Literal {
     MAX,
     MEAN,
     /** By nearest rank. Its target is a call of {@link Functor#AT_PERCENTILE}. */
-    PERCENTILE;
+    PERCENTILE,
+    /**
+     * The least of the so many greatest different values, NaN aside. Its target is marked as a
+     * percentile's is. What is written {@code top} is this cutoff, and a join for the values at or
+     * above it.
+     */
+    TOP,
+    /** The opposite of {@link #TOP}. */
+    BOTTOM;
+
+    public static final long MOST_PLACES = 1_000;
 
     /** The hundredth percentile. Percentiles have three decimals. */
     public static final long WHOLE = 100_000;
 
     /** Whether the results for the parts of a set give the result for all of it. */
     public boolean isDistributive() {
-      return this != MEAN && this != PERCENTILE;
+      return this != MEAN && this != PERCENTILE && !isCutoff();
+    }
+
+    public boolean isCutoff() {
+      return this == TOP || this == BOTTOM;
+    }
+
+    /** For an extreme or a cutoff: how the value of each witness compares with its result. */
+    public Optional<Operator> witnessTest() {
+      return switch (this) {
+        case MIN, MAX -> Optional.of(Operator.EQUAL);
+        case TOP -> Optional.of(Operator.GREATER_OR_EQUAL);
+        case BOTTOM -> Optional.of(Operator.LESS_OR_EQUAL);
+        case COUNT, SUM, MEAN, PERCENTILE -> Optional.empty();
+      };
     }
   }
 

@@ -7,11 +7,11 @@ import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.WritableToken;
 
 /**
- * Marks the names {@code if}, {@code distinct}, {@code median} and {@code percentile} where they
+ * Marks the names {@code if}, {@code distinct}, {@code median}, {@code percentile}, {@code top} and {@code bottom} where they
  * are keywords. They are not reserved, so a program may still give them to its own things.
  */
 final class ContextualKeywords {
-  /** The aggregated expression of a median or a percentile has at most this many tokens. */
+  /** The aggregated expression of such an aggregate has at most this many tokens. */
   private static final int LONGEST_TARGET = 200;
 
   private static final Set<String> ENDS_AN_EXPRESSION =
@@ -49,6 +49,8 @@ final class ContextualKeywords {
                 bracketFollows && targetFollows(tokens, i + 1)
                     ? RulesParser.PERCENTILE
                     : RulesParser.IDENT;
+            case "top", "bottom" ->
+                bracketFollows && targetFollows(tokens, i + 1) ? RulesParser.TOP : RulesParser.IDENT;
             default -> RulesParser.IDENT;
           });
     }

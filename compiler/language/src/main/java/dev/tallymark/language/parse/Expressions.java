@@ -194,8 +194,8 @@ final class Expressions {
                       + " x : { ... }`"));
     }
     Optional<Expr> target = node.expr() == null ? Optional.empty() : Optional.of(expr(node.expr()));
-    if (fold == Literal.Fold.PERCENTILE) {
-      var rank = new Expr.Duration(percentile(node), span);
+    if (fold == Literal.Fold.PERCENTILE || fold.isCutoff()) {
+      var rank = new Expr.Duration(fold.isCutoff() ? places(node) : percentile(node), span);
       target =
           target.map(
               value -> new Expr.Call(Functor.AT_PERCENTILE, List.of(value, rank), value.span()));
@@ -203,6 +203,19 @@ final class Expressions {
     Goal body =
         node.body() != null ? body(node.body()) : atom(node.atom(), null, places.of(node.atom()));
     return new Expr.Aggregate(fold, target, body, span);
+  }
+
+  private long places(RulesParser.AggregateContext node) {
+    String text = node.rank.getText();
+    if (!text.matches("[1-9]\\d{0,8}") || Long.parseLong(text) > Literal.Fold.MOST_PLACES) {
+      throw new Refusal(
+          SyntaxErrors.error(
+              "`%s` takes a whole number from 1 to %d"
+                  .formatted(node.op.getText(), Literal.Fold.MOST_PLACES),
+              places.of(node.rank),
+              "here"));
+    }
+    return Long.parseLong(text);
   }
 
   /** In parts of {@link Literal.Fold#WHOLE}. */

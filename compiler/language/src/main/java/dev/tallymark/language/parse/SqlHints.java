@@ -67,6 +67,8 @@ final class SqlHints {
           case "median" -> "write `m = median x : { ... }`";
           case "percentile", "percentile_disc", "percentile_cont", "quantile" ->
               "write `p = percentile(95) x : { ... }`";
+          case "rank", "dense_rank", "row_number", "top", "bottom" ->
+              "write `x = top(10) m : { ... }` or `bottom(10)`; the other variables in the braces then hold those rows' values";
           case "lead", "lag", "first", "last", "first_value", "last_value" ->
               "write `t = min u : { ... }` or `max`; the other variables in the braces then hold that row's values";
           case "coalesce", "ifnull", "nullif" ->

@@ -45,7 +45,7 @@ sealed interface Item {
       Span span)
       implements Item {
     boolean hasWitnesses() {
-      return fold == Literal.Fold.MIN || fold == Literal.Fold.MAX;
+      return fold.witnessTest().isPresent();
     }
 
     String word() {

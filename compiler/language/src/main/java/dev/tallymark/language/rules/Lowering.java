@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import java.util.Set;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -110,6 +111,11 @@ record Lowering(
     Optional<Term> target = fold.target().map(terms::of);
     if (fold.fold() == Literal.Fold.COUNT && target.isPresent()) {
       return distinctCount(fold, target.get(), taken);
+    }
+    if (fold.fold().isCutoff()) {
+      Set<String> ranked = variables.of(fold.target().stream().toList());
+      over = variables.surface(fold.body(), List.of()).values().stream()
+          .filter(v -> !taken.containsKey(v.name()) && ranked.contains(v.name()));
     }
     if (fold.fold() == Literal.Fold.MEAN) {
       target =

@@ -112,7 +112,7 @@ final class Typing {
         switch (fold.fold()) {
           case COUNT -> new Slot(Type.NUMBER, fold.span());
           case MEAN -> new Slot(Type.FLOAT, fold.span());
-          case SUM, MIN, MAX, PERCENTILE -> target;
+          case SUM, MIN, MAX, PERCENTILE, TOP, BOTTOM -> target;
         };
     Slot wanted = slot(fold.result());
     if (!wanted.unify(result)) {

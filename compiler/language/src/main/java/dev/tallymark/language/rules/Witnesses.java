@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import java.util.HashSet;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
@@ -18,11 +19,15 @@ import java.util.function.Predicate;
  * A witness is a variable that only a {@code min} or {@code max} binds, and that is used outside
  * it. {@code n = max h : { s(x, h) }} with the witness {@code x} becomes {@code n = max h1 : {
  * s(x1, h1) }, s(x, h2), h2 = n}.
+ *
+ * <p>A {@code top} always gets such a copy, since it has several results. It becomes {@code c =
+ * top(10) h1 : { s(x1, h1) }, s(x, h2), h2 >= c, n = h2}, where the aggregate gives only its cutoff.
  */
 record Witnesses(Variables variables, Binding binding, Names names, Findings findings) {
 
   /** The body with its witnesses bound. {@code results} are the head's terms, or the target. */
   List<Item> bind(List<Item> body, List<Expr> results, Set<String> given) {
+    var cutoffs = new HashSet<Expr.Variable>();
     // A copied body may hold further aggregates with witnesses, each less deep than the last.
     for (int round = 0;
         round <= Limits.NESTING && body.stream().anyMatch(Item.Fold.class::isInstance);
@@ -33,18 +38,18 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
       refuseAmbiguous(body, given, loose);
       var next = new ArrayList<Item>();
       for (Item item : body) {
-        if (item instanceof Item.Fold fold && fold.hasWitnesses()) {
+        if (item instanceof Item.Fold fold && fold.hasWitnesses() && !cutoffs.contains(fold.result())) {
           Set<String> wanted = readAtResult(fold, given, body);
           wanted.addAll(loose);
           next.addAll(
-              wanted.isEmpty()
+              wanted.isEmpty() && !fold.fold().isCutoff()
                   ? List.of(fold)
-                  : expose(fold, binding.taken(fold, given, body), wanted));
+                  : expose(fold, binding.taken(fold, given, body), wanted, cutoffs));
         } else {
           next.add(item);
         }
         if (item instanceof Item.Fold fold && !loose.isEmpty()) {
-          next.addAll(hoisted(fold, binding.taken(fold, given, body), Set.of(), loose));
+          next.addAll(hoisted(fold, binding.taken(fold, given, body), Set.of(), loose, cutoffs));
         }
       }
       if (next.size() == body.size()) {
@@ -90,7 +95,7 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
   }
 
   private Set<String> hoistedWitnesses(Item.Fold fold, Set<String> taken, Set<String> loose) {
-    List<Item> copies = hoisted(fold, taken, Set.of(), loose);
+    List<Item> copies = hoisted(fold, taken, Set.of(), loose, new HashSet<>());
     var bound = new LinkedHashSet<>(variables.surface(copies, List.of()).keySet());
     bound.retainAll(loose);
     return bound;
@@ -121,11 +126,14 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
     return read;
   }
 
-  private List<Item> expose(Item.Fold fold, Set<String> taken, Set<String> loose) {
+  /** It adds to {@code cutoffs} the result of a {@code top} or {@code bottom} that it leaves. */
+  private List<Item> expose(Item.Fold fold, Set<String> taken, Set<String> loose, Set<Expr.Variable> cutoffs) {
     Set<String> witnesses = witnesses(fold, taken, loose);
-    if (witnesses.isEmpty()) {
+    boolean isCutoff = fold.fold().isCutoff();
+    if (witnesses.isEmpty() && !isCutoff) {
       return List.of(fold);
     }
+    Expr.Variable result = isCutoff ? Variables.rename(fold.result(), names::copyOf) : fold.result();
     // A loose variable that this aggregate cannot bind may yet be another's witness.
     Predicate<String> outer = name -> taken.contains(name) || loose.contains(name);
     var own = new HashMap<String, String>();
@@ -133,7 +141,7 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
     items.add(
         variables.renameWithin(
             fold,
-            fold.result(),
+            result,
             name ->
                 outer.test(name) && !witnesses.contains(name)
                     ? name
@@ -149,9 +157,13 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
             fold.result(),
             name -> outer.test(name) ? name : copied.computeIfAbsent(name, fresh));
     items.addAll(copy.body());
-    items.add(
-        new Item.Test(
-            Literal.Operator.EQUAL, copy.target().orElseThrow(), fold.result(), fold.span()));
+    Expr value = copy.target().orElseThrow();
+    if (isCutoff) {
+      value = ((Expr.Call) value).arguments().getFirst();
+      items.add(new Item.Test(Literal.Operator.EQUAL, fold.result(), value, fold.span()));
+      cutoffs.add(result);
+    }
+    items.add(new Item.Test(fold.fold().witnessTest().orElseThrow(), value, result, fold.span()));
     return items;
   }
 
@@ -172,7 +184,7 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
    * inner one takes none of their {@code locals}, and so could stand beside them.
    */
   private List<Item> hoisted(
-      Item.Fold through, Set<String> taken, Set<String> locals, Set<String> loose) {
+      Item.Fold through, Set<String> taken, Set<String> locals, Set<String> loose, Set<Expr.Variable> cutoffs) {
     Set<String> between = binding.closure(taken, through.body());
     between.removeIf(name -> taken.contains(name) && !locals.contains(name));
     var copies = new ArrayList<Item>();
@@ -183,9 +195,9 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
             && Collections.disjoint(passed, between)
             && !witnesses(inner, passed, loose).isEmpty()) {
           var result = Variables.rename(inner.result(), names::copyOf);
-          copies.addAll(expose(variables.renameWithin(inner, result, name -> name), passed, loose));
+          copies.addAll(expose(variables.renameWithin(inner, result, name -> name), passed, loose, cutoffs));
         }
-        copies.addAll(hoisted(inner, passed, between, loose));
+        copies.addAll(hoisted(inner, passed, between, loose, cutoffs));
       }
     }
     return copies;

@@ -127,12 +127,13 @@ public final class Derivations {
 
   private Set<Derivation> ofFold(
       Scoping.Turn turn, Subgoal.Fold fold, Clause rule, Map<String, Object> bindings) {
-    FoldUse use = turn.witnesses().isEmpty() ? FoldUse.of(fold, rule) : FoldUse.WAITS;
+    boolean joins = !turn.witnesses().isEmpty() || Scoping.ranks(fold.fold());
+    FoldUse use = !joins ? FoldUse.of(fold, rule) : FoldUse.WAITS;
     FinalTime wait = waits.of(fold, outerOf(turn, bindings));
     if (use == FoldUse.WAITS) {
       // The least of some clocks is final as soon as no earlier fact can come.
       Set<Derivation> decided = waiting(fold.fold() == Literal.Fold.MIN ? wait.orSooner() : wait);
-      if (!turn.witnesses().isEmpty()) {
+      if (joins) {
         return both(decided, ofMembers(turn, fold, rule, bindings));
       }
       // The least member may be found by a join, as a witness is.
@@ -158,6 +159,8 @@ public final class Derivations {
     var wanted = new HashMap<String, Object>();
     for (String witness : turn.witnesses()) {
       wanted.put(witness, requireNonNull(bindings.get(witness)));
+    }
+    if (!wanted.isEmpty() || Scoping.ranks(fold.fold())) {
       wanted.put(fold.target(), requireNonNull(bindings.get(fold.result())));
     }
     var members = new LinkedHashSet<Derivation>();

@@ -156,10 +156,23 @@ final class Expressions {
               : values.stream().distinct().count();
       case SUM -> sum(values);
       case PERCENTILE -> percentile(values);
+      case TOP, BOTTOM -> throw new IllegalArgumentException("it has several results");
       case MIN -> ordered(values).min(Expressions::compare).orElse(null);
       case MAX -> ordered(values).max(Expressions::compare).orElse(null);
       case MEAN -> values.isEmpty() ? null : (Object) real(realSum(values) / values.size());
     };
+  }
+
+  static List<Object> results(Literal.Fold fold, long places, List<Object> values) {
+    if (!Scoping.ranks(fold)) {
+      return Stream.ofNullable(fold(fold, values)).toList();
+    }
+    return values.stream()
+        .filter(value -> !isNaN(value))
+        .distinct()
+        .sorted((a, b) -> fold == Literal.Fold.TOP ? compare(b, a) : compare(a, b))
+        .limit(places)
+        .toList();
   }
 
   /** Each value comes in a list with the percentile. */

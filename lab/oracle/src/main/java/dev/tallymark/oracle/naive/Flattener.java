@@ -171,6 +171,11 @@ final class Flattener {
     Map<String, String> outside = shadowed;
     shadowed = new HashMap<>(outside);
     Expr target = aggregate.target().orElse(new Expr.Text(Expressions.EACH, Span.NOWHERE));
+    long places = 1;
+    if (Scoping.ranks(aggregate.fold()) && target instanceof Expr.Call marked) {
+      target = marked.arguments().getFirst();
+      places = (Long) requireNonNull(Expressions.value(marked.arguments().getLast(), Map.of()));
+    }
     Expressions.variables(target).forEach(name -> shadowed.put(name, fresh()));
     var binding = new ArrayList<Subgoal>();
     String value = name(target, binding);
@@ -180,7 +185,7 @@ final class Flattener {
             .toList();
     shadowed = outside;
     String result = fresh();
-    body.add(new Subgoal.Fold(result, aggregate.fold(), value, branches));
+    body.add(new Subgoal.Fold(result, aggregate.fold(), places, value, branches));
     return result;
   }
 

@@ -95,7 +95,7 @@ final class Scoping {
 
   /** With lists of its own, since a conjunction's order is remembered by its identity. */
   private static Subgoal.Fold copy(Subgoal.Fold fold, String result) {
-    return new Subgoal.Fold(result, fold.fold(), fold.target(), copy(fold.body()));
+    return new Subgoal.Fold(result, fold.fold(), fold.places(), fold.target(), copy(fold.body()));
   }
 
   private static List<List<Subgoal>> copy(List<List<Subgoal>> body) {
@@ -111,7 +111,11 @@ final class Scoping {
   }
 
   static boolean isExtreme(Subgoal.Fold fold) {
-    return fold.fold() == Literal.Fold.MIN || fold.fold() == Literal.Fold.MAX;
+    return fold.fold() == Literal.Fold.MIN || fold.fold() == Literal.Fold.MAX || ranks(fold.fold());
+  }
+
+  static boolean ranks(Literal.Fold fold) {
+    return fold == Literal.Fold.TOP || fold == Literal.Fold.BOTTOM;
   }
 
   /** What is bound without witnesses, and without the result of one aggregate. */

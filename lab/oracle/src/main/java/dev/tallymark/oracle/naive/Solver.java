@@ -127,10 +127,13 @@ final class Solver {
       }
     }
     List<Object> targets = members.stream().map(member -> member.get(fold.target())).toList();
-    Object result = Expressions.fold(fold.fold(), targets);
-    if (result == null) {
-      return;
+    for (Object result : Expressions.results(fold.fold(), fold.places(), targets)) {
+      bindResult(turn, fold, result, members, bindings, out);
     }
+  }
+
+  private static void bindResult(
+      Turn turn, Subgoal.Fold fold, Object result, Set<Map<String, Object>> members, Map<String, Object> bindings, List<Map<String, Object>> out) {
     if (turn.witnesses().isEmpty()) {
       bind(List.of(fold.result()), List.of(result), bindings, out);
       return;

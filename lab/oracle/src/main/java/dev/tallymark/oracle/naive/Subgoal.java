@@ -69,7 +69,7 @@ sealed interface Subgoal {
 
   record None(List<List<Subgoal>> body) implements Point {}
 
-  /** Each branch of the body binds {@code target}. */
-  record Fold(String result, Literal.Fold fold, String target, List<List<Subgoal>> body)
+  /** Each branch of the body binds {@code target}. Only a top or bottom has over one place. */
+  record Fold(String result, Literal.Fold fold, long places, String target, List<List<Subgoal>> body)
       implements Point {}
 }

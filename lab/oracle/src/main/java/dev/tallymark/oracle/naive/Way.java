@@ -154,8 +154,8 @@ record Way(List<String> head, List<Subgoal> body) {
           new Subgoal.Range(
               value + suffix, limits.stream().map(one -> renamed(one, suffix)).toList());
       case Subgoal.None(var body) -> new Subgoal.None(renamed(body, suffix));
-      case Subgoal.Fold(var result, var fold, var target, var body) ->
-          new Subgoal.Fold(result + suffix, fold, target + suffix, renamed(body, suffix));
+      case Subgoal.Fold(var result, var fold, long places, var target, var body) ->
+          new Subgoal.Fold(result + suffix, fold, places, target + suffix, renamed(body, suffix));
     };
   }
 

@@ -266,6 +266,7 @@ public final class FreePrograms {
       fold += parcels.isEmpty() || chance.percent(60) ? "" : " distinct " + chance.among(parcels);
     } else {
       fold = chance.of("min", "max", "min", "max", "median", sort == TIME ? "max" : "sum");
+      fold = fold.equals("median") ? chance.of("median", "top(2)", "bottom(2)") : fold;
       fold += " " + chance.among(targets);
     }
     String result = fresh(sort);

@@ -239,7 +239,7 @@ final class ProofTree {
     tasks.add(new Task(node, searches, 1, above));
   }
 
-  /** The bindings of a point's body. For a minimum or maximum, those at which it is reached. */
+  /** The bindings of a point's body. For an extreme or a cutoff, those that reach it. */
   private Search inside(Literal.Point written, Found found) {
     Literal.Point point = subject.fresh(written);
     boolean sharesSecrets = !found.values.keySet().containsAll(point.outer());
@@ -250,9 +250,11 @@ final class ProofTree {
             sharesSecrets || folds ? found.context() : Subject.fixing(point.outer(), found.values),
             point.body());
     if (point instanceof Literal.Aggregate aggregate
-        && (aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX)
+        && aggregate.fold().witnessTest().orElse(null) instanceof Literal.Operator test
         && found.values.get(((Literal.Aggregate) written).result()) instanceof Term extreme) {
-      body.add(Literals.equal(aggregate.target().orElseThrow(), extreme));
+      Term target = aggregate.target().orElseThrow();
+      Term value = aggregate.fold().isCutoff() ? ((Term.Call) target).arguments().getFirst() : target;
+      body.add(new Literal.Comparison(test, value, extreme, Span.NOWHERE));
     }
     return Search.of(subject, ticks.past(body), point.body(), Optional.empty());
   }

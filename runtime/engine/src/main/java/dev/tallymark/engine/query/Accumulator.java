@@ -46,7 +46,7 @@ public final class Accumulator {
   }
 
   boolean ignoresRepeats() {
-    return fold == Literal.Fold.MIN || fold == Literal.Fold.MAX;
+    return fold.witnessTest().isPresent();
   }
 
   void reset() {
@@ -79,8 +79,8 @@ public final class Accumulator {
           OptionalLong.of(
               resultType == Type.SYMBOL ? partialSum() : exact ? Values.bits(sum()) : value);
       case MIN, MAX -> count == 0 ? OptionalLong.empty() : OptionalLong.of(value);
-      case PERCENTILE ->
-          throw new IllegalStateException("a percentile is searched for, not folded");
+      case PERCENTILE, TOP, BOTTOM ->
+          throw new IllegalStateException("a rank is searched for, not folded");
       case MEAN ->
           count == 0
               ? OptionalLong.empty()

@@ -21,7 +21,7 @@ final class Aggregation extends Level {
   private final Machine machine;
   private final Query body;
   private final Accumulator accumulator;
-  private final @Nullable PercentileSearch percentile;
+  private final @Nullable RankSearch search;
   private final Type resultType;
   private final Check[] naming;
   private final int[] outer;
@@ -53,13 +53,9 @@ final class Aggregation extends Level {
     resultType = aggregate.result().type();
     Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
     accumulator = new Accumulator(machine, aggregate.fold(), termType);
-    if (aggregate.fold() == Literal.Fold.PERCENTILE) {
-      var marked = (Term.Call) aggregate.target().orElseThrow();
-      percentile =
-          new PercentileSearch(((Term.Numeric) marked.arguments().getLast()).bits(), termType);
-      machine.countCode(PercentileSearch.BYTES);
-    } else {
-      percentile = null;
+    search = RankSearch.of(aggregate);
+    if (search != null) {
+      machine.countCode(RankSearch.BYTES);
     }
     memo = machine.memo(outer.length);
     group = new WordsKey(outer.length);
@@ -93,8 +89,8 @@ final class Aggregation extends Level {
     remembered = hasGroup ? memo.get(group) : null;
     if (remembered == null) {
       accumulator.reset();
-      if (percentile != null) {
-        percentile.reset();
+      if (search != null) {
+        search.reset();
       }
       work = 0;
       body.start();
@@ -108,13 +104,13 @@ final class Aggregation extends Level {
       if (!fold()) {
         return Outcome.PAUSED;
       }
-      while (percentile != null && percentile.wantsAnotherReading()) {
+      while (search != null && search.wantsAnotherReading()) {
         body.start();
         if (!fold()) {
           return Outcome.PAUSED;
         }
       }
-      value = percentile == null ? accumulator.result(resultType) : percentile.result();
+      value = search == null ? accumulator.result(resultType) : search.result();
       remember(value);
     }
     finished = true;
@@ -143,10 +139,10 @@ final class Aggregation extends Level {
   }
 
   private void add(long term) {
-    if (percentile == null) {
+    if (search == null) {
       accumulator.add(term);
     } else {
-      percentile.add(term);
+      search.add(term);
     }
   }
 

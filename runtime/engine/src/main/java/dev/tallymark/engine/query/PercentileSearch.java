@@ -11,10 +11,9 @@ import java.util.OptionalLong;
  * Finds a percentile exactly, in a fixed amount of memory. A small group is sorted. A large one is
  * read several times, and each reading narrows the range that holds the result by a histogram.
  */
-final class PercentileSearch {
+final class PercentileSearch implements RankSearch {
   private static final int SLOT_BITS = 12;
   private static final int SLOTS = 1 << SLOT_BITS;
-  static final int BYTES = SLOTS * Long.BYTES;
 
   private final long percentile;
   private final Type type;
@@ -38,7 +37,8 @@ final class PercentileSearch {
     this.type = type;
   }
 
-  void reset() {
+  @Override
+  public void reset() {
     slots.clear();
     narrowing = false;
     count = 0;
@@ -46,8 +46,9 @@ final class PercentileSearch {
     high = Long.MIN_VALUE;
   }
 
-  void add(long value) {
-    long key = ordered(value);
+  @Override
+  public void add(long value) {
+    long key = RankSearch.ordered(value, type);
     if (!narrowing) {
       low = Math.min(low, key);
       high = Math.max(high, key);
@@ -59,8 +60,8 @@ final class PercentileSearch {
     }
   }
 
-  /** Ends a reading of the group, and says whether the group must be read again. */
-  boolean wantsAnotherReading() {
+  @Override
+  public boolean wantsAnotherReading() {
     if (narrowing) {
       narrow();
     } else if (count == 0) {
@@ -82,8 +83,9 @@ final class PercentileSearch {
     return true;
   }
 
-  OptionalLong result() {
-    return count == 0 ? OptionalLong.empty() : OptionalLong.of(ordered(low));
+  @Override
+  public OptionalLong result() {
+    return count == 0 ? OptionalLong.empty() : OptionalLong.of(RankSearch.ordered(low, type));
   }
 
   private void narrow() {
@@ -99,14 +101,5 @@ final class PercentileSearch {
     if (Long.compareUnsigned(high - low, lastOffset) > 0) {
       high = low + lastOffset;
     }
-  }
-
-  /** A key whose signed order is that of the values, with NaN last. It is its own inverse. */
-  private long ordered(long word) {
-    return switch (type) {
-      case UNSIGNED -> word ^ Long.MIN_VALUE;
-      case FLOAT -> word < 0 ? word ^ Long.MAX_VALUE : word;
-      default -> word;
-    };
   }
 }
