@@ -135,7 +135,8 @@ public final class Printer {
             && parts.getLast() instanceof Term.Numeric(long rank, _)
         ? aggregate.fold().isCutoff()
             ? "%s_cutoff(%d)".formatted(word, rank)
-            : "%s(%s)".formatted(word, BigDecimal.valueOf(rank, 3).stripTrailingZeros().toPlainString())
+            : "%s(%s)"
+                .formatted(word, BigDecimal.valueOf(rank, 3).stripTrailingZeros().toPlainString())
         : word;
   }
 

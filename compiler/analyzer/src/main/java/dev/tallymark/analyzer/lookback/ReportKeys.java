@@ -108,7 +108,8 @@ public final class ReportKeys {
     List<Literal> others = body.stream().filter(one -> !one.equals(fold)).toList();
     return !dependencies.timeless(fold)
         && (fold.fold().isCutoff()
-            || (Points.isExtreme(fold) && Variables.bound(others, Set.of()).contains(fold.result())));
+            || (Points.isExtreme(fold)
+                && Variables.bound(others, Set.of()).contains(fold.result())));
   }
 
   private List<Literal> withoutTotals(List<Literal> body) {

@@ -56,7 +56,8 @@ public enum Functor {
   IS_CONTAINED,
   /**
    * The value of its first argument. It is the whole target of a percentile or a cutoff. Its second
-   * argument is constant: the percentile, in parts of {@link Literal.Fold#WHOLE}, or the number of places.
+   * argument is constant: the percentile, in parts of {@link Literal.Fold#WHOLE}, or the number of
+   * places.
    */
   AT_PERCENTILE,
   ABS,

@@ -7,8 +7,9 @@ import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.WritableToken;
 
 /**
- * Marks the names {@code if}, {@code distinct}, {@code median}, {@code percentile}, {@code top} and {@code bottom} where they
- * are keywords. They are not reserved, so a program may still give them to its own things.
+ * Marks the names {@code if}, {@code distinct}, {@code median}, {@code percentile}, {@code top} and
+ * {@code bottom} where they are keywords. They are not reserved, so a program may still give them
+ * to its own things.
  */
 final class ContextualKeywords {
   /** The aggregated expression of such an aggregate has at most this many tokens. */
@@ -50,7 +51,9 @@ final class ContextualKeywords {
                     ? RulesParser.PERCENTILE
                     : RulesParser.IDENT;
             case "top", "bottom" ->
-                bracketFollows && targetFollows(tokens, i + 1) ? RulesParser.TOP : RulesParser.IDENT;
+                bracketFollows && targetFollows(tokens, i + 1)
+                    ? RulesParser.TOP
+                    : RulesParser.IDENT;
             default -> RulesParser.IDENT;
           });
     }

@@ -1,6 +1,5 @@
 package dev.tallymark.language.rules;
 
-import java.util.Set;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -114,8 +114,9 @@ record Lowering(
     }
     if (fold.fold().isCutoff()) {
       Set<String> ranked = variables.of(fold.target().stream().toList());
-      over = variables.surface(fold.body(), List.of()).values().stream()
-          .filter(v -> !taken.containsKey(v.name()) && ranked.contains(v.name()));
+      over =
+          variables.surface(fold.body(), List.of()).values().stream()
+              .filter(v -> !taken.containsKey(v.name()) && ranked.contains(v.name()));
     }
     if (fold.fold() == Literal.Fold.MEAN) {
       target =

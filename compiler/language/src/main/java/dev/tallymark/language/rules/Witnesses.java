@@ -1,6 +1,5 @@
 package dev.tallymark.language.rules;
 
-import java.util.HashSet;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
@@ -9,6 +8,7 @@ import dev.tallymark.language.text.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +21,8 @@ import java.util.function.Predicate;
  * s(x1, h1) }, s(x, h2), h2 = n}.
  *
  * <p>A {@code top} always gets such a copy, since it has several results. It becomes {@code c =
- * top(10) h1 : { s(x1, h1) }, s(x, h2), h2 >= c, n = h2}, where the aggregate gives only its cutoff.
+ * top(10) h1 : { s(x1, h1) }, s(x, h2), h2 >= c, n = h2}, where the aggregate gives only its
+ * cutoff.
  */
 record Witnesses(Variables variables, Binding binding, Names names, Findings findings) {
 
@@ -38,7 +39,9 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
       refuseAmbiguous(body, given, loose);
       var next = new ArrayList<Item>();
       for (Item item : body) {
-        if (item instanceof Item.Fold fold && fold.hasWitnesses() && !cutoffs.contains(fold.result())) {
+        if (item instanceof Item.Fold fold
+            && fold.hasWitnesses()
+            && !cutoffs.contains(fold.result())) {
           Set<String> wanted = readAtResult(fold, given, body);
           wanted.addAll(loose);
           next.addAll(
@@ -127,13 +130,15 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
   }
 
   /** It adds to {@code cutoffs} the result of a {@code top} or {@code bottom} that it leaves. */
-  private List<Item> expose(Item.Fold fold, Set<String> taken, Set<String> loose, Set<Expr.Variable> cutoffs) {
+  private List<Item> expose(
+      Item.Fold fold, Set<String> taken, Set<String> loose, Set<Expr.Variable> cutoffs) {
     Set<String> witnesses = witnesses(fold, taken, loose);
     boolean isCutoff = fold.fold().isCutoff();
     if (witnesses.isEmpty() && !isCutoff) {
       return List.of(fold);
     }
-    Expr.Variable result = isCutoff ? Variables.rename(fold.result(), names::copyOf) : fold.result();
+    Expr.Variable result =
+        isCutoff ? Variables.rename(fold.result(), names::copyOf) : fold.result();
     // A loose variable that this aggregate cannot bind may yet be another's witness.
     Predicate<String> outer = name -> taken.contains(name) || loose.contains(name);
     var own = new HashMap<String, String>();
@@ -184,7 +189,11 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
    * inner one takes none of their {@code locals}, and so could stand beside them.
    */
   private List<Item> hoisted(
-      Item.Fold through, Set<String> taken, Set<String> locals, Set<String> loose, Set<Expr.Variable> cutoffs) {
+      Item.Fold through,
+      Set<String> taken,
+      Set<String> locals,
+      Set<String> loose,
+      Set<Expr.Variable> cutoffs) {
     Set<String> between = binding.closure(taken, through.body());
     between.removeIf(name -> taken.contains(name) && !locals.contains(name));
     var copies = new ArrayList<Item>();
@@ -195,7 +204,8 @@ record Witnesses(Variables variables, Binding binding, Names names, Findings fin
             && Collections.disjoint(passed, between)
             && !witnesses(inner, passed, loose).isEmpty()) {
           var result = Variables.rename(inner.result(), names::copyOf);
-          copies.addAll(expose(variables.renameWithin(inner, result, name -> name), passed, loose, cutoffs));
+          copies.addAll(
+              expose(variables.renameWithin(inner, result, name -> name), passed, loose, cutoffs));
         }
         copies.addAll(hoisted(inner, passed, between, loose, cutoffs));
       }

@@ -70,13 +70,16 @@ public record Shape(
     List<Shape> found =
         SETS.contains(name)
             ? ofSet(name).toList()
-            : Stream.concat(all().stream(), SETS.stream().flatMap(Shape::ofSet))
-                .filter(shape -> shape.name().equals(name))
-                .toList();
+            : everySet().stream().filter(shape -> shape.name().equals(name)).toList();
     if (found.isEmpty()) {
       throw new IllegalArgumentException(name + " is not a shape, nor one of the sets " + SETS);
     }
     return found;
+  }
+
+  /** The benchmark's own, and those of the {@link #SETS}. */
+  public static List<Shape> everySet() {
+    return Stream.concat(all().stream(), SETS.stream().flatMap(Shape::ofSet)).toList();
   }
 
   private static Stream<Shape> ofSet(String set) {

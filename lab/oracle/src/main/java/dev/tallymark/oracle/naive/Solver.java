@@ -133,7 +133,12 @@ final class Solver {
   }
 
   private static void bindResult(
-      Turn turn, Subgoal.Fold fold, Object result, Set<Map<String, Object>> members, Map<String, Object> bindings, List<Map<String, Object>> out) {
+      Turn turn,
+      Subgoal.Fold fold,
+      Object result,
+      Set<Map<String, Object>> members,
+      Map<String, Object> bindings,
+      List<Map<String, Object>> out) {
     if (turn.witnesses().isEmpty()) {
       bind(List.of(fold.result()), List.of(result), bindings, out);
       return;

@@ -70,6 +70,7 @@ sealed interface Subgoal {
   record None(List<List<Subgoal>> body) implements Point {}
 
   /** Each branch of the body binds {@code target}. Only a top or bottom has over one place. */
-  record Fold(String result, Literal.Fold fold, long places, String target, List<List<Subgoal>> body)
+  record Fold(
+      String result, Literal.Fold fold, long places, String target, List<List<Subgoal>> body)
       implements Point {}
 }

@@ -253,7 +253,8 @@ final class ProofTree {
         && aggregate.fold().witnessTest().orElse(null) instanceof Literal.Operator test
         && found.values.get(((Literal.Aggregate) written).result()) instanceof Term extreme) {
       Term target = aggregate.target().orElseThrow();
-      Term value = aggregate.fold().isCutoff() ? ((Term.Call) target).arguments().getFirst() : target;
+      Term value =
+          aggregate.fold().isCutoff() ? ((Term.Call) target).arguments().getFirst() : target;
       body.add(new Literal.Comparison(test, value, extreme, Span.NOWHERE));
     }
     return Search.of(subject, ticks.past(body), point.body(), Optional.empty());

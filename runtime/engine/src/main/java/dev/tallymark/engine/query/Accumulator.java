@@ -10,6 +10,11 @@ import java.util.function.LongBinaryOperator;
 
 /** One aggregate's fold. Floats are summed exactly and rounded once, so order does not show. */
 public final class Accumulator {
+  /** The state of a fold over some of the terms. */
+  record Partial(long count, long value, BigDecimal finiteSum, double infiniteSum) {
+    static final Partial NONE = new Partial(0, 0, BigDecimal.ZERO, 0);
+  }
+
   private final Machine machine;
   private final Literal.Fold fold;
   private final Type type;
@@ -50,10 +55,29 @@ public final class Accumulator {
   }
 
   void reset() {
-    count = 0;
-    value = 0;
-    finiteSum = BigDecimal.ZERO;
-    infiniteSum = 0;
+    reset(Partial.NONE);
+  }
+
+  void reset(Partial to) {
+    count = to.count;
+    value = to.value;
+    finiteSum = to.finiteSum;
+    infiniteSum = to.infiniteSum;
+  }
+
+  Partial partial() {
+    return count == 0 ? Partial.NONE : new Partial(count, value, finiteSum, infiniteSum);
+  }
+
+  Partial combine(Partial one, Partial other) {
+    if (one.count == 0 || other.count == 0) {
+      return one.count == 0 ? other : one;
+    }
+    return new Partial(
+        one.count + other.count,
+        exact ? 0 : combine.applyAsLong(one.value, other.value),
+        exact ? one.finiteSum.add(other.finiteSum) : BigDecimal.ZERO,
+        one.infiniteSum + other.infiniteSum);
   }
 
   void add(long term) {

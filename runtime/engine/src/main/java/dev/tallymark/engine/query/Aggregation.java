@@ -1,14 +1,12 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.engine.store.Rows;
-import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Need;
-import dev.tallymark.seal.Time;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Binds an aggregate's result. A costly one is remembered for others with equal outer values. */
@@ -19,19 +17,20 @@ final class Aggregation extends Level {
   private static final int BYTES_REMEMBERED = 128;
 
   private final Machine machine;
-  private final Query body;
+  private final Folding folding;
+  private final @Nullable SlidingFold sliding;
+  private final LongConsumer taker;
   private final Accumulator accumulator;
   private final @Nullable RankSearch search;
   private final Type resultType;
   private final Check[] naming;
   private final int[] outer;
   private final int result;
-  private final boolean firstIsGreatest;
-  private final @Nullable Store seen;
   private final Map<WordsKey, OptionalLong> memo;
   private final WordsKey group;
   private @Nullable OptionalLong remembered;
   private boolean hasGroup;
+  private boolean slides;
   private long work;
 
   /**
@@ -42,11 +41,11 @@ final class Aggregation extends Level {
       Machine machine,
       Literal.Aggregate aggregate,
       Query body,
+      Function<Accumulator, @Nullable SlidingFold> slidingInto,
       Check[] naming,
       int[] outer,
       int result) {
     this.machine = machine;
-    this.body = body;
     this.naming = naming;
     this.outer = outer;
     this.result = result;
@@ -59,7 +58,7 @@ final class Aggregation extends Level {
     }
     memo = machine.memo(outer.length);
     group = new WordsKey(outer.length);
-    firstIsGreatest =
+    boolean firstIsGreatest =
         aggregate.fold() == Literal.Fold.MAX
             && (termType == Type.TIME || termType == Type.NUMBER)
             && aggregate.body().stream()
@@ -68,8 +67,9 @@ final class Aggregation extends Level {
                         l instanceof Literal.Atom atom
                             && body.descendBy(
                                 atom.arguments().indexOf(aggregate.target().orElseThrow())));
-    boolean repeatsCount = body.mayRepeat() && !accumulator.ignoresRepeats();
-    seen = repeatsCount ? machine.scratchSet(body.results().length) : null;
+    folding = new Folding(machine, body, accumulator.ignoresRepeats(), firstIsGreatest);
+    sliding = firstIsGreatest ? null : slidingInto.apply(accumulator);
+    taker = search == null ? accumulator::add : search::add;
   }
 
   int result() {
@@ -78,7 +78,7 @@ final class Aggregation extends Level {
 
   @Override
   @Nullable Level expect(long[] registers, @Nullable Match known) {
-    return body.expect(known);
+    return folding.body().expect(known);
   }
 
   @Override
@@ -93,7 +93,10 @@ final class Aggregation extends Level {
         search.reset();
       }
       work = 0;
-      body.start();
+      slides = sliding != null && sliding.start(registers);
+      if (!slides) {
+        folding.body().start();
+      }
     }
   }
 
@@ -101,49 +104,31 @@ final class Aggregation extends Level {
   Outcome next(long[] registers) {
     OptionalLong value = remembered;
     if (value == null) {
-      if (!fold()) {
+      if (!fold(registers)) {
         return Outcome.PAUSED;
       }
       while (search != null && search.wantsAnotherReading()) {
-        body.start();
-        if (!fold()) {
+        folding.body().start();
+        if (!fold(registers)) {
           return Outcome.PAUSED;
         }
       }
       value = search == null ? accumulator.result(resultType) : search.result();
       remember(value);
+      if (sliding != null && !slides) {
+        sliding.noteCost(registers, work);
+      }
     }
     finished = true;
     registers[result] = value.orElse(0);
     return value.isPresent() ? Outcome.FOUND : Outcome.DONE;
   }
 
-  private boolean fold() {
+  private boolean fold(long[] registers) {
     long fuel = machine.fuel();
-    Outcome outcome;
-    while ((outcome = body.next()) == Outcome.FOUND) {
-      long[] binding = body.results();
-      if (seen == null || seen.add(binding, Time.NEVER, Need.NOTHING) != Rows.NONE) {
-        add(binding[binding.length - 1]);
-      }
-      if (firstIsGreatest) {
-        outcome = Outcome.DONE;
-        break;
-      }
-    }
+    boolean isDone = sliding != null && slides ? sliding.fold(registers) : folding.read(taker);
     work += fuel - machine.fuel();
-    if (outcome == Outcome.DONE && seen != null) {
-      seen.clear();
-    }
-    return outcome == Outcome.DONE;
-  }
-
-  private void add(long term) {
-    if (search == null) {
-      accumulator.add(term);
-    } else {
-      search.add(term);
-    }
+    return isDone;
   }
 
   private void remember(OptionalLong value) {

@@ -40,6 +40,7 @@ public final class Machine {
   private long granted;
   private long undefined;
   private long codeBytes;
+  private long cacheBytes;
 
   public Machine(Pages pages) {
     this(pages, MAX_OVERDRAFT);
@@ -106,6 +107,11 @@ public final class Machine {
     codeBytes += bytes;
   }
 
+  /** Notes that a cache on the heap has grown or shrunk. */
+  public void countCache(long bytes) {
+    cacheBytes += bytes;
+  }
+
   PatternCache patterns() {
     if (patterns == null) {
       patterns = new PatternCache(this);
@@ -163,6 +169,7 @@ public final class Machine {
   private long cachedBytes() {
     long bytes =
         Math.max(0, codeBytes - FREE_CODE_BYTES) + (patterns == null ? 0 : patterns.bytes());
+    bytes += cacheBytes;
     for (Memo memo : memos) {
       bytes += (MEMO_BYTES + (long) Long.BYTES * memo.width) * memo.results.size();
     }

@@ -77,6 +77,9 @@ public final class QueryBuilder {
   private int deepestWanted = -1;
   private boolean mayRepeat;
 
+  /** The point whose need is met whenever the query runs, if there is one. */
+  private @Nullable Literal decided;
+
   private QueryBuilder(
       Sources sources,
       Scope scope,
@@ -121,6 +124,18 @@ public final class QueryBuilder {
       List<Refutation> refutations) {
     var builder = new QueryBuilder(sources, scope, body, results, refutations);
     return builder.build(builder.match((Atom) builder.remaining.remove(at), new int[0]));
+  }
+
+  /** The verdict on a candidate, which is the body's first atom, once its point's need is met. */
+  public static Query verdict(
+      Sources sources,
+      Scope scope,
+      List<Literal> body,
+      Literal point,
+      List<? extends Term> results) {
+    var builder = new QueryBuilder(sources, scope, body, results, List.of());
+    builder.decided = point;
+    return builder.build(builder.match((Atom) builder.remaining.removeFirst(), new int[0]));
   }
 
   private Query build(@Nullable Match delta) {
@@ -337,9 +352,29 @@ public final class QueryBuilder {
         scope.machine(),
         aggregate,
         body,
+        into -> aggregate.equals(decided) ? slidingFold(aggregate, terms, into) : null,
         naming.toArray(Check[]::new),
         group.toIntArray(),
         scope.fresh());
+  }
+
+  private @Nullable SlidingFold slidingFold(
+      Literal.Aggregate aggregate, List<Term> terms, Accumulator into) {
+    Scope inner = inner(aggregate);
+    if (!(SlidingWindow.of(aggregate, inner).orElse(null) instanceof SlidingWindow window)) {
+      return null;
+    }
+    Limit[] ends = window.ends().stream().map(end -> end.compile(inner)).toArray(Limit[]::new);
+    inner.bind(SlidingWindow.FROM.name(), inner.fresh());
+    inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
+    Query body = whole(sources, inner, window.body(), terms);
+    var folding = new Folding(scope.machine(), body, into.ignoresRepeats(), false);
+    boolean isInPlace =
+        window.body().stream()
+            .anyMatch(
+                one -> one instanceof Atom atom && sources.inPlace(atom.relation()).isPresent());
+    long fuel = SlidingFold.FUEL_OF_A_READING * (isInPlace ? SlidingFold.DEARER_IN_PLACE : 1);
+    return new SlidingFold(inner, window, ends, folding, into, fuel);
   }
 
   private Scope inner(Literal.Point point) {

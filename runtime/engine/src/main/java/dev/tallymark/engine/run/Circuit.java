@@ -217,7 +217,14 @@ final class Circuit implements QueryBuilder.Sources {
       return;
     }
     List<Refutation> refutations = EarlierWitness.against(join, shape);
-    react(head, join.body(), join.head().arguments(), refutations, table(head)::derive);
+    IntFunction<Trigger> triggers =
+        triggers(join.body(), join.head().arguments(), refutations, table(head)::derive);
+    if (!onChange(
+        head,
+        join.body(),
+        at -> triggers.apply(at).skipping(RepeatedJoins.of(join, at, this, machine)))) {
+      seed(head, join.body(), join.head().arguments(), table(head)::derive);
+    }
     if (!refutations.isEmpty() && findsOnlyNewCandidates(join)) {
       table(head).keepNoMore();
       sifted.add(head);
@@ -241,6 +248,14 @@ final class Circuit implements QueryBuilder.Sources {
     List<Term> results = Stream.concat(group.stream(), member.stream()).toList();
     int[] first = IntStream.range(0, group.size()).toArray();
     String name = join.head().relation();
+    // A full group's own row would be met, and turned down, by each later member.
+    List<LiveTable> groups =
+        shape.changingAtoms(join).stream()
+            .filter(
+                atom -> group.containsAll(atom.arguments()) && atom.arguments().containsAll(group))
+            .filter(atom -> shape.soleReader(atom.relation()).isPresent())
+            .map(atom -> table(atom.relation()))
+            .toList();
     var _ =
         onChange(
             name,
@@ -253,7 +268,10 @@ final class Circuit implements QueryBuilder.Sources {
                     Ranking ranking = requireNonNull(rankings.get(name));
                     if (!ranking.stops() || !ranking.isFull(found.results(), first)) {
                       ranking.count(found);
-                    } else if (isOneGroup) {
+                      return;
+                    }
+                    groups.forEach(full -> full.retire(found.rowOf(full.store())));
+                    if (isOneGroup) {
                       found.stop();
                     }
                   });
@@ -317,7 +335,12 @@ final class Circuit implements QueryBuilder.Sources {
             table(head),
             pending,
             new Waiting(context, pending, columns, step.need()),
-            delta(concat(test, step.then()), 0, step.head().arguments()),
+            QueryBuilder.verdict(
+                this,
+                new Scope(machine),
+                concat(test, step.then()),
+                test.getLast(),
+                step.head().arguments()),
             step.order()
                 .map(
                     level ->
@@ -414,19 +437,14 @@ final class Circuit implements QueryBuilder.Sources {
 
   /** Acts on each binding of the body: as its atoms grow, or once at the start if none can. */
   private void react(String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
-    react(head, body, results, List.of(), action);
+    if (!onChange(head, body, triggers(body, results, List.of(), action))) {
+      seed(head, body, results, action);
+    }
   }
 
-  private void react(
-      String head,
-      List<Literal> body,
-      List<Term> results,
-      List<Refutation> refutations,
-      Consumer<Query> action) {
-    if (!onChange(head, body, triggers(body, results, refutations, action))) {
-      Query query = QueryBuilder.whole(this, new Scope(machine), body, results);
-      seeds.add(new Seed(head, new Trigger(query, action)));
-    }
+  private void seed(String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
+    Query query = QueryBuilder.whole(this, new Scope(machine), body, results);
+    seeds.add(new Seed(head, new Trigger(query, action)));
   }
 
   private void onChange(

@@ -82,6 +82,13 @@ final class Expiry {
     return false;
   }
 
+  /** Forgets a row before its time. One that is only {@linkplain #guarding guarded} stays. */
+  void forgetEarly(int row) {
+    if (forgets) {
+      waiting.cancel(row);
+    }
+  }
+
   void restore(int row) {
     if (forgets) {
       waiting.watch(row, null, Waiting.MET);

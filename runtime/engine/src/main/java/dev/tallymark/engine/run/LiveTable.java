@@ -114,6 +114,18 @@ final class LiveTable implements Agenda.Task, Holder {
     return complete;
   }
 
+  /** Lets go of a row that can derive nothing more, even if it comes again. */
+  void retire(int useless) {
+    if (!store.holdsPublished(useless)) {
+      return;
+    }
+    if (expiry == null) {
+      store.remove(useless);
+    } else {
+      expiry.forgetEarly(useless);
+    }
+  }
+
   private void noteRecent(int done) {
     if (mostRecent > 0) {
       recent.enqueue(done);

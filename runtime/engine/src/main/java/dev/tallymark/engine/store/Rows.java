@@ -184,6 +184,10 @@ public final class Rows {
     return Math.max(NONE, live.firstPresent(row + 1, end));
   }
 
+  boolean isInUse(int row) {
+    return live.has(row);
+  }
+
   public int size() {
     return size;
   }

@@ -174,6 +174,11 @@ public final class Store {
     return !hidden.has(row);
   }
 
+  /** For a number that may have been released since: whether a query could find its row. */
+  public boolean holdsPublished(int row) {
+    return indexes.length > 0 && rows.isInUse(row) && isPublished(row);
+  }
+
   public void remove(int row) {
     withdraw(row);
     release(row);

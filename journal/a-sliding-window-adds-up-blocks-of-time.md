@@ -1,0 +1,35 @@
+# A busy key's sliding window adds up blocks of time
+
+**Problem.** `n = count : { scan{depot: d, at: u}, t - 1h < u, u <= t }` for each scan read the whole window each time. We found that kind, and two more, with `ShapeCosts`.
+It runs each shape of the cookbook and the benchmark as `eval` plans it and as a fleet of two shards does, with local work at the depots or on the shards, and with and without a start.
+It counts steps on 6,000 facts and on 60,000 in the same 30 hours, a tenth of them with one parcel's number. Steps repeat exactly, so each figure is one run.
+
+| steps a fact at 60,000, and their growth from 6,000 | before | after |
+| --- | ---: | ---: |
+| a parcel's count over 6 h, `eval` | 76, ×3.8 | 17, ×0.9 |
+| the same, searched in the shards' store | 345, ×5.7 | 48, ×0.8 |
+| a depot's count over 1 h | 194, ×6.3 | 42, ×1.4 |
+| a route's sum or maximum over 6 h | 169, ×1.6 | 54, ×1.0 |
+| a parcel's threshold of 4 in 6 h, on the shards | 93, ×5.1 | 26, ×1.6 |
+| `late(w, _, _), n = top(10) m : late(w, p, m)`, `eval` | stopped at 16,796 | 9, ×1.0 |
+| the same over each parcel's total, on the shards | 274, ×6.3 | 4, ×1.0 |
+
+## The options for a window
+
+1. **A running total that adds what enters and takes off what leaves.** It is the cheapest, but needs candidates in order of time, rows that may have been forgotten, and a fold that can subtract. Reasoned, not built.
+2. **Remember totals for one cut.** With a close each second, each would still read the whole window once. Reasoned, not built.
+3. **Remember the totals of aligned blocks, whose lengths are powers of four.** Chosen. A block inside a window whose need is met is final, so its total holds in any order and under any cut. It serves `count`, `sum`, `mean`, `min` and `max`, and is never saved.
+
+`SlidingFold` reads a block whole if that takes under 32 steps, and else divides it. A key gets blocks only once a costly window has met an earlier one, so quiet keys pay nothing. The cache has at most 16 MiB for an aggregate, and drops its smallest blocks first.
+Its keys are texts, since a symbol's word can pass to another. A search in the store may walk 128 links whatever it finds, so it gets five times the steps. With fewer it would divide down to single milliseconds.
+
+## The two other kinds
+
+**A threshold** met each full group again for each member that came out of order, as all do when a key's rows are loaded again. Now a full group's own row leaves its table.
+
+**An atom that only names the groups,** such as `late(w, _, _)`, joined each of its rows with the whole group. `RepeatedJoins` skips a row if an earlier one with the same used columns is still in its table. A projection in the planner would do the same, but cost every such plan a table.
+
+## What still grows by pairs
+
+- `count distinct`, percentiles and `top` over a sliding window, whose blocks cannot be added up.
+- Rules that ask for pairs of one parcel's scans, such as `cloned_label`, and recursions over them. `ShapeCostsTest` names them.

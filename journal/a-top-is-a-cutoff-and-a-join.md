@@ -1,0 +1,15 @@
+# A top is a cutoff and a join
+
+**Problem.** The cookbook ranked a row by counting the better ones, which compares every pair. A top ten of 40,000 rows had not ended after 100 s.
+
+**Options.**
+
+1. An aggregate with several results. Every pass takes an aggregate's result for a function of its outer variables: needs, blinding, the keys of reports and `why`. Reasoned, not built.
+2. Ten nested maxima, each below the last. That needs no new fold, but reads the group ten times and makes a plan grow with its places. Reasoned, not built.
+3. **One new fold with one result, the cutoff, and the join that `max` already uses for its witnesses, with `>=` for `=`.** Chosen. The planner treats it as it does a percentile, so needs and privacy took no new rule. The oracle sorts the values, and shares nothing with it.
+
+**What we missed.** With groups that a derived relation names, the first version was quadratic too, and so had `max` been all along: [`RepeatedJoins`](a-sliding-window-adds-up-blocks-of-time.md#the-two-other-kinds).
+
+**Cost.** A group's rows all go to one shard, and wait there as candidates. Each shard could first send only its own best ten. That is not built.
+
+After a change, a group keeps the first version's top, as it does a total. `why` shows the cutoff as the aggregate's value.

@@ -1,0 +1,84 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * An aggregate over an interval of one of its times, some of whose outer variables do nothing but
+ * place that interval. So the candidates of one key read many of the same members.
+ *
+ * @param key the other outer variables
+ * @param ends say exactly which times are in the interval, unless their arithmetic overflows
+ * @param body the aggregate's, with {@link #FROM} and {@link #THROUGH} in place of those ends
+ */
+record SlidingWindow(List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
+  static final Variable FROM = new Variable("window from", Type.TIME);
+  static final Variable THROUGH = new Variable("window through", Type.TIME);
+
+  /** The scope knows the outer variables, and no others. */
+  static Optional<SlidingWindow> of(Aggregate aggregate, Scope scope) {
+    Literal.Fold fold = aggregate.fold();
+    if (!fold.isDistributive() && fold != Literal.Fold.MEAN) {
+      return Optional.empty();
+    }
+    boolean isExtreme = fold == Literal.Fold.MIN || fold == Literal.Fold.MAX;
+    return aggregate.body().stream()
+        .flatMap(
+            one -> one instanceof Literal.Atom atom ? atom.arguments().stream() : Stream.empty())
+        .filter(time -> time.type() == Type.TIME && !scope.knows(time))
+        // A member that is counted must lie at one time.
+        .filter(time -> isExtreme || aggregate.over().contains(time))
+        .flatMap(time -> along((Variable) time, aggregate, scope).stream())
+        .findFirst();
+  }
+
+  private static Optional<SlidingWindow> along(Variable time, Aggregate aggregate, Scope scope) {
+    var ends = new ArrayList<Limits.Found>();
+    var body = new ArrayList<Literal>();
+    for (Literal literal : aggregate.body()) {
+      if (literal instanceof Comparison test
+          && test.operator() != Operator.EQUAL
+          && (isShifted(test.left(), time, scope) || isShifted(test.right(), time, scope))
+          && new Limits(scope, List.of(test)).on(time) instanceof List<Limits.Found> found
+          && found.size() == 1) {
+        ends.addAll(found);
+      } else {
+        body.add(literal);
+      }
+    }
+    Set<String> read =
+        Stream.concat(
+                body.stream().flatMap(Variables::of),
+                Variables.of(aggregate.target().stream().toList()))
+            .collect(Collectors.toSet());
+    List<Variable> key =
+        aggregate.outer().stream().filter(one -> read.contains(one.name())).toList();
+    body.add(new Comparison(Operator.LESS_OR_EQUAL, FROM, time, Span.NOWHERE));
+    body.add(new Comparison(Operator.LESS_OR_EQUAL, time, THROUGH, Span.NOWHERE));
+    return key.size() < aggregate.outer().size() && !ends.isEmpty()
+        ? Optional.of(new SlidingWindow(key, List.copyOf(ends), List.copyOf(body)))
+        : Optional.empty();
+  }
+
+  /** Whether it is the time, or its sum with or difference from what is known. */
+  private static boolean isShifted(Term term, Variable time, Scope scope) {
+    return term.equals(time)
+        || (term instanceof Term.Call call
+            && (call.functor() == Functor.ADD || call.functor() == Functor.SUBTRACT)
+            && call.arguments().contains(time)
+            && call.arguments().stream().anyMatch(scope::knows));
+  }
+}
