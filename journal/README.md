@@ -168,6 +168,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A plan carries the rules of its time zones](a-plan-carries-its-time-zones.md): and a local day is final at its last millisecond.
 - [A minimum with no bound becomes a negation](the-next-scan-is-a-negation.md): so the data shortens the need.
 - [A percentile is searched for](a-percentile-is-searched-for.md): exactly, in 32 KiB, and with steps that can pause.
+- [Ranges of rows are counted apart](ranges-of-rows-are-counted-apart.md): in batches, and on all workers.
 - [A top is a cutoff and a join](a-top-is-a-cutoff-and-a-join.md): so no pass meets an aggregate with several results.
 - [A sliding window adds up blocks of time](a-sliding-window-adds-up-blocks-of-time.md): and two more kinds of quadratic work, found by counting steps over every shape.
 

@@ -3,7 +3,17 @@ import { tags } from "@lezer/highlight";
 
 export const DIRECTIVES = ["decl", "import", "output", "state", "type"];
 export const TYPES = ["symbol", "number", "unsigned", "float", "time"];
-export const AGGREGATES = ["count", "sum", "min", "max", "mean", "median", "percentile", "top", "bottom"];
+export const AGGREGATES = [
+  "count",
+  "sum",
+  "min",
+  "max",
+  "mean",
+  "median",
+  "percentile",
+  "top",
+  "bottom",
+];
 export const FUNCTORS: Record<string, string[]> = {
   bucket: ["time", "period"],
   tick: ["period", "w"],

@@ -11,7 +11,7 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.arrange.RowBatch;
-import dev.tallymark.engine.arrange.SiftAhead;
+import dev.tallymark.engine.arrange.RowsAhead;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
@@ -266,9 +266,9 @@ public final class Arrangements {
   /** The same for the inputs of so many engines. */
   public void siftAhead(List<ArrangedInput> inputs, int engines) {
     long mostRows = (long) ROWS_AHEAD_A_WORKER * workers().count() / engines;
-    var offers = new ArrayList<SiftAhead>();
+    var offers = new ArrayList<RowsAhead>();
     inputs.forEach(input -> input.offerNextRows(mostRows, offers::add));
-    if (workers().tasksFor(offers.stream().mapToInt(SiftAhead::rows).sum(), ROWS_A_TASK) > 1) {
+    if (workers().tasksFor(offers.stream().mapToInt(RowsAhead::rows).sum(), ROWS_A_TASK) > 1) {
       long end = host.clock().steadyMillis() + SIFT_AHEAD_MILLIS;
       BooleanSupplier mustStop = () -> host.clock().steadyMillis() >= end;
       workers().run(offers.size(), (i, worker) -> offers.get(i).run(batchOf(worker), mustStop));

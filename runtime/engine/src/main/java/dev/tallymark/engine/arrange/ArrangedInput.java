@@ -117,7 +117,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   }
 
   /** Offers rows that are due to other workers, if those can sift them for it. */
-  public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {}
+  public void offerNextRows(long mostRows, Consumer<RowsAhead> helpers) {}
 
   /** Starts from what the settled cut implies. Tuples that were handed over may come once more. */
   abstract void open();

@@ -16,6 +16,7 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,13 @@ final class CountedInput extends ArrangedInput {
         && knownEnd.isPresent()
         && aim.furthest(stream) < knownEnd.getAsLong()
         && windows.start(knownEnd.getAsLong()) <= totals.from();
+  }
+
+  @Override
+  public void offerNextRows(long mostRows, Consumer<RowsAhead> helpers) {
+    if (hasRowsToFold) {
+      counter.offerRows(queued, mostRows, helpers);
+    }
   }
 
   @Override

@@ -67,10 +67,10 @@ final class CountedWindow {
   /** The same, in the order in which they were made. */
   final List<Partition> ordered = new ArrayList<>(1);
 
-  /** The keys that have too many rows here for their links to be walked. */
+  /** The keys that have too many rows here for their links to be walked back to some position. */
   final WordTable crowdedKeys;
 
-  /** Those keys, each with each of its members. */
+  /** Those keys and the doubtful ones, each with each of its members. */
   final WordTable crowdedMembers;
 
   private final PageLoan pages;

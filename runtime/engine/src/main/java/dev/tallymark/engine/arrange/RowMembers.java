@@ -95,11 +95,6 @@ final class RowMembers {
   private final Set<ByteBuffer> awaited = new LinkedHashSet<>();
   private @Nullable Engine engine;
 
-  /** The values and then the inputs of a batch's rows, in the batch's own memory. */
-  private final long[][] vectors;
-
-  private boolean hasVectors;
-
   /** Takes the verdict on the row that the engine is working on. */
   private @Nullable Consumer<Verdict> asked;
 
@@ -115,35 +110,6 @@ final class RowMembers {
     filters = question.filters.toArray(Filter[]::new);
     values = question.values.toArray(BatchExpression[]::new);
     inputs = question.inputs.map(all -> all.toArray(BatchExpression[]::new)).orElse(null);
-    vectors = new long[values.length + (inputs == null ? 0 : inputs.length)][];
-  }
-
-  /** Drops the batch's rows that fail a filter, unless some arithmetic fails. */
-  void filter(RowBatch batch) {
-    try {
-      for (Filter filter : filters) {
-        filter.apply(batch, batch.rows);
-      }
-      hasVectors = true;
-    } catch (ArithmeticException _) {
-      hasVectors = false;
-    }
-  }
-
-  /** Computes the rows that are left. If some arithmetic fails, each is computed by itself. */
-  void prepare(RowBatch batch) {
-    try {
-      for (int i = 0; hasVectors && i < vectors.length; i++) {
-        vectors[i] = expression(i).evaluate(batch, batch.rows, i);
-      }
-    } catch (ArithmeticException _) {
-      hasVectors = false;
-    }
-  }
-
-  /** The batch's vectors from this one on are free. */
-  int depth() {
-    return vectors.length;
   }
 
   private BatchExpression expression(int number) {
@@ -154,13 +120,11 @@ final class RowMembers {
    * One outcome for each member, or null if the engine needs more turns, and this must be called
    * again.
    *
-   * @param index that of the row among those of the prepared batch
    * @param words gets the question's values, with words that are exact within the window
    */
   @Nullable List<Outcome> of(
-      Segment segment, int row, int index, CountedWindow window, long[] words, RowBatch batch) {
-    List<Outcome> known =
-        asked == null ? find(segment, row, hasVectors ? index : -1, window, words, true) : null;
+      Segment segment, int row, CountedWindow window, long[] words, RowBatch batch) {
+    List<Outcome> known = asked == null ? find(segment, row, window, words, true) : null;
     if (asked == null) {
       return known;
     }
@@ -190,7 +154,7 @@ final class RowMembers {
 
   /** The same for a row that has been asked about, or that is known to give no member. */
   List<Outcome> ofEarlier(Segment segment, int row, CountedWindow window, long[] words) {
-    return find(segment, row, -1, window, words, false);
+    return find(segment, row, window, words, false);
   }
 
   long bytes() {
@@ -201,30 +165,28 @@ final class RowMembers {
     return engine == null ? 0 : engine.undefinedResults();
   }
 
-  private long wordOf(int number, Segment segment, int row, int index, CountedWindow window) {
+  private long wordOf(int number, Segment segment, int row, CountedWindow window) {
     BatchExpression value = expression(number);
-    return window.exactWord(
-        index < 0 ? value.valueAt(segment, row) : vectors[number][index], value, segment, row);
+    return window.exactWord(value.valueAt(segment, row), value, segment, row);
   }
 
-  /** {@code index} is negative if the row has no vectors. */
   private List<Outcome> find(
-      Segment segment, int row, int index, CountedWindow window, long[] words, boolean mayAsk) {
+      Segment segment, int row, CountedWindow window, long[] words, boolean mayAsk) {
     long name = 0;
     try {
-      for (int i = 0; index < 0 && i < filters.length; i++) {
+      for (int i = 0; i < filters.length; i++) {
         if (!filters[i].passes(segment, row)) {
           return List.of();
         }
       }
       for (int value = 0; value < values.length; value++) {
-        words[value] = wordOf(value, segment, row, index, window);
+        words[value] = wordOf(value, segment, row, window);
       }
       if (inputs == null) {
         return UNLABELLED;
       }
       for (int input = 0; input < inputs.length; input++) {
-        long word = wordOf(values.length + input, segment, row, index, window);
+        long word = wordOf(values.length + input, segment, row, window);
         name = input == 0 ? word : window.pair(name, word);
       }
     } catch (ArithmeticException _) {
@@ -252,7 +214,7 @@ final class RowMembers {
       words[value] =
           verdict.values.get(value) instanceof Long number
               ? number
-              : wordOf(value, segment, row, -1, window);
+              : wordOf(value, segment, row, window);
     }
     return verdict.outcomes;
   }

@@ -3,11 +3,9 @@ package dev.tallymark.engine.arrange;
 import java.util.function.BooleanSupplier;
 
 /**
- * Some rows that a program is about to sift, for a worker that has nothing else to do. The verdicts
- * go to a page of the {@link FamilySift}, where the program finds them. It only saves the program
- * time, so it may be left undone or stop anywhere.
+ * The verdicts on these rows go to a page of the {@link FamilySift}, where the program finds them.
  */
-public final class SiftAhead {
+final class SiftAhead implements RowsAhead {
   private final FamilySift family;
   private final BatchExpression clock;
   private final long start;
@@ -26,11 +24,12 @@ public final class SiftAhead {
     this.latest = latest;
   }
 
+  @Override
   public int rows() {
     return (int) (end - start);
   }
 
-  /** Before any arrangement changes. Several may run at once. */
+  @Override
   public void run(RowBatch batch, BooleanSupplier mustStop) {
     for (long position = start;
         position < end && !mustStop.getAsBoolean() && !family.isBusyAt(position); ) {

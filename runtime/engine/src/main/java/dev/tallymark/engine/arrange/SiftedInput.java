@@ -130,7 +130,7 @@ final class SiftedInput extends ArrangedInput {
   }
 
   @Override
-  public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
+  public void offerNextRows(long mostRows, Consumer<RowsAhead> helpers) {
     if (cursor != null && hasRowsDue()) {
       cursor.offerNextRows(mostRows, helpers);
     }

@@ -318,7 +318,7 @@ final class TriggerCursor {
   }
 
   /** Offers its next rows: a few more than it has got through since it was last asked. */
-  void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
+  void offerNextRows(long mostRows, Consumer<RowsAhead> helpers) {
     long wanted = Math.min(mostRows, rowsSinceHelp + rowsSinceHelp / 4);
     rowsSinceHelp = 0;
     if (order != null || !(filter.sieveAt(position).denseFamily() instanceof FamilySift family)) {
@@ -335,7 +335,7 @@ final class TriggerCursor {
   }
 
   private long offer(
-      Range range, long start, long mostRows, FamilySift family, Consumer<SiftAhead> helpers) {
+      Range range, long start, long mostRows, FamilySift family, Consumer<RowsAhead> helpers) {
     long end = Math.min(range.end, start + mostRows);
     for (long at = start; at < end && at >= arrangement.tail(); at = FamilySift.pageEnd(at)) {
       long to = Math.min(end, FamilySift.pageEnd(at));

@@ -7,30 +7,27 @@ import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Pages;
-import dev.tallymark.engine.arrange.BatchExpression.Constant;
-import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
-import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.engine.arrange.RowMembers.Outcome;
 import dev.tallymark.engine.store.Rows;
-import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.storage.key.ClockIndex;
 import dev.tallymark.storage.row.Segment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Totals the distinct members of each group and window, folding rows in as they come. A member
- * counts if no earlier row of its key gives the same, which the key's links tell. So it keeps one
- * number for a group and nothing for a row. It is never saved, since the rows of an open window are
- * still in the arrangement.
+ * counts if no earlier row of its key gives the same, which a {@link RangeCount} finds out. So it
+ * keeps one number for a group and nothing for a row. It is never saved, since the rows of an open
+ * window are still in the arrangement.
  *
  * <p>Programs that ask for the same count, say with different thresholds, share one counter.
  * Whichever runs first folds the new rows in, and each takes its own {@link WindowTotals}. They may
@@ -38,21 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowCounter {
 
-  /** Whether a row gives a member that no earlier one has given. */
-  private enum Novelty {
-    NEW,
-    OLD,
-    NOT_YET_KNOWN
-  }
-
-  /** How far it has come with a row that takes several turns, since its key has many. */
-  private record Unfinished(long row, int outcomesDone, ClockIndex.Entry lastRead) {}
+  /** The counter takes this many shares at a time. */
+  private static final int SHARES_A_TURN = 256;
 
   private final Arrangement rows;
   private final RowMembers.Compiled question;
   private final RowMembers members;
   private final Windows windowing;
-  private final int mostLinks;
+  private final RepeatSearch search;
   private final int rowsATurn;
   private final Pages pages;
   private final int clockColumn;
@@ -60,15 +50,9 @@ final class WindowCounter {
   /** Which of the question's values names the depot that a total waits for, or -1. */
   private final int depotValue;
 
-  /** If so, only rows with one clock can give the same member. */
-  private final boolean membersHaveClocks;
-
   // The question's values for the row that is being folded in, and for an earlier one.
   private final long[] words;
   private final long[] earlierWords;
-
-  /** Spares the exact tests most of the rows that would fail them. */
-  private final Sieve sieve;
 
   /** By their starts. */
   private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
@@ -90,7 +74,18 @@ final class WindowCounter {
   private long groups;
   private long windowBytes;
   private long pagedBytes;
-  private @Nullable Unfinished unfinished;
+
+  /** Those from {@link #position} on that are being counted, in order. */
+  private final ArrayDeque<RangeCount> ranges = new ArrayDeque<>();
+
+  /** Of the arrangement, when those were last looked at. */
+  private long tail;
+
+  /** So many shares of the first range have been taken. */
+  private int taken;
+
+  /** How far the members of a hot key have been listed for the next share, if that has begun. */
+  private ClockIndex.@Nullable Entry lastListed;
 
   private WindowCounter(
       Engine.Setup setup,
@@ -102,7 +97,7 @@ final class WindowCounter {
     this.pages = pages;
     rowsATurn = limits.rowsPerPartialCut();
     WindowedCount count = read.count().orElseThrow();
-    sieve =
+    Sieve sieve =
         new TriggerFilter(read, read.triggers(), Map.of(read.relation(), table), setup.statics())
             .sieveAt(0);
     this.from = from;
@@ -111,11 +106,11 @@ final class WindowCounter {
     members = new RowMembers(setup, table, read, question);
     windowing = new Windows(count.question().window());
     rows = table.arrangement();
-    mostLinks = limits.probeSteps();
+    search =
+        new RepeatSearch(
+            rows, question, sieve, new Windows(count.question().window()), limits.probeSteps());
     clockColumn = rows.clockColumn();
     depotValue = question.depot().map(question.values()::indexOf).orElse(-1);
-    membersHaveClocks =
-        count.question().identity().contains(count.question().row().get(table.clockColumn()));
     words = new long[question.values().size()];
     earlierWords = new long[words.length];
   }
@@ -172,7 +167,8 @@ final class WindowCounter {
 
   /** Each reader's share. */
   synchronized long bytes() {
-    return (windowBytes + members.bytes()) / Math.max(1, readers.size());
+    return (windowBytes + members.bytes() + (ranges.isEmpty() ? 0 : ranges.getFirst().bytes()))
+        / Math.max(1, readers.size());
   }
 
   /** The part of all readers' bytes that lies in pages. */
@@ -188,41 +184,92 @@ final class WindowCounter {
     return members.undefinedResults();
   }
 
-  /** Folds in the next few rows before {@code end}, and returns how many it looked at. */
+  /** Works a little on the rows before {@code end}, and returns how many it has folded in. */
   synchronized int foldSome(long end, RowBatch batch) {
-    position = Math.max(position, rows.tail());
+    noteDroppedRows();
     if (position >= end) {
       return 0;
     }
-    Segment segment = rows.segmentAt(position);
-    long first = position;
-    long stop = Math.min(end, segment.start() + segment.size());
-    boolean skips = segment.latest() < from || first >= stop;
-    if (!skips) {
-      stop = sieve.select(batch, first, stop);
-      var clock = new OwnColumn(rows, clockColumn);
-      if (segment.earliest() < from) {
-        new Filter(Operator.GREATER_OR_EQUAL, clock, new Constant(from)).apply(batch, batch.rows);
+    if (ranges.isEmpty()) {
+      if (!(rangeAt(position, end) instanceof RangeCount next)) {
+        position = after(position, end);
+        return 0;
       }
-      members.filter(batch);
-      if (question.inputs().isPresent()) {
-        sieve.sift(batch);
-      }
-      members.prepare(batch);
-      long[] clocks = clock.evaluate(batch, batch.rows, members.depth());
-      for (int i = 0; i < batch.rows.size; i++) {
-        long at = batch.positions[batch.rows.slots[i]];
-        if (!fold(segment, at, i, clocks[i], batch)) {
-          stop = at;
-          break;
-        }
-      }
-      reweighRecent();
+      ranges.add(next);
     }
+    RangeCount range = ranges.getFirst();
+    position = Math.max(position, range.start);
+    if (range.canGoOn()) {
+      range.countBatch(batch);
+      if (range.canGoOn()) {
+        return 0;
+      }
+    }
+    for (int most = taken + SHARES_A_TURN; taken < range.size(); taken++) {
+      if (taken == most || !take(range, batch)) {
+        reweighRecent();
+        return 0;
+      }
+    }
+    reweighRecent();
+    int folded = (int) (range.position() - position);
+    taken = 0;
+    position = range.position();
+    if (position < range.end) {
+      range.clear();
+    } else {
+      position = after(ranges.removeFirst().start, range.end);
+    }
+    return folded;
+  }
+
+  /** Offers about so many of the next rows before {@code end} to other workers. */
+  synchronized void offerRows(long end, long mostRows, Consumer<RowsAhead> helpers) {
+    noteDroppedRows();
+    long next = ranges.isEmpty() ? position : after(ranges.getLast().start, ranges.getLast().end);
+    for (; next < end && next - position < mostRows; next = after(next, end)) {
+      if (rangeAt(next, end) instanceof RangeCount range) {
+        ranges.add(range);
+      }
+    }
+    ranges.stream().filter(RangeCount::canGoOn).forEach(helpers);
+  }
+
+  /** The rest of a segment. Null if it has no row that counts. */
+  private @Nullable RangeCount rangeAt(long start, long end) {
+    Segment segment = rows.segmentAt(start);
+    long stop = Math.min(end, segment.start() + segment.size());
+    return segment.latest() < from || start >= stop
+        ? null
+        : new RangeCount(rows, question, search, start, stop, from);
+  }
+
+  /** Where the next range begins. A segment that has ended early leaves a gap. */
+  private long after(long start, long end) {
+    Segment segment = rows.segmentAt(start);
+    long stop = Math.min(end, segment.start() + segment.size());
     boolean ended =
-        stop == segment.start() + segment.size() && rows.segmentEnd(first) <= rows.head();
-    position = ended ? rows.segmentEnd(first) : stop;
-    return skips ? 0 : (int) (stop - first);
+        stop == segment.start() + segment.size() && rows.segmentEnd(start) <= rows.head();
+    return ended ? rows.segmentEnd(start) : stop;
+  }
+
+  /**
+   * A row that was counted ahead may repeat one that has moved before it was folded in. So only a
+   * range that follows folded rows stays.
+   */
+  private void noteDroppedRows() {
+    if (tail != rows.tail()) {
+      tail = rows.tail();
+      int staying = position < tail ? 0 : 1;
+      while (ranges.size() > staying) {
+        ranges.removeLast();
+      }
+      if (ranges.isEmpty()) {
+        position = Math.max(position, tail);
+        taken = 0;
+        lastListed = null;
+      }
+    }
   }
 
   Collection<CountedWindow> windowsEndingFrom(long time) {
@@ -285,78 +332,59 @@ final class WindowCounter {
     }
   }
 
-  /** Says whether it is done with the row. If not, that takes more turns. */
-  private boolean fold(Segment segment, long at, int index, long clock, RowBatch batch) {
+  /** Folds in the range's next share, and says whether it has. If not, that takes more turns. */
+  private boolean take(RangeCount range, RowBatch batch) {
+    long at = range.positionOf(taken);
+    Segment segment = rows.segmentAt(at);
     int row = rows.rowOf(at);
+    long clock = segment.get(row, clockColumn);
     if (clock < from) {
+      lastListed = null;
       return true;
     }
     CountedWindow window = windowOf(clock, at);
-    List<Outcome> outcomes = members.of(segment, row, index, window, words, batch);
-    if (outcomes == null) {
+    List<Outcome> outcomes = members.of(segment, row, window, words, batch);
+    boolean isNew = range.verdictOn(taken) == RepeatSearch.NEW;
+    if (outcomes == null || !(isNew || hasMoved(window) || listMembers(range, window, batch))) {
       return false;
     }
     batch.work += 1 + outcomes.size();
-    unfinished = unfinished != null && unfinished.row == at ? unfinished : null;
-    for (int i = unfinished == null ? 0 : unfinished.outcomesDone; i < outcomes.size(); i++) {
-      Outcome outcome = outcomes.get(i);
+    int weight = words.length - 1;
+    for (Outcome outcome : outcomes) {
       // A moved window is counted again when a partition falls due, so each depot must have one.
       Partition partition = partitionOf(window, outcome, segment, row);
-      Novelty novelty =
-          hasMoved(window) ? Novelty.OLD : noveltyOf(outcome, at, clock, window, batch);
-      if (novelty == Novelty.NOT_YET_KNOWN) {
-        if (!listMembers(at, i, window, batch)) {
-          return false;
-        }
-        novelty = noveltyOf(outcome, at, clock, window, batch);
-      }
-      if (novelty == Novelty.NEW && !partition.isOut) {
+      if (!hasMoved(window)
+          && (isNew || window.crowdedMembers.add(keyAt(at), nameOf(outcome, words, weight, window)))
+          && !partition.isOut) {
         long group = nameOf(outcome, words, question.groupValues(), window);
-        groups += window.add(partition, group, words[words.length - 1], outcome, at) ? 1 : 0;
+        long added = isNew ? range.weightOf(taken) : words[weight];
+        groups += window.add(partition, group, added, outcome, at) ? 1 : 0;
       }
     }
+    lastListed = null;
     return true;
   }
 
-  /** It is not known if the row's key has too many links, and its members have yet to be listed. */
-  private Novelty noveltyOf(
-      Outcome outcome, long at, long clock, CountedWindow window, RowBatch batch) {
-    int memberValues = words.length - 1;
-    if (window.crowdedKeys.size() > 0 && window.crowdedKeys.find(keyAt(at), 0) != Rows.NONE) {
-      return window.crowdedMembers.add(keyAt(at), nameOf(outcome, words, memberValues, window))
-          ? Novelty.NEW
-          : Novelty.OLD;
-    }
-    int links = 0;
-    for (long earlier = rows.previous(at);
-        earlier >= window.firstPosition;
-        earlier = rows.previous(earlier)) {
-      batch.work++;
-      if (++links > mostLinks) {
-        return Novelty.NOT_YET_KNOWN;
-      } else if ((!membersHaveClocks || rows.get(earlier, clockColumn) == clock)
-          && outcomesOf(earlier, window).contains(outcome)
-          && Arrays.equals(words, 0, memberValues, earlierWords, 0, memberValues)) {
-        return Novelty.OLD;
-      }
-    }
-    return Novelty.NEW;
-  }
-
   /**
-   * Notes some of the members that the earlier rows of a row's key have given. True after the last.
+   * Notes some of the members that the earlier rows of the next share's key have given. True after
+   * the last. A crowded key is listed once, since each of its later new rows comes here too.
    */
-  private boolean listMembers(long at, int outcomesDone, CountedWindow window, RowBatch batch) {
+  private boolean listMembers(RangeCount range, CountedWindow window, RowBatch batch) {
+    long at = range.positionOf(taken);
     long key = keyAt(at);
-    if (rows.isHot(key)) {
+    boolean isCrowded = range.verdictOn(taken) == RepeatSearch.CROWDED;
+    if (isCrowded && window.crowdedKeys.find(key, range.firstPositionOf(taken)) != Rows.NONE) {
+      return true;
+    }
+    if (isCrowded && rows.isHot(key)) {
       ClockIndex.Entry last =
-          unfinished == null
+          lastListed == null
               ? new ClockIndex.Entry(key, window.start, Arrangement.NONE)
-              : unfinished.lastRead;
+              : lastListed;
       List<ClockIndex.Entry> some = rows.hotRows().after(last, window.end, rowsATurn);
       some.forEach(entry -> noteMembers(entry.position(), at, window, batch));
       if (some.size() == rowsATurn) {
-        unfinished = new Unfinished(at, outcomesDone, some.getLast());
+        lastListed = some.getLast();
         return false;
       }
     } else {
@@ -364,7 +392,9 @@ final class WindowCounter {
         noteMembers(row, at, window, batch);
       }
     }
-    var _ = window.crowdedKeys.add(key, 0);
+    if (isCrowded) {
+      var _ = window.crowdedKeys.add(key, range.firstPositionOf(taken));
+    }
     return true;
   }
 
