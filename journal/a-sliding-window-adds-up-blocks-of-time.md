@@ -32,4 +32,7 @@ Its keys are texts, since a symbol's word can pass to another. A search in the s
 ## What still grows by pairs
 
 - `count distinct`, percentiles and `top` over a sliding window, whose blocks cannot be added up.
-- Rules that ask for pairs of one parcel's scans, such as `cloned_label`, and recursions over them. `ShapeCostsTest` names them.
+- Rules that ask for pairs of one parcel's scans, such as `cloned_label`, and recursions over them.
+- `skipped_step` and `depot_next_scan`, whose plans join pairs and then refute nearly all. `Narrowing` cannot help the first, since its witness also depends on the status of the row that it refutes.
+
+`ShapeCostsTest` leaves five such shapes out by name. It looks at 600 and 6,000 facts, so it also misses pairs that cost little there, such as those of `double_scans`.

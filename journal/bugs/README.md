@@ -345,6 +345,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The Kafka source trusted a position in a lost log](the-kafka-source-trusted-a-position-in-a-lost-log.md)
 - [`why` judged candidates by the wrong version](why-judged-candidates-by-the-wrong-version.md)
 - [`why` showed second totals, and candidates of another version's time](why-showed-second-totals-and-other-versions-candidates.md)
+- [`why` read all facts for a window that ends at another relation's column](why-read-all-facts-for-a-window-that-ends-at-a-column.md)
 - [X18 and X20: what stays open, and why](x18-x20-what-stays-open.md)
 - [X20: a scanner guessed at private values without limit](x20-a-scanner-guessed-without-limit.md)
 - [N46: the complete alert stalls at full hours](n46-the-complete-alert-stalls-at-full-hours.md)

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** The carrier's alert looks back about 40 days, and the facts of the first 38 have expired. */
+/** The carrier's alert looks back about 15 days, and the facts of the first 38 have expired. */
 class WhyAfterExpiryTest {
   private static final long DAY = 86_400_000;
   private static final Path CARRIER =

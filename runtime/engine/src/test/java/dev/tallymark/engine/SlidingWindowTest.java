@@ -8,8 +8,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** A busy key's windows come from the totals of blocks, which outlast the rows and the cuts. */
 class SlidingWindowTest {
@@ -17,9 +16,14 @@ class SlidingWindowTest {
 
   private record Scan(String parcel, String depot, long at) {}
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void aBusyKeyGetsTheTotalsOfItsRows(long seed) throws IOException {
+  @Test
+  void aBusyKeyGetsTheTotalsOfItsRows() throws IOException {
+    for (long seed = 1; seed <= 6; seed++) {
+      check(seed);
+    }
+  }
+
+  private static void check(long seed) throws IOException {
     var random = new Random(seed);
     long before = 300 + random.nextInt(3_000);
     long after = random.nextInt(3) * 111;
@@ -62,6 +66,8 @@ class SlidingWindowTest {
               .summaryStatistics();
       expected.add(List.of(scan.depot, scan.at, window.getCount(), window.getSum()));
     }
-    assertThat(new HashSet<>(rig.answers()).equals(expected)).as("the answers").isTrue();
+    assertThat(new HashSet<>(rig.answers()).equals(expected))
+        .as("the answers of seed %d", seed)
+        .isTrue();
   }
 }

@@ -69,12 +69,23 @@ record Phase(
    * A candidate outside them can give no row, and the search for one would read all of history.
    */
   Phase withinWindowsOf(Subject subject, List<Literal> whole) {
+    List<Literal> narrow = Subject.join(body, windowsFor(subject, body, whole));
+    // The search for what the next phase adds must end too, since that shows whether it fails.
+    List<Literal> narrowNext =
+        isFollowedByAtoms()
+            ? Subject.join(next, windowsFor(subject, Subject.join(narrow, next), whole))
+            : next;
+    return new Phase(List.copyOf(narrow), key, negations, List.copyOf(narrowNext), exact);
+  }
+
+  private static List<Literal> windowsFor(
+      Subject subject, List<Literal> body, List<Literal> whole) {
     Set<Variable> secrets = subject.privateVariables(whole);
     List<Variable> times =
         Variables.of(body.stream().filter(Literal.Atom.class::isInstance).toList()).stream()
             .filter(it -> it.type() == Type.TIME && !secrets.contains(it))
             .toList();
-    var narrow = new ArrayList<>(body);
+    var windows = new ArrayList<Literal>();
     for (Variable one : times) {
       for (Variable other : times) {
         // With a bound on one side alone, the other time could be so large that the sum wraps.
@@ -86,11 +97,11 @@ record Phase(
                   end ->
                       new Literal.Comparison(
                           Literal.Operator.LESS_OR_EQUAL, one, end, Span.NOWHERE))
-              .forEach(narrow::add);
+              .forEach(windows::add);
         }
       }
     }
-    return new Phase(List.copyOf(narrow), key, negations, next, exact);
+    return windows;
   }
 
   /** By how much one time can be after another in a body. Empty if no bound is known. */
