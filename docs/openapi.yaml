@@ -1269,6 +1269,7 @@ components:
         latest: {$ref: '#/components/schemas/Time'}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
         expired_through: {$ref: '#/components/schemas/Time'}
+        purged_through: {$ref: '#/components/schemas/Time'}
         cause: {type: string, description: 'Why a site will not serve without an operator.'}
         warning: {type: string, description: 'As in a health of 200.'}
         replayable: {type: boolean, description: 'As in a health of 200.'}
@@ -1641,6 +1642,7 @@ components:
         facts_ms: {$ref: '#/components/schemas/TimeOrNull'}
         answers_ms: {$ref: '#/components/schemas/TimeOrNull'}
         expired_through: {$ref: '#/components/schemas/TimeOrNull'}
+        purged_through: {$ref: '#/components/schemas/Time'}
     Stats:
       type: object
       required: [started, messages, bytes, seals, bytes_off_site, cpu_ms, pss_bytes, heap_used_bytes, heap_max_bytes, disk_bytes, disk_free_bytes, scratch_bytes]

@@ -326,6 +326,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The checks after the last fix of formats 9](the-checks-after-the-last-fix-of-formats-9.md)
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
+- [The office purges by writing its live rows again, and each twin by copying its arrangement](the-office-purges-by-writing-its-live-rows-again.md)
 - [Trials from outside of keys, claims, times, sums and tickets](trials-from-outside-of-keys-claims-times-sums-and-tickets.md)
 - [Trials from outside of the main job and the office](trials-from-outside-of-the-main-job-and-the-office.md)
 - [Trials from outside of lines, minima and the judges](trials-from-outside-of-lines-minima-and-the-judges.md)

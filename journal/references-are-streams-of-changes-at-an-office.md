@@ -16,7 +16,7 @@ The checker lowers `account{...} @ t` to "a change before `t`, no later one befo
 
 The planner then replaces the negation by the greatest clock for each key and time that is asked (`rewrite/ReferenceReads`), since the negation is quadratic in a key's changes.
 A reference is always arranged, whole, by its key's first symbol. So no reader guards it by its own `since`, and all find the same copy.
-A read that binds no key still copies what it lists.
+A read that binds no key goes through that copy.
 
 ## The office is in no cut's roster
 
@@ -62,14 +62,6 @@ One run, on eight cores of a machine that was busy with other work: two depots, 
 The first reader's backfill, a later snapshot of that size and an unsorted one were not timed.
 The marks were at first indexed by their hash alone, and the office then spent the load in random reads. They now follow the row's key. The two loads ran beside different work, so the gain is not known.
 
-## Purging is designed, and not built
+## Purging
 
-Replaced and deleted rows stay for ever, at the office and on the shards. The representation allows this:
-
-1. **One time.** `purged_through` is the fleet's `expiredThrough`, which the catalog already raises against deployments (I8). A row may go if a later change of its key lies at or below it, and so may a deletion there.
-2. **Refusal.** The analyzer bounds each run's least read time from its look-back, as it does the clocks of facts. That joins `LookBack.earliest`, so a question, deployment, replacement or resume that would read below it is refused as for expired facts.
-3. **Shards.** A reader's floor on a reference is the least time at which it can still read, from the waits that `Lifetimes` gives to `clock < t`. A `RowCopy` drops what is replaced below all floors. The shared copy must then keep every key column and `_deleted`.
-4. **The office.** It must blank rows in place, with a digest that does not cover their bytes. Carrying the current rows to the log's end, as a depot does with young facts, would put closed rows behind their closes.
-   Replaced rows go once every twin has saved past them, and deletions a round later, so that no reader meets a row without the deletion that ended it. The index follows.
-
-Open in that design: the copies of programs that list keys, the office's closes, and erasure from RocksDB's files.
+It is [an expiry of the office's whole log](the-office-purges-by-writing-its-live-rows-again.md). The design that stood here is among that entry's options.

@@ -109,8 +109,7 @@ public final class Changes {
     return analyze(version, OptionalLong.empty())
         .value()
         .map(
-            analysis ->
-                FirstFact.toBeKeptFor(analysis, bounded(analysis, StartPoint.at(at), tables)))
+            analysis -> FirstFact.neededFor(analysis, bounded(analysis, StartPoint.at(at), tables)))
         .orElse(Time.NEVER);
   }
 

@@ -155,7 +155,8 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         }
         return new StartPoint(start, asked.since(), asked.scope());
       }
-      if (first <= asked.firstFact()) {
+      // Only the time of a read of a reference can lie before the first fact.
+      if (first == asked.firstFact() || first == Time.NEVER) {
         break;
       }
       // That is exact for a window of a fixed length. Buckets need longer steps.
@@ -169,8 +170,9 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   }
 
   private static long firstRead(Analysis analysis, StartPoint facts, long start) {
-    return RestrictedProgram.of(analysis, new StartPoint(start, facts.since(), facts.scope()))
-        .lookBack()
-        .earliest();
+    LookBack needed =
+        RestrictedProgram.of(analysis, new StartPoint(start, facts.since(), facts.scope()))
+            .lookBack();
+    return Math.min(needed.earliest(), needed.firstRead());
   }
 }

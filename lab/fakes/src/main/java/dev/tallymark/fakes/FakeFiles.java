@@ -62,6 +62,10 @@ public final class FakeFiles {
     return List.copyOf(contents.keySet());
   }
 
+  public byte[] contentsOf(Name name) {
+    return requireNonNull(contents.get(name)).clone();
+  }
+
   public boolean isSynced(Name name) {
     return contents.containsKey(name) && !unsynced.contains(name);
   }

@@ -1,14 +1,17 @@
 package dev.tallymark.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
@@ -20,10 +23,12 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -59,6 +64,16 @@ final class OfficeFleet {
     nodes.startDepot(OFFICE);
     nodes.settle();
     return this;
+  }
+
+  void retain(long millis) {
+    assertThat(
+            nodes.catalog.apply(new Change.Retain(OptionalLong.of(millis), OptionalLong.empty())))
+        .isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  long purgedThrough() {
+    return nodes.catalog.fleet().retention().expiredThrough();
   }
 
   Deployment deploy(String name, String source) {
@@ -137,6 +152,12 @@ final class OfficeFleet {
     }
   }
 
+  /** How many changes the office's last close of a reference counts. */
+  long closedCount(String reference) {
+    CommittedLog log = nodes.member(OFFICE + "-a").node().log();
+    return Mark.of(log.prefix(log.length()).marks(), SCHEMA.streamNumber(reference)).count();
+  }
+
   /** Every change that the office holds of a reference. */
   List<List<Object>> audit(String reference) {
     return pages((node, from) -> done -> node.facts(SCHEMA.streamNumber(reference), from, done));
@@ -168,6 +189,27 @@ final class OfficeFleet {
         .filter(Tally.Answer.class::isInstance)
         .map(Tally.Answer.class::cast)
         .toList();
+  }
+
+  /** The nodes of the office and the tally nodes whose disks have this text. */
+  List<String> nodesWith(String text) {
+    return Stream.<Machine<?>>concat(
+            ScriptedFleet.site(OFFICE).stream().map(nodes::member),
+            nodes.catalog.fleet().tallies().stream().map(nodes::tally))
+        .filter(
+            machine ->
+                contentsOf(machine.disk())
+                    .anyMatch(bytes -> new String(bytes, ISO_8859_1).contains(text)))
+        .map(Machine::name)
+        .toList();
+  }
+
+  private static Stream<byte[]> contentsOf(FakeDisk disk) {
+    return Stream.of(
+            disk.items().keySet().stream(),
+            disk.items().values().stream(),
+            disk.files().names().stream().map(disk.files()::contentsOf))
+        .flatMap(all -> all);
   }
 
   List<List<Object>> rows(Deployment program) {

@@ -7,6 +7,7 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.FactIdentity;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
  * after it. So facts that are not closed yet are carried on to the log's end, a few or one entry at
  * a time. That is safe because no close before their new place covers them.
  */
-final class AgedPrefix {
+final class AgedPrefix implements Reaper.Ripe {
   private static final long WEIGHT_A_SLICE = 256 << 10;
   private static final long MAX_CARRIED_WEIGHT = 256 << 10;
 
@@ -55,7 +56,13 @@ final class AgedPrefix {
   }
 
   /** The position that the log would start at. */
-  long end() {
+  @Override
+  public boolean concerns(Deployment program, Readers readers) {
+    return program.since() <= through;
+  }
+
+  @Override
+  public long end() {
     return end;
   }
 
@@ -158,6 +165,7 @@ final class AgedPrefix {
           Entry.Receipt _,
           Entry.Sources _,
           Entry.State _,
+          Entry.Kept _,
           Entry.Expire _ -> {
         return true;
       }

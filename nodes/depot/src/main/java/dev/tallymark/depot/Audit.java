@@ -34,13 +34,13 @@ final class Audit {
     }
     var rows = new ArrayList<byte[]>();
     List<Entry> entries = log.chunk(from, end);
+    long next = from;
     for (Entry entry : entries) {
-      Entry held = entry instanceof Entry.Carried carried ? carried.facts() : entry;
-      if (held instanceof Entry.Facts facts && facts.stream() == request.stream()) {
-        rows.addAll(facts.rows());
-      }
+      log.base()
+          .factsIn(entry, next++)
+          .filter(facts -> facts.stream() == request.stream())
+          .ifPresent(facts -> rows.addAll(facts.rows()));
     }
-    long next = from + entries.size();
     byte[] cursor = new Out().natural(next).natural(end).toBytes();
     return new Response.Paged(
         new Depot.Page(rows, next < end ? Optional.of(cursor) : Optional.empty()));

@@ -36,6 +36,14 @@ public interface CommittedLog {
     return true;
   }
 
+  /**
+   * No close counts before this position. It is after the start only at the office, where the rows
+   * that a purge has kept come behind their closes.
+   */
+  default long wholeFrom() {
+    return start();
+  }
+
   /** The start that the log was given when facts were last carried on, or 0. */
   default long carriedAt() {
     return 0;

@@ -1,6 +1,7 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
@@ -33,10 +34,16 @@ final class CurrentRows {
     long open = ReferenceRow.firstOpen(Mark.of(log.marks(), stream).through());
     ReferenceRow last = cursor.isEmpty() ? null : cursor.getFirst();
     ReferenceRow holding = cursor.size() < 2 ? null : cursor.getLast();
-    List<byte[]> changes = log.index().references().page(stream, Optional.ofNullable(last));
+    // A purge may have taken it since the last page, along with the deletion that ended it.
+    if (holding != null
+        && log.index().references().find(stream, holding.key(), holding.clock()).isEmpty()) {
+      holding = null;
+    }
+    List<ReferenceIndex.Indexed> changes =
+        log.index().references().page(stream, Optional.ofNullable(last));
     var current = new ArrayList<ReferenceRow>();
-    for (byte[] change : changes) {
-      ReferenceRow row = reader.apply(change);
+    for (ReferenceIndex.Indexed change : changes) {
+      ReferenceRow row = reader.apply(change.row());
       if (holding != null && !Arrays.equals(holding.key(), row.key())) {
         current.add(holding);
         holding = null;

@@ -14,7 +14,10 @@ import java.util.function.IntFunction;
 public sealed interface Entry {
   /** Whether a reader that has passed it must say so at once. Appends are too many for that. */
   default boolean isUrgent() {
-    return !(this instanceof Facts || this instanceof Receipt || this instanceof Sources);
+    return !(this instanceof Facts
+        || this instanceof Receipt
+        || this instanceof Sources
+        || this instanceof Kept);
   }
 
   /**
@@ -139,10 +142,33 @@ public sealed interface Entry {
   }
 
   /**
+   * Changes of a reference that a purge keeps, once more. They count only once their first entries
+   * have expired: see {@code Base.factsIn}.
+   */
+  record Kept(Facts facts) implements Entry {}
+
+  /**
    * Once this is committed, the log starts at {@code start}. {@code Base} says what the rest mean.
    *
    * @param carries whether the entries just before it are {@link Carried}
+   * @param wholeFrom at the office, the position after the last {@link Kept} entry and a close.
+   *     Otherwise the start.
    */
-  record Expire(long start, long through, List<Long> forgotten, List<Long> facts, boolean carries)
-      implements Entry {}
+  record Expire(
+      long start,
+      long through,
+      List<Long> forgotten,
+      List<Long> facts,
+      boolean carries,
+      long wholeFrom)
+      implements Entry {
+    public Expire(
+        long start, long through, List<Long> forgotten, List<Long> facts, boolean carries) {
+      this(start, through, forgotten, facts, carries, start);
+    }
+
+    public boolean isPurge() {
+      return wholeFrom > start;
+    }
+  }
 }

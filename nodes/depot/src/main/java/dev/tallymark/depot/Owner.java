@@ -47,6 +47,7 @@ final class Owner {
   private final Intake intake;
   private final Sponsor sponsor;
   private final Reaper reaper;
+  private final ReferencePurger purger;
   private final SiteReporter reporter;
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
@@ -58,7 +59,7 @@ final class Owner {
   private final Catalog catalog;
   private final String depot;
 
-  /** The office sponsors no newcomer, has no say in the fleet's time, and lets nothing expire. */
+  /** The office sponsors no newcomer, has no say in the fleet's time, and purges by key. */
   private final boolean isOffice;
 
   /** Only with a wall clock. */
@@ -125,6 +126,7 @@ final class Owner {
     reaper =
         new Reaper(
             host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
+    purger = new ReferencePurger(catalog, log, lead, reaper, limits, host.random());
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -208,7 +210,9 @@ final class Owner {
     recordSchemaUnlessResting();
     closeAsAdmitted();
     endStreamsAsAdmitted();
-    if (!isOffice) {
+    if (isOffice) {
+      purger.catalogChanged();
+    } else {
       reaper.catalogChanged();
       sponsor.lookForNewcomers();
     }

@@ -35,6 +35,15 @@ import org.jspecify.annotations.Nullable;
  * all it does is append entries: first the states of programs, and then an {@link Entry.Expire}.
  */
 final class Reaper {
+  /** A prefix of the log that is to go. */
+  interface Ripe {
+    /** Every reader must have come this far. */
+    long end();
+
+    /** Whether the program may need something of it. */
+    boolean concerns(Deployment program, Readers readers);
+  }
+
   private static final long TICK_MILLIS = 1000;
 
   /** How often it looks for the twins' first answers, until a tick has passed. */
@@ -123,7 +132,7 @@ final class Reaper {
     }
   }
 
-  private long agreedDue(Fleet fleet, long millis) {
+  long agreedDue(Fleet fleet, long millis) {
     return dueAt(RetentionTime.of(fleet, limits.fleetIsOnWallClock(), lead.now()), millis);
   }
 
@@ -245,7 +254,7 @@ final class Reaper {
     return dueAt(limits.followsTimeOfDay() ? Math.min(closed, lead.now()) : closed, millis);
   }
 
-  private static long dueAt(long closed, long millis) {
+  static long dueAt(long closed, long millis) {
     return closed <= SiteCloses.ONLY_FACTS ? Time.NEVER : floorToStep(closed - millis, millis);
   }
 
@@ -253,14 +262,14 @@ final class Reaper {
    * The first step that covers all this depot's facts. No clock checks a manual close, and the
    * fleet's expiry never falls again, so a depot asks for no more than its facts need.
    */
-  private long pastAllFacts(long millis) {
+  long pastAllFacts(long millis) {
     long newest = log.index().newestClock();
     return newest == Time.NEVER
         ? newest
         : floorToStep(Saturating.add(newest, step(millis) - 1), millis);
   }
 
-  private static long floorToStep(long time, long millis) {
+  static long floorToStep(long time, long millis) {
     return time - Math.floorMod(time, step(millis));
   }
 
@@ -268,7 +277,7 @@ final class Reaper {
     return Math.max(1, millis / STEPS);
   }
 
-  private void propose(Change change, int depots) {
+  void propose(Change change, int depots) {
     if (host.random().nextInt(depots) < PROPOSERS && proposing.add(change.getClass())) {
       catalog.propose(change, _ -> proposing.remove(change.getClass()));
     }
@@ -321,8 +330,7 @@ final class Reaper {
       lookedThrough = Time.NEVER;
       return;
     }
-    var unsaved = new ArrayDeque<Deployment>();
-    if (isSafe(ripe, fleet, unsaved)) {
+    if (prepareToDrop(ripe, fleet)) {
       aged = null;
       writing = true;
       // The rest is due already, and must not wait for the next step.
@@ -330,13 +338,10 @@ final class Reaper {
       new LoggedSources(log).carriedPast(ripe.end()).map(List::of).ifPresent(lead::append);
       lead.append(ripe.entries(host.random().nextLong()));
       lead.whenCommitted(() -> writing = false);
-    } else {
-      inquire();
-      saveNext(unsaved, ripe.end());
     }
   }
 
-  private boolean isSafe(AgedPrefix ripe, Fleet fleet, Deque<Deployment> unsaved) {
+  private boolean isSafe(Ripe ripe, Fleet fleet, Deque<Deployment> unsaved) {
     boolean safe = host.disk().isChecked();
     for (Lane lane : Lane.BY_PRIORITY) {
       Fleet own = fleet.inLane(lane);
@@ -348,11 +353,10 @@ final class Reaper {
   }
 
   /** Whether one lane can do without the prefix. Adds the programs whose states the log lacks. */
-  private boolean isSafeFor(
-      Readers readers, Fleet fleet, AgedPrefix ripe, Deque<Deployment> unsaved) {
+  private boolean isSafeFor(Readers readers, Fleet fleet, Ripe ripe, Deque<Deployment> unsaved) {
     // The others read nothing that goes. So neither does a program that is newer than this fleet.
     List<Deployment> touched =
-        fleet.programs().values().stream().filter(one -> one.since() <= ripe.through()).toList();
+        fleet.programs().values().stream().filter(one -> ripe.concerns(one, readers)).toList();
     Saved saved = readers.saved();
     boolean safe =
         saved.position() >= ripe.end()
@@ -369,6 +373,20 @@ final class Reaper {
       }
     }
     return safe;
+  }
+
+  /**
+   * Says whether the prefix may go now. If not, it asks the twins again, and writes the states that
+   * the log lacks.
+   */
+  boolean prepareToDrop(Ripe ripe, Fleet fleet) {
+    var unsaved = new ArrayDeque<Deployment>();
+    if (writing || isSafe(ripe, fleet, unsaved)) {
+      return !writing;
+    }
+    inquire();
+    saveNext(unsaved, ripe.end());
+    return false;
   }
 
   private void inquire() {

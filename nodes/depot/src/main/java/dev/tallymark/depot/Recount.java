@@ -33,14 +33,15 @@ public record Recount(
     long held = from.held;
     long expired = from.expired;
     List<Entry> entries = log.chunk(from.next, from.end);
+    long position = from.next;
     for (Entry entry : entries) {
-      Entry inner = entry instanceof Entry.Carried carried ? carried.facts() : entry;
-      if (inner instanceof Entry.Facts facts && facts.stream() == stream) {
+      if (log.base().factsIn(entry, position++).orElse(null) instanceof Entry.Facts facts
+          && facts.stream() == stream) {
         for (byte[] row : facts.rows()) {
           held += streams.clock(stream, row) <= request.through() ? 1 : 0;
         }
         // A carried fact's first entry is among the expired ones, but the fact has not left.
-        expired -= entry instanceof Entry.Carried ? facts.rows().size() : 0;
+        expired -= entry instanceof Entry.Facts ? 0 : facts.rows().size();
       }
     }
     return new Response.Counted(

@@ -52,8 +52,10 @@ final class ReferenceIntake {
     if (!streams.isReference(call.stream())) {
       return refusal(new Depot.Refused("the office takes only references"));
     }
-    var lines = new Lines(call.stream(), latest);
-    call.rows().forEach(lines::take);
+    List<ReferenceRow> given =
+        call.rows().stream().map(streams.referenceRows(call.stream())).toList();
+    var lines = new Lines(call.stream(), latest, index.mayHaveAnyKeyOf(call.stream(), given));
+    given.forEach(lines::take);
     if (!lines.conflicts.isEmpty()) {
       return refusal(new Depot.Conflict(lines.conflicts));
     } else if (!lines.late.isEmpty()) {
@@ -91,16 +93,19 @@ final class ReferenceIntake {
     private final Function<byte[], ReferenceRow> reader;
     private int line = -1;
 
-    Lines(int stream, long latest) {
+    /** If not, the log has no change of any of the call's keys, and is not asked. */
+    private final boolean mayBeLogged;
+
+    Lines(int stream, long latest, boolean mayBeLogged) {
+      this.mayBeLogged = mayBeLogged;
       this.stream = stream;
       this.latest = latest;
       closed = Mark.of(log.marks(), stream).through();
       reader = streams.referenceRows(stream);
     }
 
-    void take(byte[] given) {
+    void take(ReferenceRow row) {
       line++;
-      ReferenceRow row = reader.apply(given);
       var key = new Key(stream, ByteBuffer.wrap(row.key()));
       if (row.clock() >= ReferenceRow.UNSTAMPED_AFTER_ALL) {
         takeUnstamped(key, row);
@@ -118,7 +123,7 @@ final class ReferenceIntake {
     }
 
     private void takeUnstamped(Key key, ReferenceRow row) {
-      if (index.hasRequest(stream, row)) {
+      if (mayBeLogged && index.hasRequest(stream, row)) {
         return;
       }
       long first = ReferenceRow.firstOpen(closed);
@@ -148,13 +153,20 @@ final class ReferenceIntake {
     }
 
     private long afterAll(Key key, long first) {
-      long logged = index.latestFrom(stream, key.values.array(), first).orElse(first - 1);
+      long logged =
+          mayBeLogged
+              ? index.latestFrom(stream, key.values.array(), first).orElse(first - 1)
+              : first - 1;
       return Math.max(logged, latestFresh.getOrDefault(key, logged)) + 1;
     }
 
     private Optional<ReferenceRow> held(Key key, long clock) {
       return Optional.ofNullable(fresh.get(new Slot(key, clock)))
-          .or(() -> index.find(stream, key.values.array(), clock).map(reader));
+          .or(
+              () ->
+                  mayBeLogged
+                      ? index.find(stream, key.values.array(), clock).map(reader)
+                      : Optional.empty());
     }
 
     private void add(Key key, ReferenceRow row) {

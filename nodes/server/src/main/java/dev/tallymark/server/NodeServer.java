@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.offsite.OffsiteLimits;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
@@ -144,7 +145,10 @@ final class NodeServer {
     if (self.depot().isPresent()) {
       String depot = self.depot().get();
       Optional<TokenCipher> cipher = blindingKeys.of(self);
-      var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis, cipher));
+      var supervisor =
+          supervise(
+              depot.equals(Reference.OFFICE) ? RocksSettings.OFFICE : RocksSettings.DEPOT,
+              host -> Roles.depot(host, genesis, cipher));
       Routes routes =
           Api.depot(loop, self.name(), depot, genesis, supervisor, access, listedAsManual);
       Api.addDepotStats(routes, genesis, supervisor, access, meter::read);

@@ -138,7 +138,11 @@ final class ProgramRestarts {
   }
 
   private Optional<MissingFacts> missingFacts(Deployment program, CompiledProgram plan) {
-    return MissingFacts.ofRun(catalog.current(), program.origin(), plan.lookBack().earliest());
+    return MissingFacts.ofRun(
+        catalog.current(),
+        program.origin(),
+        plan.lookBack().earliest(),
+        plan.lookBack().firstRead());
   }
 
   /** For a program whose run goes on from answers that no node has any more. */

@@ -1,18 +1,15 @@
 package dev.tallymark.engine;
 
-import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
- * One change of a {@link Reference}.
- *
- * @param values for each column of its stream, as {@link Values#decode} gives them
+ * One change of a {@link Reference}. It stays in the form of {@link Values}, since a snapshot has
+ * millions, and the office looks at only a few values of each.
  */
-public record ReferenceRow(Reference reference, List<Object> values) {
+public final class ReferenceRow {
   /** The clock of a line that the office has yet to stamp. */
   public static final long UNSTAMPED = Time.FOR_EVER;
 
@@ -21,13 +18,18 @@ public record ReferenceRow(Reference reference, List<Object> values) {
    */
   public static final long UNSTAMPED_AFTER_ALL = UNSTAMPED - 1;
 
-  /** The row may lack columns that were added to the schema later. */
-  public static ReferenceRow decode(Reference reference, ColumnLayout layout, byte[] row) {
-    var values = new ArrayList<>(Values.decode(row));
-    while (values.size() < reference.relation().columns().size()) {
-      values.add(layout.defaultOf(values.size()).orElseThrow());
-    }
-    return new ReferenceRow(reference, values);
+  private final Reference reference;
+  private final byte[] row;
+
+  /** Where each value starts, and then where the last one ends. */
+  private final int[] starts;
+
+  /** The row has every column of its stream: see {@link AddedColumns#whole}. */
+  public ReferenceRow(Reference reference, byte[] row) {
+    this.reference = reference;
+    this.row = row;
+    starts = new int[reference.relation().columns().size() + 1];
+    Values.locate(row, 0, row.length, starts);
   }
 
   /** The earliest clock that a new row can have after this close. */
@@ -35,39 +37,63 @@ public record ReferenceRow(Reference reference, List<Object> values) {
     return closed == Time.FOR_EVER ? closed : Math.max(Reference.BEGINNING, closed + 1);
   }
 
+  public Reference reference() {
+    return reference;
+  }
+
+  /** It must not be changed. */
   public byte[] encode() {
-    return Values.encode(values);
+    return row;
   }
 
   /** In the form of {@link Values}. */
   public byte[] key() {
-    return Values.encode(reference.key().stream().map(values::get).toList());
+    if (reference.key().size() == 1) {
+      int column = reference.key().getFirst();
+      return Arrays.copyOfRange(row, starts[column], starts[column + 1]);
+    }
+    var key = new Out(row.length);
+    reference.key().forEach(at -> key.raw(row, starts[at], starts[at + 1] - starts[at]));
+    return key.toBytes();
+  }
+
+  public long number(int column) {
+    return Values.number(row, starts[column], 0);
   }
 
   public long clock() {
-    return (Long) values.get(reference.clock());
+    return number(reference.clock());
   }
 
   public long request() {
-    return (Long) values.get(reference.request());
+    return number(reference.request());
   }
 
   public boolean isDeletion() {
-    return !values.get(reference.deleted()).equals(0L);
+    return number(reference.deleted()) != 0;
   }
 
   /** Whether the two give their key the same row, or both delete it. */
   public boolean saysTheSameAs(ReferenceRow other) {
-    return isDeletion() == other.isDeletion()
-        && (isDeletion()
-            || IntStream.range(0, values.size())
-                .filter(reference::isValue)
-                .allMatch(column -> values.get(column).equals(other.values.get(column))));
+    boolean same = isDeletion() == other.isDeletion();
+    for (int at = 0; same && !isDeletion() && at + 1 < starts.length; at++) {
+      same =
+          !reference.isValue(at)
+              || Arrays.equals(
+                  row,
+                  starts[at],
+                  starts[at + 1],
+                  other.row,
+                  other.starts[at],
+                  other.starts[at + 1]);
+    }
+    return same;
   }
 
-  public ReferenceRow with(int column, Object value) {
-    var changed = new ArrayList<>(values);
-    changed.set(column, value);
-    return new ReferenceRow(reference, changed);
+  public ReferenceRow with(int column, long value) {
+    var changed = new Out(row.length + Values.MAX_HEAD_BYTES).raw(row, 0, starts[column]);
+    Values.writeNumber(changed, value);
+    changed.raw(row, starts[column + 1], row.length - starts[column + 1]);
+    return new ReferenceRow(reference, changed.toBytes());
   }
 }

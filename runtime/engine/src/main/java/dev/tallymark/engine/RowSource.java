@@ -13,7 +13,13 @@ public interface RowSource {
     /** Starts on the rows with this key whose clocks lie from one time through another. */
     void start(byte[] key, long from, long through);
 
-    /** The next row in the form of {@link Values}, or null after the last. */
+    /** The same with every key. Only where the source {@linkplain #mayBeListed allows} it. */
+    void startOnAll(long from, long through);
+
+    /**
+     * The next row in the form of {@link Values}, or null after the last. It is empty if the search
+     * has only passed over others so far.
+     */
     byte @Nullable [] next();
 
     /** How many rows it has looked at, in all its searches. */
@@ -23,6 +29,9 @@ public interface RowSource {
   int keyColumn();
 
   int clockColumn();
+
+  /** Whether a plan may read it with no key, as one that lists a reference does. */
+  boolean mayBeListed();
 
   /** No row has an earlier clock. */
   long leastClock();

@@ -53,6 +53,9 @@ public interface Disk {
   /** Calls back, later and on the node's thread, once every batch written so far is durable. */
   void sync(Runnable done);
 
+  /** What has been deleted so far is to leave the files soon, and not only the reads. */
+  default void eraseDeleted() {}
+
   /** False from a start until every block has been read once. A read checks its own at any time. */
   default boolean isChecked() {
     return true;

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.explain;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.explain.Explanation.Export;
@@ -141,8 +142,19 @@ final class PlanReports {
               .filter(spec -> plan.schema().isReference(spec.stream()))
               .isPresent()) {
             state.add(
-                new Kept(
-                    name, columns(table), where, "as long as the reference has the row", false));
+                holdsPurgeBack(name, plan.stages().get(stage))
+                    ? new Kept(
+                        name,
+                        columns(table),
+                        where,
+                        "for ever, replaced and deleted rows too, since a later fact may read them",
+                        true)
+                    : new Kept(
+                        name,
+                        columns(table),
+                        where,
+                        "as long as the reference has the row",
+                        false));
             continue;
           }
           state.add(
@@ -204,6 +216,16 @@ final class PlanReports {
                     delay.stream(),
                     new Wait.Every(),
                     List.of(Linear.of(clock).plus(delay.millis()).toTerm())));
+  }
+
+  private static boolean holdsPurgeBack(String table, Stage stage) {
+    return stage.compactions().stream()
+        .anyMatch(
+            one ->
+                one instanceof Compaction.Purged(var relation, var time, var after)
+                    && relation.equals(table)
+                    && RetentionLag.of(after, time).stream()
+                        .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED));
   }
 
   /** A table in which each key's latest row stays for ever still counts as growing without end. */

@@ -1,12 +1,10 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.seal.Time;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 
 /**
  * Finds the time before which no fact matters to a program, going by the constants in its rules.
@@ -23,38 +21,31 @@ public final class FirstFact {
         : asked;
   }
 
-  /** The least clock or tick that the answers after the start depend on. */
+  /**
+   * The least clock or tick that the answers after the start depend on. A reference's rows do not
+   * count, since no `since` hides them and the current ones never expire.
+   */
   public static long neededFor(Analysis analysis, StartPoint from) {
-    return neededFor(analysis, from, _ -> true);
-  }
-
-  /** The same of what can expire. A reference's current rows never do. */
-  public static long toBeKeptFor(Analysis analysis, StartPoint from) {
-    return neededFor(
-        analysis, from, atom -> !analysis.program().relation(atom.relation()).isReference());
-  }
-
-  private static long neededFor(
-      Analysis analysis, StartPoint from, Predicate<Literal.Atom> counts) {
     Program program = analysis.program();
     if (program.outputs().stream()
         .anyMatch(output -> LookBackAnalysis.clockOf(program.relation(output)) >= 0)) {
       return from.start() == Time.NEVER
           ? Time.NEVER
-          : Math.min(from.start() + 1, neededByRules(analysis, from, counts));
+          : Math.min(from.start() + 1, neededByRules(analysis, from));
     }
-    return neededByRules(analysis, from, counts);
+    return neededByRules(analysis, from);
   }
 
-  private static long neededByRules(
-      Analysis analysis, StartPoint from, Predicate<Literal.Atom> counts) {
+  private static long neededByRules(Analysis analysis, StartPoint from) {
     long start = Math.max(from.start(), -LookBack.LAST_CLOCK - 1);
     return LookBackAnalysis.of(
             analysis.program(), analysis.needs(), new StartPoint(start, from.since(), from.scope()))
         .flatMap(
             needed ->
                 needed.inputAtoms().entrySet().stream()
-                    .filter(read -> counts.test(read.getKey()))
+                    .filter(
+                        read ->
+                            !analysis.program().relation(read.getKey().relation()).isReference())
                     .map(Map.Entry::getValue)
                     .min(Long::compare))
         .map(first -> Math.min(first, LookBack.LAST_CLOCK))

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class KeptGuards {
   public static Analysis within(Analysis whole, StartPoint start) {
     RunScope scope = start.scope();
     long kept = scope.keptFrom();
-    if (kept == Time.NEVER || FirstFact.neededFor(whole, start) >= kept) {
+    if (kept == Time.NEVER || neededFor(whole, start) >= kept) {
       return whole;
     }
     Optional<Guard> single = scope.taken().map(waits -> ofClocks(waits.first()));
@@ -103,7 +104,7 @@ public final class KeptGuards {
     long first = kept;
     for (int tries = 0; tries < TRIES; tries++) {
       Optional<Analysis> guarded = Analyzer.analyzeGuarded(rules.apply(first)).value();
-      long needed = guarded.map(one -> FirstFact.neededFor(one, start)).orElse(Time.NEVER);
+      long needed = guarded.map(one -> neededFor(one, start)).orElse(Time.NEVER);
       if (needed >= kept) {
         return Optional.of(new Fitted(guarded.orElseThrow(), first));
       }
@@ -113,6 +114,25 @@ public final class KeptGuards {
       first += (kept - needed) << tries;
     }
     return Optional.empty();
+  }
+
+  /** A reference's rows of any age are there, but it cannot be read as of an expired time. */
+  private static long neededFor(Analysis analysis, StartPoint start) {
+    long facts = FirstFact.neededFor(analysis, start);
+    return analysis.program().schema().references().isEmpty()
+        ? facts
+        : Math.min(
+            facts,
+            RestrictedProgram.of(analysis, FirstFact.narrow(analysis, start))
+                .lookBack()
+                .firstRead());
+  }
+
+  private Optional<Term> expiringClockOf(Literal literal) {
+    return literal instanceof Literal.Atom atom
+            && version.program().relation(atom.relation()).isReference()
+        ? Optional.empty()
+        : version.clockOf(literal);
   }
 
   private Program rewritten(Optional<Guard> single, Optional<Guard> other) {
@@ -172,8 +192,7 @@ public final class KeptGuards {
         guarded.add(new Literal.Atom(copy, atom.arguments(), atom.span()));
       } else {
         guarded.add(literal);
-        version
-            .clockOf(literal)
+        expiringClockOf(literal)
             .ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, guard.first)));
         if (guard.ofWindows && literal instanceof Literal.Point point) {
           guarded.addAll(windowsAreKept(point));
@@ -190,7 +209,7 @@ public final class KeptGuards {
     Function<Linear, List<Linear>> above =
         version.needs().upperBounds(point.body(), new LinkedHashSet<>(point.outer()));
     return point.body().stream()
-        .flatMap(literal -> version.clockOf(literal).stream())
+        .flatMap(literal -> expiringClockOf(literal).stream())
         .flatMap(
             clock ->
                 above.apply(Linear.of(clock).times(-1)).stream()

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -11,8 +13,17 @@ import java.util.TreeMap;
  * The facts that a program reads for its start point. {@link Time#NEVER} stands for all of them.
  *
  * @param readsFrom for each stream that it reads, the least clock of a fact that it uses
+ * @param firstRead it reads no reference as of an earlier time. {@link Time#FOR_EVER} if it reads
+ *     none.
  */
-public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom) {
+public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom, long firstRead) {
+  /** It is stored among the streams, under a name that none can have. */
+  private static final String FIRST_READ = "@";
+
+  public LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom) {
+    this(startPoint, readsFrom, Time.FOR_EVER);
+  }
+
   /** No fact has a later clock. */
   public static final long LAST_CLOCK = 1L << 53;
 
@@ -23,7 +34,11 @@ public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom)
 
   public void write(Out out) {
     startPoint.write(out);
-    out.list(readsFrom.entrySet(), (from, o) -> o.text(from.getKey()).signed(from.getValue()));
+    var stored = new TreeMap<>(readsFrom);
+    if (firstRead != Time.FOR_EVER) {
+      stored.put(FIRST_READ, firstRead);
+    }
+    out.list(stored.entrySet(), (from, o) -> o.text(from.getKey()).signed(from.getValue()));
   }
 
   public static LookBack read(In in) {
@@ -32,6 +47,7 @@ public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom)
     for (int left = in.index(); left > 0; left--) {
       readsFrom.put(in.text(), in.signed());
     }
-    return new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom));
+    long firstRead = requireNonNullElse(readsFrom.remove(FIRST_READ), Time.FOR_EVER);
+    return new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom), firstRead);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -46,9 +47,18 @@ public record RestrictedProgram(Program program, LookBack lookBack) {
   public static RestrictedProgram readingEverything(Analysis analysis, StartPoint startPoint) {
     var readsFrom = new TreeMap<String, Long>();
     streams(analysis).forEach(stream -> readsFrom.put(stream, startPoint.firstFact()));
-    return new RestrictedProgram(
+    return reading(
+        readsFrom,
         withFirstTicks(analysis.program(), _ -> startPoint.firstTick()),
-        new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom)));
+        analysis,
+        startPoint);
+  }
+
+  private static RestrictedProgram reading(
+      SortedMap<String, Long> readsFrom, Program program, Analysis analysis, StartPoint start) {
+    long firstRead = FirstRead.of(program, analysis.needs(), beneathOutputs(analysis), readsFrom);
+    return new RestrictedProgram(
+        program, new LookBack(start, Collections.unmodifiableSortedMap(readsFrom), firstRead));
   }
 
   private static RestrictedProgram restrict(
@@ -74,11 +84,13 @@ public record RestrictedProgram(Program program, LookBack lookBack) {
       }
     }
     Program guarded = withGuards(analysis, needed, cutOff);
-    return new RestrictedProgram(
+    return reading(
+        readsFrom,
         withFirstTicks(
             ClockFilters.apply(guarded, filtered),
             tick -> cutOff.getOrDefault(tick, startPoint.firstTick())),
-        new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom)));
+        analysis,
+        startPoint);
   }
 
   private static Program withGuards(

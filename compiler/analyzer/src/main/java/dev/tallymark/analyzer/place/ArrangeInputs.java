@@ -18,6 +18,7 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -102,8 +103,10 @@ final class ArrangeInputs {
     List<Input> references =
         inputs.stream()
             .filter(input -> input.selection.stream().isReference() && pass.isSearched(input))
+            // A key's changes must lie together, or a purge could not tell which of them holds.
+            .filter(input -> input.selection.isOfReferenceKey(input.key))
             .toList();
-    inputs.removeAll(references);
+    inputs.removeIf(input -> input.selection.stream().isReference());
     List<Input> chosen =
         Stream.concat(
                 references.stream(),
@@ -163,7 +166,7 @@ final class ArrangeInputs {
             selection ->
                 selection.possibleKeys().stream()
                     .filter(key -> send.key().isEmpty() || send.key().contains(key))
-                    .filter(key -> isAlwaysKnown(send, key))
+                    .filter(key -> isAlwaysKnown(send, key) || isListed(send, selection, key))
                     .findFirst()
                     .map(key -> new Input(send, selection, key)))
         .filter(input -> input.selection.worksOnTokens(input.spec()))
@@ -210,6 +213,30 @@ final class ArrangeInputs {
       }
     }
     return true;
+  }
+
+  /**
+   * Whether steps that lack a reference's key may go through all its shared rows. One that looks
+   * for a value of each of a stream's facts needs an index by that value, and so a copy of its own.
+   */
+  private boolean isListed(Send.ByKey send, StreamSelection selection, int key) {
+    return selection.stream().isReference()
+        && selection.subjectInHead() == key
+        && outlines.get(send.stage()).steps.stream()
+            .noneMatch(step -> looksForAValue(step, send.relation(), key));
+  }
+
+  private boolean looksForAValue(Step step, String relation, int key) {
+    List<Atom> atoms = Steps.atoms(step);
+    return atoms.stream()
+        .filter(atom -> atom.relation().equals(relation))
+        .anyMatch(
+            row ->
+                atoms.stream()
+                    .filter(other -> feeds.feed(other.relation()) == Feeds.Feed.STREAMS)
+                    .filter(other -> !other.arguments().contains(row.arguments().get(key)))
+                    .anyMatch(
+                        other -> !Collections.disjoint(Variables.of(other), Variables.of(row))));
   }
 
   private boolean mayBeArranged(String relation) {

@@ -20,6 +20,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Negation;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -191,9 +193,20 @@ record StreamSelection(
         || roleOf(streamColumn(key)) == Column.Role.BLINDED;
   }
 
+  /** Whether one of its columns is part of the key of the reference that it selects from. */
+  boolean isOfReferenceKey(int column) {
+    return Reference.of(stream).key().contains(streamColumn(column));
+  }
+
   private ArrangementSpec specByStreamColumn(int key) {
-    List<Integer> columns =
-        Stream.concat(usedColumns().stream(), Stream.of(key)).distinct().sorted().toList();
+    var all = new TreeSet<>(usedColumns());
+    all.add(key);
+    if (stream.isReference()) {
+      // A purge goes by these.
+      all.addAll(Reference.of(stream).key());
+      all.add(Reference.of(stream).deleted());
+    }
+    List<Integer> columns = List.copyOf(all);
     List<ValueFlag> place = number.stream().map(_ -> ValueFlag.placeIn(stream)).toList();
     var plain =
         new ArrangementSpec(streamNumber, key, columns, guards(), OptionalInt.empty(), place);

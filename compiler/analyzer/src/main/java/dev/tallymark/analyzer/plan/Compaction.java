@@ -50,4 +50,12 @@ public sealed interface Compaction {
   record Summarized(
       String relation, List<Variable> group, long enough, List<Term> least, List<Term> greatest)
       implements Compaction {}
+
+  /**
+   * The arranged rows of a reference may be purged through any time that is past.
+   *
+   * @param after over {@code time}: once met, no step reads the reference as of that time or an
+   *     earlier one
+   */
+  record Purged(String relation, Variable time, List<Wait> after) implements Compaction {}
 }

@@ -1,17 +1,19 @@
 package dev.tallymark.analyzer.rewrite;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.NoLaterChange;
 import dev.tallymark.analyzer.ir.Subjects;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Literal.Negation;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,13 +36,16 @@ import java.util.stream.Stream;
  *
  * As it is written, the read would pair each asker with every earlier row of its key, in a join
  * with all the rule's other atoms.
+ *
+ * <p>A read that stays in its rule finds its row by that maximum too. Its two atoms may be served
+ * by copies that were purged at different times, and "no later change" would then hold of a row
+ * whose deletion has gone.
  */
 public final class ReferenceReads {
   /** {@code row, row's clock < time, !{ later, row's clock < later's clock < time }} */
-  private record Read(
-      Atom row, Variable changed, Negation noneLater, Atom later, Comparison isEarlier) {
+  private record Read(Atom row, Variable changed, NoLaterChange last) {
     List<Variable> given() {
-      return noneLater.outer().stream().filter(one -> !one.equals(changed)).toList();
+      return last.given();
     }
   }
 
@@ -71,7 +76,33 @@ public final class ReferenceReads {
         pass.split(clause);
       }
     }
-    return new Draft(List.copyOf(pass.clauses), draft.ranks(), pass.written);
+    return new Draft(
+        pass.clauses.stream().map(pass::withMaximums).toList(), draft.ranks(), pass.written);
+  }
+
+  private Clause withMaximums(Clause clause) {
+    List<Literal> body = withMaximums(clause.rule().body());
+    return body.equals(clause.rule().body()) ? clause : clause.part(clause.rule().head(), body);
+  }
+
+  private List<Literal> withMaximums(List<Literal> body) {
+    var changed = new ArrayList<Literal>();
+    for (Literal literal : body) {
+      if (NoLaterChange.in(literal, names::relation).orElse(null) instanceof NoLaterChange last) {
+        Literal.Aggregate latest = last.latest(names.fresh("latest", Type.TIME));
+        written.put(latest, last.negation());
+        changed.addAll(List.of(latest, Literals.equal(latest.result(), last.changed())));
+      } else if (literal instanceof Literal.Point point
+          && withMaximums(point.body()) instanceof List<Literal> inner
+          && !inner.equals(point.body())) {
+        Literal.Point other = Points.with(point, inner);
+        written.put(other, written.getOrDefault(point, point));
+        changed.add(other);
+      } else {
+        changed.add(literal);
+      }
+    }
+    return List.copyOf(changed);
   }
 
   private void split(Clause clause) {
@@ -83,6 +114,11 @@ public final class ReferenceReads {
           reads.stream()
               .flatMap(read -> without(read, reads, clause, before).stream())
               .findFirst()
+              .or(
+                  () ->
+                      reads.stream()
+                          .flatMap(read -> listing(read, reads, clause, before).stream())
+                          .findFirst())
               .orElse(before);
       changed = !body.equals(before);
     }
@@ -148,24 +184,14 @@ public final class ReferenceReads {
   }
 
   private Optional<Read> readOf(Literal literal, List<Literal> body) {
-    if (!(literal instanceof Negation negation
-        && negation.body().size() == 3
-        && negation.body().get(0) instanceof Atom later
-        && names.relation(later.relation()).isReference()
-        && negation.body().get(1) instanceof Comparison(var above, Variable changed, var again, _)
-        && negation.body().get(2) instanceof Comparison isEarlier)) {
+    if (!(NoLaterChange.in(literal, names::relation).orElse(null) instanceof NoLaterChange last
+        && last.changed() instanceof Variable changed
+        && !last.given().contains(changed)
+        && body.stream().anyMatch(one -> isLess(one, changed, last.time())))) {
       return Optional.empty();
     }
+    Atom later = last.later();
     Reference reference = Reference.of(names.relation(later.relation()));
-    if (above != Operator.LESS
-        || isEarlier.operator() != Operator.LESS
-        || !again.equals(later.arguments().get(reference.clock()))
-        || !isEarlier.left().equals(again)
-        || Variables.of(isEarlier.right()).contains(changed)
-        || Variables.of(later).contains(changed)
-        || body.stream().noneMatch(one -> isLess(one, changed, isEarlier.right()))) {
-      return Optional.empty();
-    }
     return body.stream()
         .flatMap(one -> one instanceof Atom atom ? Stream.of(atom) : Stream.empty())
         .filter(atom -> atom.relation().equals(later.relation()))
@@ -177,7 +203,11 @@ public final class ReferenceReads {
                         column ->
                             atom.arguments().get(column).equals(later.arguments().get(column))))
         .findFirst()
-        .map(row -> new Read(row, changed, negation, later, isEarlier));
+        .map(row -> new Read(row, changed, last));
+  }
+
+  private static boolean isRowOf(Literal literal, List<Read> reads) {
+    return reads.stream().anyMatch(read -> read.row.equals(literal));
   }
 
   private static boolean isLess(Literal literal, Term left, Term right) {
@@ -196,23 +226,14 @@ public final class ReferenceReads {
       return Optional.empty();
     }
     Set<Variable> shown = Variables.of(clause.rule().head());
-    var again = (Variable) read.isEarlier.left();
-    var latest =
-        new Literal.Aggregate(
-            read.changed,
-            Literal.Fold.MAX,
-            Optional.of(again),
-            List.of(again),
-            read.given(),
-            List.of(read.later, read.isEarlier),
-            read.noneLater.span());
-    written.put(latest, read.noneLater);
+    Literal.Aggregate latest = read.last.latest(read.changed);
+    written.put(latest, read.last.negation());
     var finding = new ArrayList<Literal>();
     if (!asking.isEmpty()) {
       finding.add(derive(clause, "asked", schedule.live(shown), asking));
     }
     finding.add(latest);
-    schedule.take(read.noneLater);
+    schedule.take(read.last.negation());
 
     Atom found = derive(clause, "found", schedule.live(shown), finding);
     schedule.take(read.row);
@@ -220,6 +241,40 @@ public final class ReferenceReads {
     joined.addAll(schedule.takeAll(Comparison.class::isInstance));
     var rest = new ArrayList<Literal>();
     rest.add(derive(clause, "row", schedule.live(shown), joined));
+    rest.addAll(schedule.rest());
+    return Optional.of(rest);
+  }
+
+  /**
+   * For a read whose key nothing binds: the body with one atom for what binds its time, and for the
+   * subjects that have had such a row. Only those then leave the shared copy.
+   */
+  private Optional<List<Literal>> listing(
+      Read read, List<Read> reads, Clause clause, List<Literal> body) {
+    var schedule = new Schedule(body.stream().distinct().toList());
+    List<Literal> asking = asking(read, reads, schedule);
+    Term subject = read.row.arguments().get(Subjects.columnOf(names.relation(read.row.relation())));
+    boolean isFoundByAValue =
+        body.stream()
+            .filter(one -> one instanceof Atom && !one.equals(read.row))
+            .filter(one -> !isRowOf(one, reads))
+            .anyMatch(one -> !Collections.disjoint(Variables.of(one), Variables.of(read.row)));
+    if (!(subject instanceof Variable listed)
+        || isFoundByAValue
+        || schedule.bound().contains(listed)
+        || !schedule.bound().containsAll(Variables.of(read.last.time()))) {
+      return Optional.empty();
+    }
+    var own = new HashMap<Variable, Variable>(Map.of(listed, listed));
+    var apart = Substitution.by(one -> own.computeIfAbsent(one, _ -> names.fresh("_", one.type())));
+    var rule = new ArrayList<Literal>(asking);
+    rule.add(apart.apply(read.row));
+    rule.add(
+        new Comparison(
+            Operator.LESS, apart.apply(read.changed), read.last.time(), read.row.span()));
+    var row = new ArrayList<>(schedule.live(Variables.of(clause.rule().head())));
+    row.add(listed);
+    var rest = new ArrayList<Literal>(List.of(derive(clause, "listed", row, rule)));
     rest.addAll(schedule.rest());
     return Optional.of(rest);
   }

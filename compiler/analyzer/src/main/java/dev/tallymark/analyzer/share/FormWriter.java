@@ -61,7 +61,7 @@ final class FormWriter {
     name(compaction.relation());
     switch (compaction) {
       case Compaction.Recent recent -> out.octet(0).natural(recent.rows());
-      case Compaction.Recomputed _, Compaction.Summarized _ ->
+      case Compaction.Recomputed _, Compaction.Summarized _, Compaction.Purged _ ->
           throw new IllegalArgumentException("depots recompute nothing");
       case Compaction.Superseded(_, int timeColumn, var by, var after) -> {
         out.octet(1).natural(timeColumn);

@@ -5,6 +5,7 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -27,7 +28,8 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
     }
     Reach usual = order.have().usual();
     Reach first = Sealer.reach(log, start);
-    Reach usualNow = usual.position() < start ? first : usual;
+    Reach whole = Sealer.reach(log, log.wholeFrom());
+    Reach usualNow = usual.position() < whole.position() ? whole : usual;
     var exceptions = new TreeMap<Long, Reach>();
     var expired = new ArrayList<Long>();
     RowFeed.expired(log, parts.works().siteStreams(), order.rows())
@@ -39,8 +41,11 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
       if (parts.running(id) instanceof Program program) {
         if (reach.position() < program.servedFrom()) {
           expired.add(id);
+        } else if (program.readsHere() && wasOvertakenByPurge(reach, log)) {
+          expired.add(id);
         }
-        reach = reach.position() < start ? first : reach;
+        Reach least = program.readsHere() ? first : whole;
+        reach = reach.position() < least.position() ? least : reach;
       } else {
         unknown.add(id);
         boolean nowhere = reach.position() > 0 && reach.position() < start;
@@ -55,5 +60,17 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
     }
     return new Admission(
         new Coverage(usualNow, exceptions), expired, unknown, servable && expired.isEmpty());
+  }
+
+  /**
+   * Whether a reader has a part of the office's log as it was before the last purge. It may hold a
+   * row and lack the deletion that ended it, so it cannot go on from the kept rows.
+   */
+  static boolean wasOvertakenByPurge(Reach reach, CommittedLog log) {
+    return log.wholeFrom() > log.start()
+        && reach.position() > 0
+        && reach.position() < log.wholeFrom()
+        && (reach.position() < log.start()
+            || reach.marks().stream().anyMatch(mark -> mark.through() != Time.NEVER));
   }
 }

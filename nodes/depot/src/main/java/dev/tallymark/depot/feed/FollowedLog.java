@@ -5,7 +5,10 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.log.LogFollower;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -13,6 +16,8 @@ import java.util.function.Consumer;
 
 /** The committed log as one lane's thread sees it, during one term of its member's leadership. */
 final class FollowedLog implements CommittedLog {
+  private static final Entry.Facts NOTHING = new Entry.Facts(0, List.of());
+
   private final LogFollower follower;
   private final Consumer<LogPoint> contradicted;
   private final List<Runnable> watchers = new ArrayList<>();
@@ -48,6 +53,11 @@ final class FollowedLog implements CommittedLog {
   }
 
   @Override
+  public long wholeFrom() {
+    return follower.base().wholeFrom();
+  }
+
+  @Override
   public long carriedAt() {
     return follower.base().carriedAt();
   }
@@ -72,12 +82,20 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Entry read(long position) {
-    return Entry.Carried.unwrap(follower.read(position));
+    return asRead(follower.read(position), position);
   }
 
   @Override
   public Entry peek(long position) {
-    return Entry.Carried.unwrap(follower.peek(position));
+    return asRead(follower.peek(position), position);
+  }
+
+  private Entry asRead(Entry entry, long position) {
+    return switch (entry) {
+      case Entry.Kept kept -> follower.base().factsIn(kept, position).orElse(NOTHING);
+      case Entry.Close _ when position + 1 < wholeFrom() -> NOTHING;
+      default -> Entry.Carried.unwrap(entry);
+    };
   }
 
   @Override
@@ -87,7 +105,16 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Prefix prefix(long position) {
-    return follower.prefix(position);
+    Prefix prefix = follower.prefix(position);
+    // One who is here lacks rows that the closes count (I2).
+    return position < wholeFrom()
+        ? new Prefix(
+            position,
+            prefix.digest(),
+            Collections.nCopies(prefix.marks().size(), Mark.NONE),
+            Time.NEVER,
+            prefix.joins())
+        : prefix;
   }
 
   @Override

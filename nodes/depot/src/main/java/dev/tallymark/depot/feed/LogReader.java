@@ -134,7 +134,11 @@ final class LogReader implements Outlink.Cursor {
   boolean admitLate(Program program) {
     return !pack.isOrdered(program.id())
         || (pack.stray(program.id()) instanceof Stray stray
-            && stray.position >= program.servedFrom());
+            && stray.position >= program.servedFrom()
+            // Its order says whether it has closes, so that must be judged again.
+            && (stray.position == 0
+                || stray.position >= log.wholeFrom()
+                || log.wholeFrom() == log.start()));
   }
 
   @Override

@@ -11,6 +11,11 @@ interface PartContext {
 
   long since();
 
+  /** It needs nothing that an expiry or a purge through an earlier time has taken. */
+  default long neededFrom() {
+    return since();
+  }
+
   RunawayGuard guard();
 
   /** Differs from one turn of the feed to the next. */

@@ -77,6 +77,16 @@ final class Program implements PartContext {
     return works.siteStreams().areReferences() ? Time.NEVER : deployment.since();
   }
 
+  @Override
+  public long neededFrom() {
+    return works.siteStreams().areReferences() ? deployment.firstRead() : since();
+  }
+
+  /** Whether it derives anything from this site's facts, apart from its arrangements. */
+  boolean readsHere() {
+    return !reads.isEmpty() || stateful != null;
+  }
+
   String author() {
     return deployment.author();
   }
@@ -114,7 +124,7 @@ final class Program implements PartContext {
 
   /** It derives nothing from the entries before this one. */
   long first() {
-    if (reads.isEmpty() && stateful == null) {
+    if (!readsHere()) {
       return works.log().length();
     }
     if (first < works.log().start()) {
@@ -125,10 +135,11 @@ final class Program implements PartContext {
 
   /** A twin that is before this position lacks something that can no longer be derived. */
   long servedFrom() {
-    if (works.log().hasAllSince(since()) || (reads.isEmpty() && stateful == null)) {
+    if (works.log().hasAllSince(neededFrom()) || !readsHere()) {
       return 0;
     }
-    return Math.max(works.log().start(), stateful == null ? 0 : stateful.derivations().keptFrom());
+    return Math.max(
+        works.log().wholeFrom(), stateful == null ? 0 : stateful.derivations().keptFrom());
   }
 
   StatelessPart alone(Read read) {

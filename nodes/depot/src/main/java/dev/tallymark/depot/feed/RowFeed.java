@@ -74,6 +74,7 @@ final class RowFeed {
   }
 
   private final CommittedLog log;
+  private final SiteStreams siteStreams;
   private final RowChunks chunks;
 
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
@@ -90,6 +91,7 @@ final class RowFeed {
   /** No arrangement of the order may be {@link #expired}. */
   RowFeed(Works works, int shard, RowOrder order) {
     log = works.log();
+    siteStreams = works.siteStreams();
     chunks = new RowChunks(works, shard);
 
     amend(order, ProgramSet.NONE);
@@ -118,6 +120,8 @@ final class RowFeed {
       long first =
           firstFor(
               wanted, joining.have(), log, since -> firstFor.computeIfAbsent(since, log::firstFor));
+      first =
+          siteStreams.include(wanted.spec().stream()) ? first : Math.max(first, log.wholeFrom());
       ordered.put(wanted.id(), wanted);
       long has = joining.have().of(wanted.id()).position();
       if (stranded.getOrDefault(wanted.id(), -1L) < first) {
@@ -158,8 +162,11 @@ final class RowFeed {
   static List<Long> expired(CommittedLog log, SiteStreams siteStreams, RowOrder order) {
     return order.arrangements().stream()
         .filter(wanted -> siteStreams.include(wanted.spec().stream()))
-        .filter(wanted -> order.have().of(wanted.id()).position() < log.start())
-        .filter(wanted -> !log.hasAllSince(wanted.since()))
+        .filter(wanted -> order.have().of(wanted.id()).position() < log.wholeFrom())
+        .filter(
+            wanted ->
+                !log.hasAllSince(wanted.neededFrom())
+                    || Admission.wasOvertakenByPurge(order.have().of(wanted.id()), log))
         .map(RowOrder.Wanted::id)
         .toList();
   }

@@ -136,7 +136,7 @@ final class StatefulPart {
 
   /** Starts from the log alone, and the state in it if facts that it reads have expired. */
   boolean beginAgain(LongSupplier first) {
-    if (log.hasAllSince(context.since())) {
+    if (log.hasAllSince(context.neededFrom())) {
       if (hasCheckpoint() || derivations.hasAnyBefore(Long.MAX_VALUE)) {
         derivations.beginAt(0);
       }
@@ -341,7 +341,7 @@ final class StatefulPart {
       return false;
     }
     if (engine == null) {
-      if (!log.hasAllSince(context.since()) && hasEndedBefore(position)) {
+      if (!log.hasAllSince(context.neededFrom()) && hasEndedBefore(position)) {
         return false; // it began from the empty state of a log that has ended
       }
       fuel.spend(WORK_AN_ENGINE);
@@ -418,7 +418,7 @@ final class StatefulPart {
     if (log.start() == 0) {
       return true;
     }
-    if (log.hasAllSince(context.since())) {
+    if (log.hasAllSince(context.neededFrom())) {
       return !derivations.hasAnyBefore(log.start());
     }
     derivations.dropBefore(log.start());

@@ -20,7 +20,8 @@ import java.util.Optional;
  * @param through its facts have no later clock, but for those that were carried on
  * @param forgotten for each stream, the index knows no fact up to this time
  * @param facts for each stream, how many facts it had
- * @param carriedAt where the log started when facts were last carried on, or 0
+ * @param carriedAt where the log started when facts were last carried on, or 0. At the office,
+ *     where the rows end that the last purge has kept.
  * @param clock the last clock setting in it
  * @param schema at least all the news of the schema that it had
  */
@@ -67,6 +68,27 @@ public record Base(
     return prefix.position() == 0 || since > Math.min(through, newest);
   }
 
+  /**
+   * The entries before this one, and from the start on, hold all the facts that their closes count.
+   * It lies after the start only at the office, whose kept rows come behind their closes.
+   */
+  public long wholeFrom() {
+    return Math.max(prefix.position(), carriedAt);
+  }
+
+  /**
+   * The facts of an entry, to one who reads the log from its start. The rows that a purge has yet
+   * to end with are in their first entries too, so they are left out.
+   */
+  public Optional<Entry.Facts> factsIn(Entry entry, long position) {
+    return switch (entry) {
+      case Entry.Facts facts -> Optional.of(facts);
+      case Entry.Carried carried -> Optional.of(carried.facts());
+      case Entry.Kept kept when position < wholeFrom() -> Optional.of(kept.facts());
+      default -> Optional.empty();
+    };
+  }
+
   Base after(
       Entry.Expire expiry,
       CommittedLog.Prefix gone,
@@ -80,7 +102,7 @@ public record Base(
         expiry.through(),
         expiry.forgotten(),
         expiry.facts(),
-        expiry.carries() ? gone.position() : carriedAt,
+        expiry.carries() || expiry.isPurge() ? expiry.wholeFrom() : carriedAt,
         clockGone,
         known);
   }

@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +25,10 @@ public final class Entries {
   private static final int SOURCES = 41;
   private static final int IDENTIFIED_FACTS = 52;
   private static final int RECEIPT = 53;
+  private static final int KEPT = 60;
+  private static final int PURGE = 61;
+
+  private static final int WHOLE_FROM_TAG = 1;
 
   /** Entries of older builds have no salt. They keep their form, so that they keep their digest. */
   static final long UNSALTED = 0;
@@ -53,14 +58,39 @@ public final class Entries {
               .list(state.earlier(), (at, o) -> o.natural(at))
               .bytes(state.piece());
       case Entry.Carried(Entry.Facts facts) -> write(facts, out.octet(CARRIED));
-      case Entry.Expire expiry ->
-          out.octet(EXPIRE)
-              .natural(expiry.start())
-              .signed(expiry.through())
-              .list(expiry.forgotten(), (time, o) -> o.signed(time))
-              .list(expiry.facts(), (count, o) -> o.natural(count))
-              .flag(expiry.carries());
+      case Entry.Kept(Entry.Facts facts) -> write(facts, out.octet(KEPT));
+      case Entry.Expire expiry -> write(expiry, out);
     }
+  }
+
+  private static void write(Entry.Expire expiry, Out out) {
+    out.octet(expiry.isPurge() ? PURGE : EXPIRE)
+        .natural(expiry.start())
+        .signed(expiry.through())
+        .list(expiry.forgotten(), (time, o) -> o.signed(time))
+        .list(expiry.facts(), (count, o) -> o.natural(count))
+        .flag(expiry.carries());
+    if (expiry.isPurge()) {
+      new TaggedFields()
+          .put(WHOLE_FROM_TAG, expiry.wholeFrom(), (at, o) -> o.natural(at))
+          .write(out);
+    }
+  }
+
+  private static Entry.Expire expiry(In in) {
+    return new Entry.Expire(
+        in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
+  }
+
+  private static Entry.Expire purge(In in) {
+    Entry.Expire plain = expiry(in);
+    long wholeFrom =
+        TaggedFields.read(in)
+            .get(WHOLE_FROM_TAG, In::natural)
+            .filter(at -> at > plain.start())
+            .orElseThrow(() -> new In.Malformed("a purge says where its kept rows end"));
+    return new Entry.Expire(
+        plain.start(), plain.through(), plain.forgotten(), plain.facts(), false, wholeFrom);
   }
 
   public static Entry read(In in) {
@@ -77,9 +107,9 @@ public final class Entries {
       case STATE -> state(UNSALTED, in);
       case SALTED_STATE -> state(in.fixed(), in);
       case CARRIED -> new Entry.Carried(facts(in.octet(), in));
-      case EXPIRE ->
-          new Entry.Expire(
-              in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
+      case KEPT -> new Entry.Kept(facts(in.octet(), in));
+      case EXPIRE -> expiry(in);
+      case PURGE -> purge(in);
       default -> throw new In.Malformed("not an entry");
     };
   }
@@ -162,6 +192,7 @@ public final class Entries {
           case Entry.Sources sources -> sources.state().weight();
           case Entry.State state -> state.piece().length;
           case Entry.Carried carried -> weight(carried.facts().rows());
+          case Entry.Kept kept -> weight(kept.facts().rows());
           case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();
         };
   }

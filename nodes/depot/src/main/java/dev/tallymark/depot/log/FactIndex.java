@@ -226,6 +226,19 @@ public final class FactIndex {
     totals[facts.stream()] -= facts.rows().size();
   }
 
+  /** The same of kept rows, which only such a copy is shown. */
+  void noteKept(Entry.Facts facts, long entry, Base base, Batch batch) {
+    FactKeys keys = keys(facts.stream(), facts.rows());
+    references.addKept(keys.stream, keys.rows, entry, base, batch);
+    newest[keys.stream] = Math.max(newest[keys.stream], keys.newest());
+  }
+
+  /** For each stream, how many facts the log has ever had. */
+  public List<Long> totals() {
+    makeRoomFor(streams.count());
+    return Arrays.stream(totals).boxed().toList();
+  }
+
   /** Forgets the log's last entry, which the batch will delete. */
   void removeLast(Batch batch) {
     catchUp();

@@ -148,6 +148,12 @@ public final class Log {
       disk.write(lastCommit.savedWith(new Batch()));
     }
     committedAtLastTick = committed;
+    index.references().sweepSome(base);
+  }
+
+  /** Whether it has an expiry that is not known to be committed. */
+  public boolean hasPendingExpiry() {
+    return !expiries.isEmpty();
   }
 
   public SetAsideFacts setAside() {
@@ -382,6 +388,9 @@ public final class Log {
   }
 
   private void rebase(Base next, Batch batch) {
+    if (next.wholeFrom() > next.prefix().position()) {
+      disk.eraseDeleted();
+    }
     base = next;
     recent.clear();
     putJoins(batch);
@@ -415,6 +424,8 @@ public final class Log {
         receipts.add(receipt, length, batch);
       } else if (entry instanceof Entry.Carried(Entry.Facts facts)) {
         index.noteCarried(facts, batch);
+      } else if (entry instanceof Entry.Kept(Entry.Facts facts) && length < base.wholeFrom()) {
+        index.noteKept(facts, length, base, batch);
       } else if (entry instanceof Entry.State state
           && state.last()
           && state.position() >= start()) {

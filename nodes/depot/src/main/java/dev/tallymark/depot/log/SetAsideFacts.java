@@ -103,7 +103,8 @@ public final class SetAsideFacts {
   }
 
   private void keep(Stored stored, byte[] suffix) {
-    if (Entry.Carried.unwrap(stored.entry()) instanceof Entry.Facts facts) {
+    Entry entry = stored.entry() instanceof Entry.Kept kept ? kept.facts() : stored.entry();
+    if (Entry.Carried.unwrap(entry) instanceof Entry.Facts facts) {
       var byClock = new TreeMap<Long, List<byte[]>>();
       for (byte[] row : facts.rows()) {
         byClock

@@ -4,7 +4,6 @@ import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -67,8 +66,8 @@ public final class Streams {
   public Function<byte[], ReferenceRow> referenceRows(int stream) {
     Relation relation = known.newest().streams().get(stream);
     Reference reference = Reference.of(relation);
-    ColumnLayout layout = known.newest().layout(relation);
-    return row -> ReferenceRow.decode(reference, layout, row);
+    AddedColumns defaults = added(stream);
+    return row -> new ReferenceRow(reference, defaults.whole(row));
   }
 
   public List<Integer> all() {

@@ -28,7 +28,7 @@ public record UnstampedLines(String requestId, long firstLine, boolean isFromSou
     long seed = hasher.hash(0, requestId.getBytes(StandardCharsets.UTF_8)).first();
     var rows = new ArrayList<byte[]>();
     for (byte[] given : lines) {
-      ReferenceRow line = ReferenceRow.decode(reference, layout, given);
+      var line = new ReferenceRow(reference, added.whole(given));
       if (line.clock() == ReferenceRow.UNSTAMPED) {
         // A repeat may come to a node that knows of more columns, and fills in their defaults.
         byte[] text = Arrays.copyOf(given, added.storedEnd(given, 0, given.length));

@@ -37,6 +37,9 @@ public record RocksSettings(
   /** There are more than a thousand of these, and most are quiet. */
   public static final RocksSettings DEPOT = new RocksSettings(1 << 20, 32 << 20, 8 << 20, 2);
 
+  /** There is one, and a snapshot makes it search an index of millions of keys. */
+  public static final RocksSettings OFFICE = new RocksSettings(1 << 20, 32 << 20, 64 << 20, 4);
+
   public static final RocksSettings TALLY = new RocksSettings(32 << 20, 32 << 20, 128 << 20, 4);
 
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -88,7 +91,11 @@ public record RocksSettings(
               .setKeepLogFileNum(2)
               .setStatsDumpPeriodSec(0)
               .setStatsPersistPeriodSec(0);
-      return equals(DEPOT) ? forAppendOnlyLog(options) : options;
+      if (equals(OFFICE)) {
+        // The manifest has the first and last key of every file that there has been since it began.
+        options.setMaxManifestFileSize(1);
+      }
+      return equals(DEPOT) || equals(OFFICE) ? forAppendOnlyLog(options) : options;
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Format;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.server.config.PermitFile;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -448,9 +450,25 @@ final class RocksStore implements Store {
     }
   }
 
+  @Override
+  public void eraseDeleted() {
+    try {
+      purges.order();
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
+    }
+  }
+
   private void purge() throws RocksDBException {
-    try (var all = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+    try (var all =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            // A file that only moves down keeps the keys of its tombstones.
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
       db.compactRange(db.getDefaultColumnFamily(), null, null, all);
+      // One more change of the files, so that the office begins a manifest without the old ones.
+      byte[] head = Space.LOG.key().octet(0).toBytes();
+      db.compactRange(db.getDefaultColumnFamily(), head, head, all);
       while (scratch.wipeFreedPage()) {
         // Others may take and give pages in between.
       }

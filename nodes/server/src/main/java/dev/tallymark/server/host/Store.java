@@ -79,6 +79,9 @@ public interface Store extends AutoCloseable {
   /** About how much {@link #verify} has to read. */
   long bytes();
 
+  /** See {@link dev.tallymark.node.Disk#eraseDeleted}. A later {@link #tidy} does it. */
+  default void eraseDeleted() {}
+
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}
 

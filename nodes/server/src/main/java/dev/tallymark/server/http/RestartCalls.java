@@ -155,7 +155,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         later -> {
           long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
           check.accept(run, since);
-          RetentionCalls.requireFactsSince(session, run, since, advice(run, adviceOnExpiry));
+          RetentionCalls.requireFactsOf(session, run, later, advice(run, adviceOnExpiry));
           requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
         });
   }
@@ -182,9 +182,8 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                   throw Problem.noQuorum();
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
-                  long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                  RetentionCalls.requireFactsSince(
-                      session, program, since, advice(program, adviceOnExpiry));
+                  RetentionCalls.requireFactsOf(
+                      session, program, later, advice(program, adviceOnExpiry));
                   throw new Problem(
                       409, "There is no room for its new plan. " + ProgramQuota.RULES);
                 }

@@ -2,9 +2,11 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -20,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** How long facts and answers are kept. */
 final class RetentionCalls {
   private static final int MAX_BYTES = 1 << 10;
+  private static final String PURGED_THROUGH = "purged_through";
   private static final String FACTS = "facts_ms";
   private static final String ANSWERS = "answers_ms";
 
@@ -43,13 +46,23 @@ final class RetentionCalls {
         body -> put(exchange, new Change.Retain(span(body, FACTS), span(body, ANSWERS))));
   }
 
-  /** Refuses a new run of this program if facts from that time on are missing. */
-  static void requireFactsSince(
-      Session<Tally> session, Deployment program, long since, String advice) {
+  /** Refuses a new run of this program, by its own plan or a later one, if it would lack facts. */
+  static void requireFactsOf(
+      Session<Tally> session, Deployment program, Optional<CompiledProgram> later, String advice) {
+    long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     Optional<MissingFacts> missing = MissingFacts.ofRun(fleet, program.origin(), since);
     if (missing.isPresent()) {
       throw refusal(missing.get(), since, advice);
+    }
+    requireRows(
+        fleet, later.map(it -> it.lookBack().firstRead()).orElse(program.firstRead()), advice);
+  }
+
+  private static void requireRows(Fleet fleet, long firstRead, String advice) {
+    if (PurgedRead.of(fleet, firstRead).orElse(null) instanceof PurgedRead read) {
+      throw refusal("This program %s. %s".formatted(read.describe(), advice))
+          .with(PURGED_THROUGH, read.through());
     }
   }
 
@@ -57,19 +70,26 @@ final class RetentionCalls {
   static void requireFacts(
       Session<Tally> session, Change.AddProgram program, String adviceOnExpiry) {
     Fleet fleet = session.ask(machines -> machines.catalog().current());
-    if (!fleet.programs().containsKey(program.name())
-        && MissingFacts.ofNewProgram(fleet, program).orElse(null) instanceof MissingFacts missing) {
+    if (fleet.programs().containsKey(program.name())) {
+      return;
+    }
+    if (MissingFacts.ofNewProgram(fleet, program).orElse(null) instanceof MissingFacts missing) {
       String advice = missing.areWrittenOff() ? MissingFacts.ADVICE_ON_WRITE_OFF : adviceOnExpiry;
       throw refusal(missing, program.since(), advice);
     }
+    requireRows(fleet, program.options().firstRead(), adviceOnExpiry);
+  }
+
+  private static Problem refusal(String detail) {
+    ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
+    return new Problem(422, detail).with("diagnostics", List.of(diagnostic));
   }
 
   private static Problem refusal(MissingFacts missing, long since, String advice) {
     String detail =
         "Facts %s, and this program reads %s. %s"
             .formatted(missing.describe(), MissingFacts.describeRead(since), advice);
-    ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
-    Problem problem = new Problem(422, detail).with("diagnostics", List.of(diagnostic));
+    Problem problem = refusal(detail);
     return missing.areWrittenOff()
         ? problem.with("written_off", missing.writtenOff())
         : problem.with("expired_through", missing.through());
@@ -98,6 +118,9 @@ final class RetentionCalls {
     retention.answersMillis().ifPresent(millis -> body.put(ANSWERS, millis));
     if (retention.expiredThrough() != Time.NEVER) {
       body.put("expired_through", retention.expiredThrough());
+      if (session.ask(machines -> machines.catalog().current().office().isPresent())) {
+        body.put(PURGED_THROUGH, retention.expiredThrough());
+      }
     }
     session.exchange().reply(200, body);
   }

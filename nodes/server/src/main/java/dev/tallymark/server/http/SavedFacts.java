@@ -35,7 +35,8 @@ public record SavedFacts(Store store, Schema schema) {
     Log log = open();
     long facts = 0;
     for (long position = log.start(); position < log.length(); position++) {
-      if (Entry.Carried.unwrap(log.read(position)) instanceof Entry.Facts held) {
+      if (log.base().factsIn(log.read(position), position).orElse(null)
+          instanceof Entry.Facts held) {
         facts += write(held, log.streams(), stream, successor, out);
       }
     }

@@ -54,13 +54,20 @@ final class ArrangementChoice {
   /**
    * @param siblings all the arranged tables of its program
    * @param earliestKept the depots are sure to have the facts from this time on
+   * @param firstRead it reads a reference as of no earlier time
    */
   SharedArrangement choose(
-      ArrangedRead read, Demand own, List<TableRows> siblings, long earliestKept) {
+      ArrangedRead read, Demand own, List<TableRows> siblings, long earliestKept, long firstRead) {
     List<SharedArrangement> kin =
         StreamKey.group(store.all()).getOrDefault(StreamKey.of(read.spec()), List.of());
-    return existing(kin, read, own.filterIn(read.spec()))
-        .orElseGet(() -> widen(kin, read, own, siblings, earliestKept));
+    List<SharedArrangement> unpurged =
+        kin.stream().filter(one -> one.firstRead <= firstRead).toList();
+    SharedArrangement chosen =
+        existing(unpurged, read, own.filterIn(read.spec()))
+            .orElseGet(() -> widen(kin, read, own, siblings, earliestKept));
+    // Only one that has yet to be ordered can have been too late.
+    chosen.firstRead = Math.min(chosen.firstRead, firstRead);
+    return chosen;
   }
 
   /** One that has caught up is best, since the reader is then live at once. */
@@ -135,6 +142,9 @@ final class ArrangementChoice {
             ? open
             : create(demands, open);
     chosen.supply.isAside = isAside;
+    if (!chosen.equals(open) && store.isOfAReference(chosen)) {
+      chosen.firstRead = open == null ? earliestKept : open.firstRead;
+    }
     if (patience > 0) {
       gathering.widened(chosen, open == null ? chosen : open, patience);
     } else {

@@ -8,6 +8,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ties one arranged table of one program to the arrangement that it reads. */
@@ -37,6 +38,12 @@ final class ArrangementReader {
   /** Its floor when the checkpoint began that is under way. A restart may go back to that. */
   long savedFloor = Time.FOR_EVER;
 
+  /** The same of {@link #firstRead}. */
+  long savedFirstRead = Time.FOR_EVER;
+
+  /** Present if it reads a reference. */
+  private final Optional<ReadTimes> readTimes;
+
   /** A broader or newer arrangement, to which the table moves as soon as that has all it needs. */
   @Nullable SharedArrangement successor;
 
@@ -49,8 +56,10 @@ final class ArrangementReader {
       ArrangedEngine engine,
       ArrangedInput input,
       TableRows table,
+      Optional<ReadTimes> readTimes,
       InputOwner owner,
       SharedArrangement current) {
+    this.readTimes = readTimes;
     this.name = name;
     this.author = author;
     this.engine = engine;
@@ -76,9 +85,22 @@ final class ArrangementReader {
     return Math.min(savedFloor, input.floor());
   }
 
+  /** It will not read a reference as of an earlier time, even after a restart. */
+  long firstRead() {
+    return Math.min(savedFirstRead, readTimes.map(times -> times.next(input)).orElse(Time.NEVER));
+  }
+
+  /** A reader that sleeps through the closes would hold the purge through this time back. */
+  void makeWayForPurge(long time) {
+    if (readTimes.isPresent() && firstRead() <= time) {
+      input.awaitPurge(readTimes.get().lags(), time);
+      owner.wake();
+    }
+  }
+
   /** Whether the other arrangement will have the oldest rows that this table still needs. */
   boolean beginsInTime(SharedArrangement other) {
-    return other.floorFor(equalities) <= floorForMoving();
+    return other.floorFor(equalities) <= floorForMoving() && other.firstRead <= firstRead();
   }
 
   /** Whether it will move as soon as its successor has caught up. */

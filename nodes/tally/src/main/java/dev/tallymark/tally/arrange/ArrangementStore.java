@@ -12,6 +12,7 @@ import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.Manifest;
 import dev.tallymark.storage.StoredFile;
 import java.util.Collection;
@@ -46,6 +47,8 @@ final class ArrangementStore {
   private static final int VERSION = 6;
 
   private static final int VERSION_WITHOUT_GAUGE = 5;
+
+  private static final int FIRST_READ_TAG = 1;
 
   private final Supplier<Schema> schema;
   private final RowPlace place;
@@ -218,7 +221,7 @@ final class ArrangementStore {
     for (SharedArrangement one : saved) {
       one.spec().write(out.natural(one.id));
       one.flush().write(out.signed(orderedFloor(one)));
-      new TaggedFields().write(out);
+      new TaggedFields().put(FIRST_READ_TAG, one.firstRead, (time, o) -> o.signed(time)).write(out);
     }
     var _ = room();
     gauge.write(out);
@@ -263,8 +266,9 @@ final class ArrangementStore {
       long id = in.natural();
       ArrangementSpec spec = ArrangementSpec.read(in);
       long floor = in.signed();
-      add(id, Arrangement.open(schema.get(), spec, context, Manifest.read(in)), floor);
-      var _ = TaggedFields.read(in);
+      SharedArrangement one =
+          add(id, Arrangement.open(schema.get(), spec, context, Manifest.read(in)), floor);
+      one.firstRead = TaggedFields.read(in).get(FIRST_READ_TAG, In::signed).orElse(Time.NEVER);
     }
   }
 

@@ -101,6 +101,7 @@ public final class Arrangements {
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
   private boolean mayNarrow;
+  private boolean mayPurge;
 
   /** Its rows lie in the shard's folder. */
   public Arrangements(
@@ -139,7 +140,9 @@ public final class Arrangements {
 
   /** The depots may have dropped facts with a clock up to this. */
   public void setExpiredThrough(long time) {
+    long before = earliestKept;
     earliestKept = time == Time.NEVER ? time : Saturating.add(time, 1);
+    mayPurge |= earliestKept > before;
   }
 
   /**
@@ -201,6 +204,7 @@ public final class Arrangements {
                         engine,
                         input,
                         requireNonNull(tables.get(relation)),
+                        ReadTimes.of(setup.stage(), relation, planned.program().firstRead()),
                         owner,
                         requireNonNull(chosen.get(relation))));
           }
@@ -311,6 +315,10 @@ public final class Arrangements {
 
   /** Moves readers to better arrangements, and lets go of what nobody can read any more. */
   public void review() {
+    if ((mayPurge || readersChanged) && earliestKept != Time.NEVER) {
+      readers().forEach(reader -> reader.makeWayForPurge(earliestKept - 1));
+      mayPurge = false;
+    }
     if (readersChanged) {
       chooseSuccessors();
     }
@@ -335,7 +343,7 @@ public final class Arrangements {
       one.supply.isSuperseded =
           !one.readers.isEmpty() && one.readers.stream().allMatch(ArrangementReader::mayMove);
     }
-    rewrites.review(host.clock().steadyMillis());
+    rewrites.review(host.clock().steadyMillis(), earliestKept);
   }
 
   /** What its programs hold of the disk with their rows. */
@@ -396,6 +404,7 @@ public final class Arrangements {
     var choices = new LinkedHashMap<ArrangementReader.Name, Long>();
     readers().forEach(reader -> choices.put(reader.name, reader.current.id));
     readers().forEach(reader -> reader.savedFloor = reader.input.floor());
+    readers().forEach(reader -> reader.savedFirstRead = reader.firstRead());
     savedChoices = choices;
     store.beginCheckpoint();
   }
@@ -430,6 +439,7 @@ public final class Arrangements {
     savedChoices = Map.of();
     readByRemoved.clear();
     readers().forEach(reader -> reader.savedFloor = Time.FOR_EVER);
+    readers().forEach(reader -> reader.savedFirstRead = Time.FOR_EVER);
   }
 
   /** To be called before any engine is made. */
@@ -503,7 +513,8 @@ public final class Arrangements {
         read,
         new Demand(own, read.since(schema, planned.program().since())),
         siblings,
-        earliestKept);
+        earliestKept,
+        schema.isReference(read.spec().stream()) ? planned.program().firstRead() : Time.FOR_EVER);
   }
 
   private void chooseSuccessors() {
@@ -549,12 +560,31 @@ public final class Arrangements {
             one.floor = Math.max(one.floor, floor);
           }
         });
+    raiseFirstReads();
     for (SharedArrangement one : store.all()) {
       one.readers.stream()
           .mapToLong(reader -> reader.input.settledThrough())
           .min()
           .ifPresent(one.futureRows::release);
     }
+  }
+
+  /** No further than the catalog lets new programs read, so that each of those can share them. */
+  private void raiseFirstReads() {
+    if (store.all().stream()
+        .noneMatch(one -> store.isOfAReference(one) && one.firstRead < earliestKept)) {
+      return;
+    }
+    var needed = new LinkedHashMap<SharedArrangement, Long>();
+    for (ArrangementReader reader : readers().toList()) {
+      long first = Math.min(earliestKept, reader.firstRead());
+      needed.merge(reader.current, first, Math::min);
+      if (reader.successor != null) {
+        needed.merge(reader.successor, first, Math::min);
+      }
+    }
+    needed.keySet().removeAll(readByRemoved);
+    needed.forEach((one, first) -> one.firstRead = Math.max(one.firstRead, first));
   }
 
   /**

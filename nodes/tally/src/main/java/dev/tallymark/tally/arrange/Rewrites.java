@@ -1,8 +1,10 @@
 package dev.tallymark.tally.arrange;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.arrange.EndedRows;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.link.RowSelection;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when readers get a new arrangement from the rows that the twin has already. It merges
  * unions of about one size, so that constants make few arrangements and no depot sends a row again.
- * It also purges what nobody reads any more (I1). One {@link RowCopy} runs at a time.
+ * It also purges what nobody reads any more (I1), and a reference's ended rows. One {@link RowCopy}
+ * runs at a time.
  */
 final class Rewrites {
   /** A union joins a merge if it is at most this many times as large as the smaller ones. */
@@ -39,12 +43,17 @@ final class Rewrites {
    */
   private record Kind(ArrangementSpec values, int windowClass) {}
 
+  /** It comes before the copy of a reference, which is made only if it finds a row. */
+  private record Search(SharedArrangement in, EndedRows ended) {}
+
   private final ArrangementStore store;
   private final RowIntake intake;
   private final Supplier<Schema> schema;
   private final SupplyLimits limits;
   private final Map<SharedArrangement, Long> restsUntil = new HashMap<>();
+  private final Map<SharedArrangement, Long> searchedAt = new HashMap<>();
   private @Nullable RowCopy copy;
+  private @Nullable Search search;
 
   /** A copy may take half of the room that was free when it began. */
   private long leastFreeBytes;
@@ -67,8 +76,11 @@ final class Rewrites {
   }
 
   /** Begins the next rewrite, or gives up one that cannot go on. */
-  void review(long now) {
+  void review(long now, long earliestKept) {
     restsUntil.values().removeIf(until -> until <= now);
+    if (search != null) {
+      return;
+    }
     if (copy != null) {
       copy =
           copy.sources().stream().allMatch(this::mayCopy) && store.freeBytes() >= leastFreeBytes
@@ -90,11 +102,54 @@ final class Rewrites {
       copy = copy == null ? withoutOverdueRows(settled).orElse(null) : copy;
       leastFreeBytes = copy == null ? 0 : store.freeBytes() / 2;
       sources().forEach(source -> restsUntil.put(source, now + RETRY_MILLIS));
+      if (copy == null) {
+        searchAReference(settled, now, earliestKept);
+      }
+    }
+  }
+
+  private void searchAReference(List<SharedArrangement> settled, long now, long earliestKept) {
+    searchedAt.keySet().retainAll(store.all());
+    for (SharedArrangement one : settled) {
+      if (one.firstRead == Time.NEVER || one.cut == null || isTooLargeToCopy(one)) {
+        continue;
+      }
+      long through = Math.min(one.firstRead - 1, one.cut.through(one.spec().stream()));
+      // The fleet's time rises in steps, and that of a reader which lags with every close.
+      boolean isDue =
+          through == earliestKept - 1
+              || now >= searchedAt.computeIfAbsent(one, _ -> now) + RETRY_MILLIS;
+      if (through > one.purgedThrough && isDue) {
+        searchedAt.put(one, now);
+        search = new Search(one, new EndedRows(one.rows, schema.get(), through));
+        return;
+      }
+    }
+  }
+
+  private void searchOn(Search running) {
+    SharedArrangement one = running.in;
+    if (!mayCopy(one) || store.get(one.id) == null) {
+      search = null;
+    } else if (running.ended.search(limits.rowsPerCopy())) {
+      search = null;
+      if (running.ended.areAny()) {
+        copy = begin(one.supply.values(), List.copyOf(one.readers), running.ended::has);
+        copy.target.purgedThrough = running.ended.through();
+        leastFreeBytes = store.freeBytes() / 2;
+        restsUntil.put(one, searchedAt.getOrDefault(one, 0L) + RETRY_MILLIS);
+      } else {
+        one.purgedThrough = running.ended.through();
+      }
     }
   }
 
   /** Copies a few rows. Says whether that has ended a rewrite, whose readers can now move. */
   boolean proceed() {
+    if (search != null) {
+      searchOn(search);
+      return false;
+    }
     if (!(copy instanceof RowCopy running) || running.copySome(limits.rowsPerCopy())) {
       return false;
     }
@@ -108,7 +163,7 @@ final class Rewrites {
   }
 
   boolean isUnderWay() {
-    return copy != null;
+    return copy != null || search != null;
   }
 
   private boolean mayCopy(SharedArrangement one) {
@@ -224,7 +279,12 @@ final class Rewrites {
   }
 
   private RowCopy begin(ArrangementSpec spec, List<ArrangementReader> readers) {
-    var begun = new RowCopy(store, schema.get(), spec, readers);
+    return begin(spec, readers, _ -> false);
+  }
+
+  private RowCopy begin(
+      ArrangementSpec spec, List<ArrangementReader> readers, LongPredicate isLeftOut) {
+    var begun = new RowCopy(store, schema.get(), spec, readers, isLeftOut);
     intake.added(begun.target);
     return begun;
   }

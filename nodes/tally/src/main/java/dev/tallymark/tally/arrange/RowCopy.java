@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Fills a new arrangement with what some readers need of the ones that they read. When it has
@@ -38,9 +39,14 @@ final class RowCopy {
     final int[] starts;
     long lastClock = Time.NEVER;
 
-    Source(SharedArrangement from, List<Filter> own, List<Filter> earlier, Schema schema) {
+    Source(
+        SharedArrangement from,
+        List<Filter> own,
+        List<Filter> earlier,
+        Schema schema,
+        LongPredicate isLeftOut) {
       ArrangementSpec spec = from.spec();
-      scan = new RowScan(from.rows);
+      scan = new RowScan(from.rows, isLeftOut);
       wanted = RowMatcher.ofRows(own, spec);
       copiedElsewhere = RowMatcher.ofRows(earlier, spec);
       positions = target.spec().positionsIn(spec);
@@ -87,12 +93,15 @@ final class RowCopy {
   /**
    * Each reader's arrangement has a place for all the values of the spec. If those arrangements are
    * several, their rows have no blanks there, and keep them all.
+   *
+   * @param isLeftOut by position, if the readers have one arrangement
    */
   RowCopy(
       ArrangementStore store,
       Schema schema,
       ArrangementSpec spec,
-      List<ArrangementReader> readers) {
+      List<ArrangementReader> readers,
+      LongPredicate isLeftOut) {
     this.readers = readers;
     boolean merges = readers.stream().map(reader -> reader.current).distinct().count() > 1;
     var filters = new LinkedHashMap<SharedArrangement, List<Filter>>();
@@ -112,7 +121,8 @@ final class RowCopy {
     filters.forEach(
         (from, own) -> {
           List<Filter> fewest = FilterSet.of(own).filters();
-          sources.put(from, new Source(from, fewest, earlier, schema));
+          sources.put(from, new Source(from, fewest, earlier, schema, isLeftOut));
+          target.firstRead = Math.max(target.firstRead, from.firstRead);
           earlier.addAll(fewest);
         });
     blanks =
@@ -136,9 +146,8 @@ final class RowCopy {
     var oldestFirst = new ArrayList<>(sources.values());
     oldestFirst.sort(Comparator.comparingLong(source -> source.lastClock));
     for (Source source : oldestFirst) {
-      byte[] rows = source.scan.next(count);
-      if (rows.length > 0) {
-        byte[] selected = source.select(rows);
+      if (source.scan.hasMore()) {
+        byte[] selected = source.select(source.scan.next(count));
         if (selected.length > 0) {
           target.append(List.of(selected));
         }

@@ -117,9 +117,18 @@ public final class RowIntake {
           one.windowMillis);
     }
     one.supply.phase = Supply.Phase.ORDERED;
-    one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one));
+    one.lowestOrdered = Math.min(one.lowestOrdered, neededFrom(one));
     return new RowOrder.Wanted(
-        one.id, one.spec(), one.supply.selection(), store.orderedFloor(one), readers.of(one));
+        one.id,
+        one.spec(),
+        one.supply.selection(),
+        store.orderedFloor(one),
+        readers.of(one),
+        one.firstRead);
+  }
+
+  private long neededFrom(SharedArrangement one) {
+    return Math.max(store.orderedFloor(one), one.firstRead);
   }
 
   public RowHistory history() {
@@ -250,7 +259,9 @@ public final class RowIntake {
   public void fence(String depot) {
 
     frontier.fence(depot);
-    store.all().forEach(one -> one.irreplaceableThrough = one.rows.greatestClock());
+    store.all().stream()
+        .filter(one -> !store.isOfAReference(one))
+        .forEach(one -> one.irreplaceableThrough = one.rows.greatestClock());
   }
 
   public boolean isEmpty() {
@@ -319,14 +330,21 @@ public final class RowIntake {
           // they are until they need no row from before.
           one.floor = Math.max(one.floor, keptFrom);
         }
-        if (store.orderedFloor(one) > one.lowestOrdered) {
+        List<ArrangementReader> lacking =
+            one.readers.stream()
+                .filter(table -> Math.max(table.input.floor(), table.firstRead()) < keptFrom)
+                .toList();
+        if (lacking.isEmpty() && store.isOfAReference(one)) {
+          one.firstRead = Math.max(one.firstRead, keptFrom);
+          // If that does not help, a purge has overtaken its backfill.
+          lacking = one.readers;
+        }
+        if (neededFrom(one) > one.lowestOrdered) {
           one.lowestOrdered = Time.FOR_EVER;
           generation++;
           continue;
         }
-        one.readers.stream()
-            .filter(table -> table.input.floor() < keptFrom)
-            .forEach(table -> programs.add(table.name.program()));
+        lacking.forEach(table -> programs.add(table.name.program()));
       }
     }
     return List.copyOf(programs);

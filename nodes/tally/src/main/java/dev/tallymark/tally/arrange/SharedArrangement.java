@@ -34,6 +34,14 @@ final class SharedArrangement {
    */
   long floor;
 
+  /**
+   * A reference's rows serve reads as of this time, and later ones. Once ordered, it only rises.
+   */
+  long firstRead = Time.NEVER;
+
+  /** A search has found no row of a reference that was ended up to this time. */
+  long purgedThrough = Time.NEVER;
+
   /** Null until the twin has made cuts since the arrangement was created. */
   @Nullable Cut cut;
 

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.PurgedRead;
 import java.util.Optional;
 
 /** Refuses a question that would take expired or written-off facts for absent (I8). */
@@ -30,6 +31,10 @@ public enum KeptFacts {
                   missing.get().describe(),
                   MissingFacts.describeRead(firstRead),
                   missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
+    }
+    if (PurgedRead.of(fleet, lookBack.firstRead()).orElse(null) instanceof PurgedRead read) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.EXPIRED, "This question " + read.describe() + ".");
     }
     if (fleet.revisions().hasDroppedAny(lookBack.startPoint().scope().allTables())) {
       throw new QuestionFailed(

@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
@@ -358,6 +359,12 @@ record NewRuns(
         throw new Refused(
             "%s, which reads the facts from %s on, but those %s%s"
                 .formatted(subject, timeText(since), missing.describe(), wayOut));
+      }
+      since = Deployment.STRANDED;
+    } else if (PurgedRead.of(fleet, compiled.lookBack().firstRead()).orElse(null)
+        instanceof PurgedRead read) {
+      if (stranding == Stranding.NEVER) {
+        throw new Refused("%s, which %s%s".formatted(subject, read.describe(), wayOut));
       }
       since = Deployment.STRANDED;
     }

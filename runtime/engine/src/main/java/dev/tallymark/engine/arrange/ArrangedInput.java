@@ -71,8 +71,16 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   private long ceiling = Time.FOR_EVER;
 
+  private final Schema schema;
+
+  /** The waits that keep a reference from being purged through {@link #purgeTime}. */
+  private List<RetentionLag> purgeLags = List.of();
+
+  private long purgeTime;
+
   ArrangedInput(Schema schema, ArrangedRead read, ArrangedTable table) {
 
+    this.schema = schema;
     this.read = read;
     this.table = table;
     joinsRows =
@@ -89,10 +97,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
                 .toString()
                 .hashCode());
     stepPart = 1 - Math.floorMod(hash, STEP_LENGTHS) / (2.0 * STEP_LENGTHS);
-    lagStreams =
-        read.retention().stream()
-            .mapToInt(lag -> lag.stream().map(schema::streamNumber).orElse(TICKS))
-            .toArray();
+    lagStreams = read.retention().stream().mapToInt(this::streamOf).toArray();
     lagMillis = read.retention().stream().mapToLong(RetentionLag::millis).toArray();
     delayStream = read.delay().map(delay -> schema.streamNumber(delay.stream())).orElse(stream);
   }
@@ -219,6 +224,25 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     return Math.max(floor, table.since());
   }
 
+  /** The least time for which one of these waits is not met under the settled cut. */
+  public final long firstUnmet(List<RetentionLag> lags) {
+    long first = Time.FOR_EVER;
+    for (RetentionLag lag : lags) {
+      first = Math.min(first, after(before(settledClose(streamOf(lag)), lag.millis())));
+    }
+    return first;
+  }
+
+  /** From now on it also asks to be woken when one of these waits is met for this time. */
+  public final void awaitPurge(List<RetentionLag> lags, long time) {
+    purgeLags = lags;
+    purgeTime = time;
+  }
+
+  private int streamOf(RetentionLag lag) {
+    return lag.stream().map(schema::streamNumber).orElse(TICKS);
+  }
+
   /** The two ends of time stay where they are. */
   static long before(long close, long millis) {
     if (millis == RetentionLag.UNBOUNDED && close != Time.FOR_EVER) {
@@ -261,6 +285,12 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     for (int other : lagStreams) {
       addStep(due, other, step);
     }
+    for (RetentionLag lag : purgeLags) {
+      long met = Saturating.add(purgeTime, lag.millis());
+      if (lag.millis() != RetentionLag.UNBOUNDED && settledClose(streamOf(lag)) < met) {
+        awaitClose(due, streamOf(lag), met);
+      }
+    }
   }
 
   /** How far every depot has closed the stream with this number, or how far ticks are known. */
@@ -273,13 +303,16 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   private void addStep(Due due, int number, long stepMillis) {
     long closed = settledClose(number);
-    if (closed == Time.FOR_EVER) {
-      return;
+    if (closed != Time.FOR_EVER) {
+      awaitClose(due, number, Saturating.add(closed, stepMillis));
     }
+  }
+
+  private static void awaitClose(Due due, int number, long time) {
     if (number == TICKS) {
-      due.awaitTicks(Saturating.add(closed, stepMillis));
+      due.awaitTicks(time);
     } else {
-      due.awaitClose(number, Depots.ALL, Saturating.add(closed, stepMillis));
+      due.awaitClose(number, Depots.ALL, time);
     }
   }
 

@@ -38,6 +38,7 @@ final class ArrangedTable implements RowSource {
   private final int keyColumn;
   private final int clockColumn;
   private final long since;
+  private final boolean isReference;
   private final Out out = new Out();
   private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
   private final FoundRows foundRows = new FoundRows();
@@ -54,6 +55,7 @@ final class ArrangedTable implements RowSource {
   ArrangedTable(Schema schema, ArrangementSpec spec, long since, Arrangement arrangement) {
     this.spec = spec;
     this.since = since;
+    isReference = schema.isReference(spec.stream());
     this.arrangement = arrangement;
     keyColumn = spec.keyIndex();
     blankKey = Values.encode(List.of(spec.types(schema).get(keyColumn) == Type.SYMBOL ? "" : 0L));
@@ -249,6 +251,11 @@ final class ArrangedTable implements RowSource {
   }
 
   @Override
+  public boolean mayBeListed() {
+    return isReference;
+  }
+
+  @Override
   public long leastClock() {
     return arrangement.leastClock();
   }
@@ -279,9 +286,16 @@ final class ArrangedTable implements RowSource {
     private long from;
     private long through;
     private long steps;
+    private @Nullable RowListing listing;
+
+    @Override
+    public void startOnAll(long earliest, long latest) {
+      listing = new RowListing(arrangement, columns, earliest, latest);
+    }
 
     @Override
     public void start(byte[] wanted, long earliest, long latest) {
+      listing = null;
       searchListeners.forEach(listener -> listener.accept(wanted));
       Arrangement.Key found = arrangement.findKey(wanted);
       key = wanted;
@@ -296,7 +310,19 @@ final class ArrangedTable implements RowSource {
 
     @Override
     public byte @Nullable [] next() {
+      if (listing != null) {
+        return nextListed(listing);
+      }
       return last == null ? nextByLink() : nextByTime(last);
+    }
+
+    private byte @Nullable [] nextListed(RowListing all) {
+      byte[] row = all.next();
+      steps++;
+      if (row != null && row.length > 0) {
+        foundRows.add(all.position(), row.length);
+      }
+      return row;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.storage.key.KeyProbe;
 import dev.tallymark.storage.row.Segment;
 import java.util.ArrayList;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -21,19 +22,30 @@ public final class RowScan {
 
   private final Arrangement rows;
   private final ArrangementLimits limits;
+  private final LongPredicate isLeftOut;
   private int batchRows;
   private boolean areWide;
   private long position;
 
-  public RowScan(Arrangement rows) {
+  /** {@code isLeftOut} is asked about positions, on the workers. */
+  public RowScan(Arrangement rows, LongPredicate isLeftOut) {
+    this.isLeftOut = isLeftOut;
     this.rows = rows;
     limits = rows.context().limits;
     batchRows = limits.batchRows();
   }
 
+  public RowScan(Arrangement rows) {
+    this(rows, _ -> false);
+  }
+
+  public boolean hasMore() {
+    return Math.max(position, rows.tail()) < rows.head();
+  }
+
   /**
    * At most so many rows, and fewer if they are wide, as {@link Arrangement#append} takes them.
-   * Empty if it has had all.
+   * Empty if it has had all, or has left all these out.
    */
   public byte[] next(int count) {
     var batches = new ArrayList<Batch>();
@@ -77,6 +89,9 @@ public final class RowScan {
     var out = new Out(batch.count * words.length * Long.BYTES);
     int row = 0;
     for (; row < batch.count && out.size() < limits.batchBytes(); row++) {
+      if (isLeftOut.test(batch.start + row)) {
+        continue;
+      }
       for (int column = 0; column < words.length; column++) {
         long word = words[column][row];
         if (column == rows.keyColumn()) {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.files;
 
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.language.core.ColumnLayout;
@@ -15,12 +16,12 @@ final class ReferenceFile {
   private record Slot(ByteBuffer key, long clock) {}
 
   private final Reference reference;
-  private final ColumnLayout layout;
+  private final AddedColumns added;
   private final Map<Slot, byte[]> seen = new HashMap<>();
 
   ReferenceFile(Relation relation, ColumnLayout layout) {
     reference = Reference.of(relation);
-    this.layout = layout;
+    added = new AddedColumns(layout);
   }
 
   /** A line has the declared columns, and perhaps one more that says whether it is a deletion. */
@@ -37,13 +38,13 @@ final class ReferenceFile {
   }
 
   void check(byte[] line, FactReader reader) throws FactFiles.Malformed {
-    ReferenceRow row = ReferenceRow.decode(reference, layout, line);
-    if (!List.of(0L, 1L).contains(row.values().get(reference.deleted()))) {
+    ReferenceRow row = new ReferenceRow(reference, added.whole(line));
+    if (!List.of(0L, 1L).contains(row.number(reference.deleted()))) {
       throw reader.problem("a value after the reference's columns must be 1 for a deletion, or 0");
     }
     if (seen.putIfAbsent(new Slot(ByteBuffer.wrap(row.key()), row.clock()), line)
             instanceof byte[] other
-        && !ReferenceRow.decode(reference, layout, other).saysTheSameAs(row)) {
+        && !new ReferenceRow(reference, added.whole(other)).saysTheSameAs(row)) {
       throw reader.problem("an earlier line has another row for this key and time");
     }
   }

@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that match an atom whose table is kept outside the engine. Its key must be known. */
+/** The rows that match an atom whose table is kept outside the engine. */
 final class InPlaceProbe extends RangedLevel {
+  /** In place of the register that has the key. */
+  static final int EVERY_KEY = -1;
+
   /** Fetching and decoding a row costs about as much as this many steps. */
   private static final int FUEL_PER_ROW = 3;
 
@@ -73,6 +76,10 @@ final class InPlaceProbe extends RangedLevel {
 
   @Override
   void reopen(long[] registers, long from, long through) {
+    if (keyRegister == EVERY_KEY) {
+      search.startOnAll(from, through);
+      return;
+    }
     byte[] wanted = keyIn(registers);
     machine.spend(wanted.length / BYTES_PER_FUEL);
     search.start(wanted, from, through);
@@ -90,7 +97,7 @@ final class InPlaceProbe extends RangedLevel {
 
   @Override
   @Nullable Level expect(long[] registers, @Nullable Match known) {
-    if (known == null || !known.binds(keyRegister)) {
+    if (known == null || keyRegister == EVERY_KEY || !known.binds(keyRegister)) {
       return null;
     }
     // Hints cost no fuel, so they must not copy long keys.
@@ -117,6 +124,8 @@ final class InPlaceProbe extends RangedLevel {
       machine.spend(search.steps() - before);
       if (values == null) {
         return Outcome.DONE;
+      } else if (values.length == 0) {
+        continue;
       }
       machine.spend(FUEL_PER_ROW + values.length / BYTES_PER_FUEL);
       codec.decode(values, symbolic, everyColumn, tuple);

@@ -244,7 +244,7 @@ public final class QueryBuilder {
       case Atom atom -> {
         if (sources.inPlace(atom.relation()).orElse(null) instanceof RowSource rows
             && !scope.knows(atom.arguments().get(rows.keyColumn()))) {
-          yield -1;
+          yield rows.mayBeListed() ? 0 : -1;
         }
         if (scope.knowsAll(atom.arguments())) {
           yield WHOLE_TUPLE + 1;
@@ -290,7 +290,8 @@ public final class QueryBuilder {
     Limit[] compiled =
         (scope.knows(clock) ? List.of(Limits.exactly(clock)) : limits.on(clock))
             .stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
-    int key = Match.operand(atom.arguments().get(rows.keyColumn()), scope);
+    Term wanted = atom.arguments().get(rows.keyColumn());
+    int key = scope.knows(wanted) ? Match.operand(wanted, scope) : InPlaceProbe.EVERY_KEY;
     var found = new Store(sources.store(atom.relation()).types());
     var probe =
         new InPlaceProbe(scope.machine(), rows, match(found, atom, new int[0]), key, compiled);

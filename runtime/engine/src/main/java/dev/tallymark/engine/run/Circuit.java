@@ -134,7 +134,7 @@ final class Circuit implements QueryBuilder.Sources {
         case Compaction.Superseded superseded -> wire(superseded);
         case Compaction.Recent(String relation, int rows) -> recent.put(relation, rows);
         // That is done in front of the engine, or else the tables are kept.
-        case Compaction.Recomputed _, Compaction.Summarized _ -> {}
+        case Compaction.Recomputed _, Compaction.Summarized _, Compaction.Purged _ -> {}
       }
     }
     keepSets(stage, recent);

@@ -157,7 +157,7 @@ public final class Estimator {
     Set<String> capped = new HashSet<>(summarized);
     for (Compaction compaction : stage.compactions()) {
       switch (compaction) {
-        case Compaction.Summarized _ -> {}
+        case Compaction.Summarized _, Compaction.Purged _ -> {}
         case Compaction.Recent recent -> capped.add(recent.relation());
         case Compaction.Superseded superseded -> reduced.add(superseded.relation());
         case Compaction.Recomputed recomputed -> capped.addAll(recomputed.tables());

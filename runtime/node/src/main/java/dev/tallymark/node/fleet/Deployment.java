@@ -67,6 +67,11 @@ public record Deployment(
         && options.lookBack().filter(needed -> needed.earliest() < since).isPresent();
   }
 
+  /** It reads no reference as of an earlier time. */
+  public long firstRead() {
+    return options.firstRead();
+  }
+
   public Optional<Outline> outline() {
     return options.outline();
   }

@@ -34,7 +34,16 @@ public record MissingFacts(long through, List<String> writtenOff) {
 
   /** For a run that is to be evaluated again as it is. */
   public static Optional<MissingFacts> ofRun(Fleet fleet, Deployment run) {
-    return ofRun(fleet, run.origin(), run.since());
+    return ofRun(fleet, run.origin(), run.since(), run.firstRead());
+  }
+
+  /** For one that reads references too. A {@link PurgedRead} counts as one of expired facts. */
+  public static Optional<MissingFacts> ofRun(Fleet fleet, long origin, long since, long firstRead) {
+    return ofRun(fleet, origin, since)
+        .or(
+            () ->
+                PurgedRead.of(fleet, firstRead)
+                    .map(it -> new MissingFacts(it.through(), List.of())));
   }
 
   /** For a new program or a question. By giving a {@code since}, its caller accepts a write-off. */

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,11 @@ public record ProgramOptions(
   private static final int REQUESTED_TAG = 6;
   private static final int PREVIOUS_TAG = 21;
   private static final int VERSIONS_TAG = 22;
+
+  /** See {@link LookBack#firstRead}. */
+  public long firstRead() {
+    return lookBack().map(LookBack::firstRead).orElse(Time.FOR_EVER);
+  }
 
   public ProgramOptions withCompiled(CompiledProgram compiled) {
     return new ProgramOptions(

@@ -252,7 +252,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition evaluateAfresh(
       Fleet fleet, Deployment held, int quotas, ProgramOptions options, long reign) {
     long since = options.lookBack().map(LookBack::earliest).orElse(held.since());
-    if (held.isStranded() || MissingFacts.ofRun(fleet, held.origin(), since).isPresent()) {
+    if (held.isStranded()
+        || MissingFacts.ofRun(fleet, held.origin(), since, options.firstRead()).isPresent()) {
       return unchanged(fleet, false);
     }
     var program =

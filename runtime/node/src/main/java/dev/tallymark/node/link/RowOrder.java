@@ -4,8 +4,11 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -21,6 +24,8 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
   /** A few bytes can name thousands. The catalog has no room for programs with more than this. */
   private static final long MOST_READERS = 1 << 20;
 
+  private static final int FIRST_READ_TAG = 1;
+
   /** Above the id of every program. */
   private static final long FIRST_READER = 1L << 62;
 
@@ -28,11 +33,27 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
    * @param id the twin's own number for it, which means nothing at any other twin
    * @param since facts with an earlier clock are left out
    * @param readers the programs that the depot's ledger charges with its rows
+   * @param firstRead nobody will read a reference's rows as of an earlier time
    */
   public record Wanted(
-      long id, ArrangementSpec spec, RowSelection selection, long since, ProgramSet readers) {
+      long id,
+      ArrangementSpec spec,
+      RowSelection selection,
+      long since,
+      ProgramSet readers,
+      long firstRead) {
+    public Wanted(
+        long id, ArrangementSpec spec, RowSelection selection, long since, ProgramSet readers) {
+      this(id, spec, selection, since, readers, Time.NEVER);
+    }
+
     public Wanted(long id, ArrangementSpec spec, long since) {
       this(id, spec, RowSelection.of(spec), since, ProgramSet.NONE);
+    }
+
+    /** It needs nothing that an expiry or a purge through an earlier time has taken. */
+    public long neededFrom() {
+      return Math.max(since, firstRead);
     }
 
     /** Whether it is well-formed for the schema, and shows no private or blinded value (I1). */
@@ -45,7 +66,8 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
      * has already into that form, and back.
      */
     public Wanted differenceFrom(Wanted known) {
-      return new Wanted(id, spec, selection.differenceFrom(known.selection), since, readers);
+      return new Wanted(
+          id, spec, selection.differenceFrom(known.selection), since, readers, firstRead);
     }
 
     /** Whether a flow that has this need not hear of the newer one. */
@@ -56,13 +78,19 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
     /** The same, whoever reads them. */
     public boolean hasRowsOf(Wanted newer) {
       return since <= newer.since
-          && equals(new Wanted(newer.id, newer.spec, newer.selection, since, readers));
+          && equals(new Wanted(newer.id, newer.spec, newer.selection, since, readers, firstRead));
     }
 
     private void write(Out out) {
       spec.write(out.natural(id));
       selection.write(out);
       readers.write(out.signed(since));
+      new TaggedFields()
+          .putIfPresent(
+              FIRST_READ_TAG,
+              Optional.of(firstRead).filter(time -> time != Time.NEVER),
+              (time, o) -> o.signed(time))
+          .write(out);
     }
 
     private static Wanted read(In in) {
@@ -71,7 +99,8 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
           ArrangementSpec.read(in),
           RowSelection.read(in),
           in.signed(),
-          ProgramSet.read(in));
+          ProgramSet.read(in),
+          TaggedFields.read(in).get(FIRST_READ_TAG, In::signed).orElse(Time.NEVER));
     }
   }
 

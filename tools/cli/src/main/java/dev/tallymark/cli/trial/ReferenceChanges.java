@@ -1,7 +1,6 @@
 package dev.tallymark.cli.trial;
 
 import dev.tallymark.engine.ReferenceRow;
-import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Time;
@@ -37,7 +36,7 @@ final class ReferenceChanges {
   /** The row to give the engine, or nothing for a repeat. */
   Optional<byte[]> take(Atom change, long closed, int line) {
     Reference reference = Reference.of(change.relation());
-    var row = new ReferenceRow(reference, Values.decode(change.encode()));
+    var row = new ReferenceRow(reference, change.encode());
     if (row.clock() == ReferenceRow.UNSTAMPED && closed != Time.FOR_EVER) {
       row = row.with(reference.clock(), ReferenceRow.firstOpen(closed));
       while (held.containsKey(slotOf(row))) {

@@ -1,0 +1,163 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.OfficeFleet.OFFICE;
+import static dev.tallymark.simulator.ReferenceCampaignTest.SHAPES;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.Weather;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.seal.Time;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Readers of references while the retention purges them, under faults, with emptied and old disks.
+ * The oracle has every change that was ever made.
+ */
+class PurgeCampaignTest {
+  private static final int STEPS = 30;
+  private static final long RETENTION = 4 * ReferencePlay.STEP;
+
+  /** By shape, the first time of a read if the facts begin at 0. The others read at their facts. */
+  private static final Map<Integer, Long> READS_BEFORE = Map.of(4, 1_000L);
+
+  private static final Map<Integer, Long> READS_AT = Map.of(11, 9_000L, 12, 11_000L);
+
+  /** A booking may come for a parcel of any age, so this one may always read as of any time. */
+  private static final int NEVER_DONE = 1;
+
+  /** Two show every customer, and one finds them by a value, in a copy of its own. */
+  private static final List<Integer> LISTING = List.of(10, 11, 26);
+
+  static LongStream seeds() {
+    long first = Long.getLong("references.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("references.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void readersGiveTheModelAndTheDeletedAreErased(long seed) {
+    new Purging(seed).play();
+  }
+
+  /** These look back for less than the retention. */
+  static IntStream shapesOfShortLookBack() {
+    return IntStream.of(0, 3, 4, 7, 8, 9, 10, 12, 13, 15, 25);
+  }
+
+  @ParameterizedTest
+  @MethodSource("shapesOfShortLookBack")
+  void soDoesOneThatIsReplacedMeanwhile(int shape) {
+    var play = new ReferencePlay(shape);
+    play.replacing(SHAPES.get(shape), OptionalLong.of(RETENTION));
+    assertThat(play.fleet.purgedThrough()).isPositive();
+  }
+
+  private static final class Purging extends ReferencePlay {
+    private final Map<String, FakeDisk.Copy> oldDisks = new HashMap<>();
+    private final boolean mayKeepRows;
+
+    Purging(long seed) {
+      super(seed);
+      mayKeepRows = seed % 3 == 0;
+    }
+
+    void play() {
+      fleet.withOffice().retain(RETENTION);
+      sites.add(OFFICE);
+      IntStream.range(0, 12).forEach(_ -> change(Reference.BEGINNING));
+      fleet.change("account", false, "customer who left", Reference.BEGINNING, "first secret", 1L);
+      fleet.change("account", false, "customer who left", 2 * STEP, "second secret", 1L);
+      fleet.change("account", true, "customer who left", 5 * STEP, "", 0L);
+      fleet.nodes.world.network().setWeather(random.nextInt(3) == 0 ? Weather.STORM : Weather.CALM);
+      for (int step = 0; step < STEPS; step++) {
+        if (step < 2 || random.nextInt(3) == 0) {
+          deployOrBeRefused();
+        }
+        for (String site : sites) {
+          play(site, step * STEP);
+        }
+        strike();
+        if (step % 6 == 5) {
+          loseADisk();
+        }
+        fleet.nodes.world.run(random.nextInt(3) * 20_000L);
+      }
+      fleet.nodes.world.network().setWeather(Weather.CALM);
+      horizon = 2 * STEPS * STEP;
+      sites.forEach(site -> fleet.close(horizon, site));
+      fleet.nodes.world.run(120_000);
+      assertThat(fleet.purgedThrough()).isGreaterThan(5 * STEP);
+      deployOrBeRefused();
+      fleet.nodes.world.run(300_000);
+      for (String text : List.of("who left", "secret")) {
+        assertThat(fleet.nodesWith(text))
+            .as("%s, with %s", text, readers.stream().map(Reader::source).toList())
+            .allMatch(node -> mayKeepRows && !node.startsWith(OFFICE));
+      }
+      sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
+      readers.forEach(this::judge);
+    }
+
+    private void deployOrBeRefused() {
+      int shape = random.nextInt(SHAPES.size());
+      if (!mayKeepRows && (shape == NEVER_DONE || LISTING.contains(shape))) {
+        shape = 0;
+      }
+      long purged = fleet.purgedThrough();
+      long since = Math.max(purged, 0) + 1 + random.nextInt(3) * STEP;
+      String name = "p" + readers.size();
+      Catalog.Outcome outcome =
+          fleet.offer(
+              name,
+              SHAPES.get(shape),
+              StartPoint.hidingBefore(since),
+              pick(List.of(LocalWork.values())));
+      long firstRead = READS_AT.getOrDefault(shape, since - READS_BEFORE.getOrDefault(shape, 0L));
+      assertThat(outcome)
+          .as("%s since %d, purged through %d", SHAPES.get(shape), since, purged)
+          .isEqualTo(firstRead > purged ? Catalog.Outcome.CHANGED : Catalog.Outcome.REFUSED);
+      if (outcome == Catalog.Outcome.CHANGED) {
+        readers.add(
+            new Reader(
+                requireNonNull(fleet.nodes.catalog.fleet().programs().get(name)),
+                SHAPES.get(shape),
+                since));
+      }
+    }
+
+    /** One at a time, while the others are whole. */
+    private void loseADisk() {
+      fleet.nodes.world.run(60_000);
+      Machine<?> victim =
+          random.nextBoolean()
+              ? fleet.nodes.tally("t" + random.nextInt(3))
+              : fleet.nodes.member(pick(ScriptedFleet.site(OFFICE)));
+      if (random.nextBoolean() && oldDisks.get(victim.name()) instanceof FakeDisk.Copy old) {
+        victim.restore(old);
+      } else {
+        victim.wipe();
+      }
+      victim.start();
+      fleet.nodes.world.run(60_000);
+      IntStream.range(0, 3)
+          .mapToObj(number -> fleet.nodes.tally("t" + number))
+          .forEach(node -> oldDisks.putIfAbsent(node.name(), node.disk().durableCopy()));
+      ScriptedFleet.site(OFFICE)
+          .forEach(
+              name -> oldDisks.putIfAbsent(name, fleet.nodes.member(name).disk().durableCopy()));
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.OfficeFleet.OFFICE;
+import static dev.tallymark.simulator.OfficeFleet.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.depot.Depot;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The rules by which the retention purges a reference. */
+class PurgeTest {
+  private static final long RETENTION = 16_000;
+  private static final String TIERS =
+      """
+      .decl o(p: symbol, k: symbol)
+      .output o
+      o(p, k) :- booked{parcel: p, customer: c, at: t}, account{customer: c, tier: k} @ t.
+      o(p, "unknown") :- booked{parcel: p, customer: c, at: t}, !account{customer: c} @ t.
+      """;
+
+  private final OfficeFleet fleet = new OfficeFleet(1, 3, 2, 1).withOffice();
+
+  PurgeTest() {
+    fleet.retain(RETENTION);
+    fleet.change("account", false, "ann", Reference.BEGINNING, "gold and more", 1L);
+    fleet.change("account", false, "one who leaves", Reference.BEGINNING, "a secret tier", 1L);
+  }
+
+  @Test
+  void aDepotThatWasCutOffStillFindsTheRowsOfItsTime() {
+    Deployment tiers = deploy("tiers", 1);
+    deleteTheLeaver();
+    fleet.close(100_000, "d000", "d001", OFFICE);
+    rest();
+    assertThat(fleet.nodesWith("a secret tier")).containsExactlyInAnyOrder("t0", "t1");
+
+    fleet.send("booked", "old", "d002", 5_000L, "one who leaves");
+    closeAll(100_000);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("old", "a secret tier"));
+    assertThat(fleet.nodesWith("one who leaves")).isEmpty();
+  }
+
+  @Test
+  void aReadAsOfAPurgedTimeIsRefusedAndALaterOneSharesTheCopy() {
+    deploy("tiers", 1);
+    deleteTheLeaver();
+    closeAll(100_000);
+    rest();
+    long purged = fleet.purgedThrough();
+    String asOf = ".decl o(c: symbol) .output o o(c) :- account{customer: c} @ %d.";
+
+    assertThat(
+            fleet.offer("past", asOf.formatted(purged), StartPoint.BEGINNING, LocalWork.AT_DEPOTS))
+        .isEqualTo(Catalog.Outcome.REFUSED);
+    assertThat(fleet.rows(fleet.deploy("next", asOf.formatted(purged + 1))))
+        .containsExactly(List.of("ann"));
+  }
+
+  @Test
+  void theOfficeKeepsWhatATwinThatIsDownHasYetToGet() {
+    deploy("tiers", 1);
+    rest();
+    fleet.nodes.tally("t1").crash();
+    deleteTheLeaver();
+    closeAll(100_000);
+    rest();
+    assertThat(fleet.audit("account")).hasSize(3);
+
+    fleet.nodes.tally("t1").start();
+    rest();
+
+    assertThat(fleet.audit("account")).hasSize(1);
+    assertThat(fleet.nodesWith("one who leaves")).isEmpty();
+  }
+
+  @Test
+  void aNewReaderHearsOfNoCloseBeforeItHasAllKeptRows() {
+    List<byte[]> many =
+        IntStream.range(0, 30_000)
+            .mapToObj(i -> row(false, "c" + i, Reference.BEGINNING, "basic", 1L))
+            .toList();
+    assertThat(fleet.append(OFFICE, "account", many)).isInstanceOf(Depot.Acked.class);
+    deleteTheLeaver();
+    fleet.send("booked", "p", "d000", 99_000L, "c29999");
+    closeAll(100_000);
+    rest();
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+    IntStream.range(1, 200).forEach(later -> fleet.close(100_000 + later, OFFICE));
+
+    Deployment tiers = deploy("tiers", 90_000);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "basic"));
+  }
+
+  @Test
+  void aTwinWithAnOldDiskDoesNotKeepARowWhoseDeletionItHasMissed() {
+    Deployment tiers = deploy("tiers", 200_000);
+    rest();
+    FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
+    deleteTheLeaver();
+    closeAll(100_000);
+    rest();
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+
+    fleet.nodes.tally("t1").restore(old);
+    fleet.nodes.tally("t1").start();
+    rest();
+    fleet.nodes.tally("t0").crash();
+    fleet.send("booked", "p", "d000", 200_000L, "one who leaves");
+    closeAll(200_000);
+
+    assertThat(fleet.nodes.answers("t1", tiers)).containsExactly(List.of("p", "unknown"));
+  }
+
+  @Test
+  void aDeletionStaysWhileAnEarlierRowCanStillCome() {
+    deleteTheLeaver();
+    fleet.change("account", false, "ann", 1_000L, "basic", 1L);
+    fleet.close(2_000, OFFICE);
+    fleet.send("booked", "ages", "d000", 50_000L, "ann");
+    fleet.close(100_000, "d000", "d001", "d002");
+    rest();
+    assertThat(fleet.nodesWith("gold and more")).isEmpty();
+
+    fleet.change("account", false, "one who leaves", 3_000L, "silver", 1L);
+    fleet.close(100_000, OFFICE);
+
+    assertThat(fleet.currentRows("account")).extracting(List::getFirst).containsExactly("ann");
+  }
+
+  @Test
+  void membersThatBeganAfterAPurgeHaveAndCountEachChangeOnce() {
+    deleteTheLeaver();
+    fleet.change("account", false, "ann", 200_000L, "basic", 1L);
+    fleet.change("account", false, "ann", 300_000L, "silver", 1L);
+    closeAll(100_000);
+    rest();
+    for (String member : ScriptedFleet.site(OFFICE)) {
+      fleet.nodes.member(member).wipe();
+      fleet.nodes.member(member).start();
+      rest();
+    }
+
+    assertThat(fleet.audit("account"))
+        .extracting(row -> row.get(2))
+        .containsExactly("gold and more", "basic", "silver");
+    assertThat(fleet.change("account", false, "ann", 200_000L, "other", 1L))
+        .isInstanceOf(Depot.Conflict.class);
+    Deployment tiers = deploy("tiers", 250_000);
+    fleet.send("booked", "p", "d000", 250_000L, "ann");
+    closeAll(250_000);
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "basic"));
+    assertThat(fleet.closedCount("account")).isEqualTo(4);
+  }
+
+  private Deployment deploy(String name, long since) {
+    return fleet.deploy(name, TIERS, StartPoint.hidingBefore(since), LocalWork.AT_DEPOTS);
+  }
+
+  private void deleteTheLeaver() {
+    fleet.change("account", true, "one who leaves", 10_000L, "", 0L);
+  }
+
+  private void closeAll(long through) {
+    fleet.close(through, "d000", "d001", "d002", OFFICE);
+  }
+
+  private void rest() {
+    fleet.nodes.world.run(90_000);
+  }
+}
