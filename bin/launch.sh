@@ -9,7 +9,7 @@ case ${1:-} in
   # What eval keeps, it keeps for long: a small nursery saves copying it and touching fresh memory.
   eval) tuning="-XX:+UseSerialGC -Xmn32m" ;;
   # Its rows are short-lived, and touching a large nursery for the first time costs more than parsing.
-  ingest) tuning="-XX:+UseSerialGC -Xmn128m" ;;
+  ingest | reference) tuning="-XX:+UseSerialGC -Xmn128m" ;;
   # These end before the optimizing compiler would pay.
   deploy | programs | waiting | seal | verify | status | depot | token | schema)
     tuning="-XX:+UseSerialGC -XX:TieredStopAtLevel=1" ;;

@@ -16,8 +16,6 @@ public final class ReferenceClient {
   /** The earliest clock. A close through it says that the first snapshot is whole. */
   public static final long BEGINNING = -(1L << 53);
 
-  private static final int BATCH_ROWS = 10_000;
-
   /** All the rows of a snapshot. It is read twice, and must give the same rows both times. */
   @FunctionalInterface
   public interface Rows {
@@ -73,28 +71,21 @@ public final class ReferenceClient {
     var prints = new RowPrints(columns());
     rows.forEach(prints::add);
     String claim = claim();
-    var batch = new ArrayList<String>();
-    Sink send =
-        row -> {
-          batch.add(row);
-          if (batch.size() == BATCH_ROWS) {
-            change(batch);
-            batch.clear();
-          }
-        };
     // They are sent afterwards, since the office ends a listing that is not read for a while.
     var deletions = new ArrayList<String>();
     current(held -> prints.compare(held).ifPresent(deletions::add));
-    for (String deletion : deletions) {
-      send.take(deletion);
+    try (var batches = new SnapshotBatches(this)) {
+      for (String deletion : deletions) {
+        batches.take(deletion);
+      }
+      rows.forEach(
+          row -> {
+            if (prints.takeIfDifferent(row)) {
+              batches.take(row);
+            }
+          });
+      batches.finish();
     }
-    rows.forEach(
-        row -> {
-          if (prints.takeIfDifferent(row)) {
-            send.take(row);
-          }
-        });
-    change(batch);
     Difference difference = prints.finish(deletions.size());
     release(claim);
     return difference;

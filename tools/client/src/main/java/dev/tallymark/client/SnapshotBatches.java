@@ -1,0 +1,80 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Sends a snapshot's lines in batches, a few at once, so that the file is read while the office
+ * works. No two lines have one key, so their order does not matter.
+ */
+final class SnapshotBatches implements ReferenceClient.Sink, AutoCloseable {
+  /** The office looks at nothing else while it takes a batch, and its closes wait. */
+  private static final int BATCH_CHARS = 256 << 10;
+
+  private static final int MOST_UNDER_WAY = 4;
+
+  private final ReferenceClient reference;
+  private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private final Deque<Future<?>> underWay = new ArrayDeque<>();
+  private List<String> batch = new ArrayList<>();
+  private int chars;
+
+  SnapshotBatches(ReferenceClient reference) {
+    this.reference = reference;
+  }
+
+  @Override
+  public void take(String line) throws IOException, InterruptedException {
+    batch.add(line);
+    chars += line.length();
+    if (chars >= BATCH_CHARS) {
+      send();
+      awaitAllBut(MOST_UNDER_WAY - 1);
+    }
+  }
+
+  /** When it returns, the office has every line. */
+  void finish() throws IOException, InterruptedException {
+    send();
+    awaitAllBut(0);
+  }
+
+  private void send() {
+    List<String> lines = batch;
+    underWay.add(
+        senders.submit(
+            () -> {
+              reference.change(lines);
+              return lines.size();
+            }));
+    batch = new ArrayList<>();
+    chars = 0;
+  }
+
+  private void awaitAllBut(int left) throws IOException, InterruptedException {
+    while (underWay.size() > left) {
+      try {
+        var _ = underWay.removeFirst().get();
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case IOException failure -> throw failure;
+          case RuntimeException failure -> throw failure;
+          case null, default -> throw new IOException(e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    senders.shutdownNow();
+    senders.close();
+  }
+}
