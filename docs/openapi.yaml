@@ -663,6 +663,7 @@ paths:
         - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: after, in: query, description: 'The `next` of the page before.', schema: {type: string}}
+        - {name: current, in: query, description: 'For an output that is a state: the tuples that hold at the first page''s `through`, with the state''s own columns.', schema: {type: boolean}}
         - {name: reach, in: query, description: 'The `node_summary` of an earlier page, from any node.', schema: {type: array, items: {type: string}}}
       responses:
         '200':
@@ -1443,7 +1444,7 @@ components:
       required: [answers, more, next]
       properties:
         answers: {type: array, items: {$ref: '#/components/schemas/Answer'}}
-        outputs: {type: object, description: 'The columns of each output.', additionalProperties: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}}
+        outputs: {type: object, description: 'The columns of each output.', additionalProperties: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}, role: {enum: [change], description: 'Only the last column of a state.'}}}}}
         more: {type: boolean, description: 'Whether the node has further answers now.'}
         node_through: {$ref: '#/components/schemas/Time', description: 'While there is more, the progress of this node. A last page with a lower `through` is of a node that is behind.'}
         node_answers: {type: integer, format: int64, description: 'How many answers this node has had, whatever the filter, with those that have expired. A last page with fewer than an earlier page is of a node that is behind.'}

@@ -243,6 +243,23 @@ class Client:
         _warn_of_caveats(found)
         return found
 
+    def current(self, name: str, relation: str | None = None, where: str | Iterable[str] = ()) -> Answers:
+        """The tuples of an output that is a state, as they hold at the result's `through`."""
+        query = {"relation": relation, "where": [where] if isinstance(where, str) else list(where), "current": "true", "limit": 10_000}
+        page = self._call("GET", _program(name) + "/rows", query)
+        found = Answers(page["outputs"], None)
+        while True:
+            found.extend(map(_answer, page["answers"]))
+            if not page["more"]:
+                break
+            page = self._call("GET", _program(name) + "/rows", {**query, "after": page["next"]})
+        for member in ("through", "suspended", "written_off"):
+            setattr(found, member, page.get(member, getattr(found, member)))
+        if found.suspended is not None:
+            _warn(f"{name} is suspended, so later changes are missing: {found.suspended}")
+        _warn_of_write_off(found.written_off)
+        return found
+
     def _description_if_served(self, name: str) -> dict[str, Any]:
         """A description needs a quorum and answers do not, so each node is asked only once."""
         for url in list(self._urls):

@@ -71,7 +71,8 @@ public final class Analyzer {
 
   /** Each minimum that has a bound waits for it. */
   public static Result<Analysis> analyzeWithBounds(Program program) {
-    Result<Analysis> result = analyzeByEitherRangeEnds(program);
+    Result<Analysis> result =
+        analyzeByEitherRangeEnds(program).then(found -> Result.of(found, EarlyChanges.in(found)));
     if (result.value().isPresent() || !LateUnions.areIn(program)) {
       return result;
     }

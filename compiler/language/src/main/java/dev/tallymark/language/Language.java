@@ -16,6 +16,7 @@ import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
 import dev.tallymark.language.rules.InputUnions;
 import dev.tallymark.language.rules.LateUnions;
+import dev.tallymark.language.rules.StateOutputs;
 import dev.tallymark.language.rules.Sums;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
@@ -73,7 +74,10 @@ public final class Language {
             .map(Directive::relation)
             .distinct()
             .toList();
-    var written = new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
+    Program written =
+        StateOutputs.expand(
+            new Program(schema, lowered.relations(), lowered.rules(), outputs, directives),
+            declarations);
     if (new LinkedText(tree.source().text()).sumsEveryFact()) {
       written = Sums.overEveryFact(written, findings);
     }

@@ -212,6 +212,29 @@ final class OfficeFleet {
         .flatMap(all -> all);
   }
 
+  /** One step of reading the tuples of the state {@code o}. */
+  Optional<Tally.Current> current(
+      String node, Deployment program, Optional<String> after, int most) {
+    var steps = new ArrayList<Optional<Tally.Current>>();
+    var query = new Tally.CurrentQuery("o", List.of(), after, most);
+    Deployment now = requireNonNull(nodes.catalog.fleet().programs().get(program.name()));
+    nodes.tally(node).call(tally -> tally.current(now, query, steps::add));
+    assertThat(nodes.world.runUntil(() -> !steps.isEmpty(), PATIENCE_MILLIS)).isTrue();
+    return steps.getFirst();
+  }
+
+  List<List<Object>> holding(String node, Deployment program) {
+    var tuples = new ArrayList<List<Object>>();
+    for (Optional<String> after = Optional.empty(); ; ) {
+      Tally.Current step = current(node, program, after, 500).orElseThrow();
+      step.tuples().forEach(tuple -> tuples.add(Values.decode(tuple.values())));
+      if (!step.more()) {
+        return tuples;
+      }
+      after = Optional.of(step.next());
+    }
+  }
+
   List<List<Object>> rows(Deployment program) {
     return nodes.answers("t0", program);
   }

@@ -164,6 +164,30 @@ class PurgeTest {
     assertThat(fleet.closedCount("account")).isEqualTo(4);
   }
 
+  @Test
+  void aChangeDoesNotDropAWaitWhoseDeadlineAnExpiredRowGave() {
+    String late =
+        """
+        .decl o(p: symbol)
+        .output o
+        o(p) :- booked{parcel: p, customer: c, at: t}, account{customer: c, zone: z} @ t,
+          !{ scan{parcel: p, at: u}, t < u, u <= t + z }.
+        """;
+    fleet.change("account", false, "ann", 1_000L, "slow", 200_000L);
+    Deployment reader = fleet.deploy("late", late);
+    fleet.send("booked", "p", "d000", 2_000L, "ann");
+    fleet.change("account", false, "ann", 3_000L, "quick", 1L);
+    fleet.send("booked", "ages", "d000", 50_000L, "nobody");
+    closeAll(100_000);
+    rest();
+
+    var _ = new Reviser(fleet.nodes, "t0").replace(reader, ReferencePlay.indirect(late));
+    closeAll(300_000);
+    rest();
+
+    assertThat(fleet.rows(reader)).containsExactly(List.of("p"));
+  }
+
   private Deployment deploy(String name, long since) {
     return fleet.deploy(name, TIERS, StartPoint.hidingBefore(since), LocalWork.AT_DEPOTS);
   }

@@ -215,6 +215,33 @@ public interface Tally {
    */
   Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake);
 
+  /**
+   * @param relation an output that is a state
+   * @param firstValues only the tuples that begin with these, as {@code Values.encode} takes them
+   * @param after the {@code next} of the step before
+   */
+  record CurrentQuery(
+      String relation, List<Object> firstValues, Optional<String> after, int most) {}
+
+  /** Each tuple has the state's own columns, and the stamp and seal of its insertion. */
+  record Current(
+      List<Answer> tuples,
+      long through,
+      List<String> writtenOff,
+      Optional<String> suspended,
+      boolean more,
+      String next) {}
+
+  /**
+   * One step in reading the tuples that hold at the progress that the first step found. It calls
+   * back once that is durable, with nothing if this node has not come so far.
+   *
+   * @throws IllegalArgumentException if the cursor is not of such a reading
+   */
+  default void current(Deployment program, CurrentQuery query, Consumer<Optional<Current>> done) {
+    done.accept(Optional.empty());
+  }
+
   /** Furthest behind first. Calls back once, with nothing if some shard could not be asked. */
   void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done);
 

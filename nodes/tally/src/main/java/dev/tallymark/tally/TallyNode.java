@@ -237,6 +237,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void current(Deployment program, CurrentQuery query, Consumer<Optional<Current>> done) {
+    answers.current(program, query, done);
+  }
+
+  @Override
   public void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done) {
     VersionWaits.gather(program, inquiries, done);
   }

@@ -291,6 +291,22 @@ public final class TallyClient {
   }
 
   /**
+   * Hands over the tuples of a state that hold at the first page's {@code through}, page by page,
+   * while {@code reader} returns true. Each comes once, even if it goes on at another node.
+   */
+  public void current(String program, AnswerQuery first, Predicate<AnswerQuery.Page> reader)
+      throws IOException, InterruptedException {
+    for (AnswerQuery query = first; ; ) {
+      String target = path(program) + "/rows" + query.query() + "&current=true";
+      var page = AnswerQuery.Page.of(nodes.call("GET", target, ""));
+      if (!reader.test(page) || !page.more()) {
+        return;
+      }
+      query = query.following(page);
+    }
+  }
+
+  /**
    * What the program's answers so far should be read with. Call it after {@link #pages}, so that it
    * covers all of them. It does not wait for a fleet that cannot tell.
    */

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,9 @@ final class PostgresTables {
   /** The columns that a table of an earlier release may lack. */
   private enum Label {
     VERSION("_version", "integer"),
-    CATCH_UP("_catch_up", "boolean not null default false");
+    CATCH_UP("_catch_up", "boolean not null default false"),
+    /** Only a state's table has it, from the beginning. */
+    TUPLE(CurrentTable.TUPLE, "uuid");
 
     private final String column;
     private final String type;
@@ -52,7 +55,8 @@ final class PostgresTables {
     }
   }
 
-  private record Output(List<JsonNode> columns, List<Label> labels, String insert) {}
+  private record Output(
+      List<JsonNode> columns, List<Label> labels, String insert, Optional<CurrentTable> current) {}
 
   private final Connection database;
   private final String schema;
@@ -96,6 +100,11 @@ final class PostgresTables {
       cursors.put(tableName(output.getKey()), claim(output.getKey()));
       create(output.getKey(), output.getValue().valueStream().toList());
     }
+    for (CurrentTable table : currentTables()) {
+      if (table.createIfMissing()) {
+        forgetCursors();
+      }
+    }
     database.commit();
     return cursors.values().stream().distinct().count() == 1 ? anyCursor() : Optional.empty();
   }
@@ -116,6 +125,16 @@ final class PostgresTables {
     if (!outputs.keySet().containsAll(page.json().required("outputs").propertyNames())
         || !lockCursors().equals(cursors)) {
       database.rollback();
+      return false;
+    }
+    if (hasMissedChanges(page)) {
+      // A deletion may have been among them. The insertions of all tuples that hold will come
+      // again.
+      for (CurrentTable table : currentTables()) {
+        table.clear();
+      }
+      forgetCursors();
+      database.commit();
       return false;
     }
     if (page.json().has("written_off")) {
@@ -152,6 +171,40 @@ final class PostgresTables {
     return true;
   }
 
+  private List<CurrentTable> currentTables() {
+    return outputs.values().stream().flatMap(output -> output.current.stream()).toList();
+  }
+
+  /** Whether answers have expired unread since the last page, and some may be a state's. */
+  private boolean hasMissedChanges(AnswerQuery.Page page) throws SQLException {
+    OptionalLong expired = page.json().path("expired_through").longValueOpt();
+    if (expired.isEmpty() || anyCursor().isEmpty() || currentTables().isEmpty()) {
+      return false;
+    }
+    try (PreparedStatement select =
+        database.prepareStatement(
+            "select count(*) > 0 from %s._progress where table_name = any(?) and not coalesce(expired_through >= ?::timestamptz, false)"
+                .formatted(schema))) {
+      select.setArray(1, ownTables());
+      setTime(select, 2, expired);
+      try (ResultSet row = select.executeQuery()) {
+        return row.next() && row.getBoolean(1);
+      }
+    }
+  }
+
+  /** All answers are then read again, and the tables are not complete until they have been. */
+  private void forgetCursors() throws SQLException {
+    try (PreparedStatement update =
+        database.prepareStatement(
+            "update %s._progress set cursor = null, complete_through = null where table_name = any(?)"
+                .formatted(schema))) {
+      update.setArray(1, ownTables());
+      update.executeUpdate();
+    }
+    cursors.replaceAll((_, _) -> Optional.empty());
+  }
+
   private Map<String, Optional<String>> lockCursors() throws SQLException {
     var found = new HashMap<String, Optional<String>>();
     try (PreparedStatement select =
@@ -186,6 +239,9 @@ final class PostgresTables {
       throw new Stop(
           "%s did not keep every answer that was inserted. Remove the trigger or policy that discards rows, and start again."
               .formatted(table(relation)));
+    }
+    if (output.current.isPresent()) {
+      output.current.get().follow(answers);
     }
   }
 
@@ -249,6 +305,7 @@ final class PostgresTables {
   }
 
   private void create(String relation, List<JsonNode> columns) throws SQLException {
+    boolean isState = CurrentTable.isOfAState(columns);
     String declared =
         columns.stream()
             .map(it -> nameOf(it) + " " + sqlType(it) + " not null, ")
@@ -257,10 +314,15 @@ final class PostgresTables {
       execute(
           "create table %s (%s_id uuid primary key, _seal jsonb not null, _stored_at timestamptz not null default now())"
               .formatted(table(relation), declared));
+      if (isState) {
+        execute("alter table %s add column %s uuid".formatted(table(relation), CurrentTable.TUPLE));
+        execute("create index on %s (%s, \"at\")".formatted(table(relation), CurrentTable.TUPLE));
+      }
     }
     var labels = new ArrayList<Label>();
     for (Label label : Label.values()) {
-      if (columns.stream().noneMatch(it -> nameOf(it).equals(quoted(label.column)))
+      if ((isState || label != Label.TUPLE)
+          && columns.stream().noneMatch(it -> nameOf(it).equals(quoted(label.column)))
           && addColumnIfMissing(table(relation), label.column, label.type)) {
         labels.add(label);
       }
@@ -273,7 +335,16 @@ final class PostgresTables {
                 labels.stream().map(it -> ", " + it.column).collect(joining()),
                 "?, ".repeat(columns.size()),
                 ", ?".repeat(labels.size()));
-    outputs.put(relation, new Output(columns, labels, insert));
+    Optional<CurrentTable> current =
+        isState
+            ? Optional.of(
+                new CurrentTable(
+                    database,
+                    schema + "." + quoted(tableName(relation) + CurrentTable.SUFFIX),
+                    table(relation),
+                    columns))
+            : Optional.empty();
+    outputs.put(relation, new Output(columns, labels, insert, current));
   }
 
   /** Returns whether the table then has the column. Only its owner may add one. */
@@ -319,6 +390,7 @@ final class PostgresTables {
       switch (label) {
         case VERSION -> insert.setInt(++position, answer.version());
         case CATCH_UP -> insert.setBoolean(++position, answer.catchUp());
+        case TUPLE -> insert.setObject(++position, output.current.orElseThrow().tupleOf(answer));
       }
     }
     insert.addBatch();

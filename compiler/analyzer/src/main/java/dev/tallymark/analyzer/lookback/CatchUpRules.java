@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -83,13 +84,16 @@ public final class CatchUpRules {
     // One tangled output spoils all, so that is found out before the others' tests are written.
     for (int i = 0; i < earlier.size(); i++) {
       for (String output : earlier.get(i).outputs) {
-        if (!next.needs().timeless(output) && olds.get(i).hasTooManyWays(output)) {
+        if (!next.needs().timeless(output)
+            && !StateOutput.is(next.program().relation(output))
+            && olds.get(i).hasTooManyWays(output)) {
           throw new TooManyWays();
         }
       }
     }
     for (String output : next.program().outputs()) {
-      if (next.needs().timeless(output)) {
+      // A state's first rows say which tuples hold, whatever the old version had open.
+      if (next.needs().timeless(output) || StateOutput.is(next.program().relation(output))) {
         continue;
       }
       var tests = new ArrayList<OldOutput>();

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class ExpiredAnswers {
    */
   public static boolean mayComeAgain(Analysis old, long expiredThrough, Analysis next, long start) {
     for (String output : next.program().outputs()) {
+      if (StateOutput.is(next.program().relation(output))) {
+        continue; // It has no change from before its start.
+      }
       var row = new ArrayList<Term>();
       for (Column column : next.program().relation(output).columns()) {
         row.add(new Variable("column " + row.size(), column.type()));

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -51,7 +52,7 @@ public final class ReportKeys {
    */
   public static Optional<List<Integer>> of(Program program, String output) {
     Set<Integer> totals = new ReportKeys(program).totalsOf(output);
-    return totals.isEmpty()
+    return totals.isEmpty() || StateOutput.is(program.relation(output))
         ? Optional.empty()
         : Optional.of(
             IntStream.range(0, program.relation(output).columns().size())

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -28,6 +29,8 @@ import java.util.stream.Stream;
  * @param taken present if it leaves out no row that an earlier run was still waiting on
  * @param catchUp present if the run is a catch-up. It names the later tables of earlier versions
  *     that the run reads.
+ * @param statesAfter the start of its version, if that is not its own and it may have a state as an
+ *     output. That gives the tuples that hold then.
  * @param division present only for a stored plan of formats 3 to 9
  */
 public record RunScope(
@@ -38,6 +41,7 @@ public record RunScope(
     long keptFrom,
     Optional<TakenWaits> taken,
     Optional<List<String>> catchUp,
+    OptionalLong statesAfter,
     Optional<StoredDivision> division) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
@@ -54,6 +58,7 @@ public record RunScope(
         Time.NEVER,
         Optional.empty(),
         Optional.empty(),
+        OptionalLong.empty(),
         Optional.empty());
   }
 
@@ -87,16 +92,20 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, ranges, keptFrom, taken, catchUp, division);
+    return new RunScope(time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, division);
   }
 
+  public RunScope withStatesAfter(long start) {
+return new RunScope(until, tables, outputs, ranges, keptFrom, taken, catchUp, OptionalLong.of(start), division);
+}
+
   public RunScope keepingFrom(long firstKept) {
-    return new RunScope(until, tables, outputs, ranges, firstKept, taken, catchUp, division);
+    return new RunScope(until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, division);
   }
 
   public RunScope taking(TakenWaits waits) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, Optional.of(waits), catchUp, division);
+        until, tables, outputs, ranges, keptFrom, Optional.of(waits), catchUp, statesAfter, division);
   }
 
   /** The waits on facts before this clock were given up. {@link Time#NEVER} if none was. */
@@ -111,7 +120,7 @@ public record RunScope(
 
   public RunScope catchingUp(List<String> oldTables) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, taken, Optional.of(oldTables), division);
+        until, tables, outputs, ranges, keptFrom, taken, Optional.of(oldTables), statesAfter, division);
   }
 
   /**
@@ -123,7 +132,7 @@ public record RunScope(
   }
 
   public RunScope with(List<ColumnRange> known) {
-    return new RunScope(until, tables, outputs, known, keptFrom, taken, catchUp, division);
+    return new RunScope(until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, division);
   }
 
   /** The names of the later tables that the run reads. */

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.rules.LateUnions;
+import dev.tallymark.language.rules.StateOutputs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,7 +26,9 @@ public final class ScopedProgram {
 
   /** The rules of one run, which also hide the late facts from before its {@code since}. */
   public static Program of(Program program, StartPoint startPoint) {
-    return of(LateUnions.since(program, startPoint.firstFact()), startPoint.scope());
+    long start = startPoint.scope().statesAfter().orElse(startPoint.start());
+    Program own = start < -LookBack.LAST_CLOCK ? program : StateOutputs.after(program, start);
+    return of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
   }
 
   /**

@@ -28,6 +28,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int KEPT_FROM_TAG = 8;
   private static final int CATCH_UP_TAG = 9;
   private static final int TAKEN_WAITS_TAG = 10;
+  private static final int STATES_AFTER_TAG = 12;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -53,6 +54,16 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   /** No tick in the program's model is earlier than this. */
   public long firstTick() {
     return since.orElse(0);
+  }
+
+  /**
+   * For a run that may go on in the middle of a version which began after {@code first}. Its states
+   * must give the rows that they would have given.
+   */
+  public StartPoint inVersionFrom(long first, String source) {
+    return first == start || !source.contains(".state")
+        ? this
+        : new StartPoint(start, since, scope.withStatesAfter(first));
   }
 
   /** A {@code since} of 0 counts as none, since that is how none is shown. */
@@ -86,6 +97,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
               .putIfPresent(
                   CATCH_UP_TAG, scope.catchUp(), (all, o) -> o.list(all, (one, to) -> to.text(one)))
               .putIfPresent(TAKEN_WAITS_TAG, scope.taken(), TakenWaits::write);
+      scope
+          .statesAfter()
+          .ifPresent(time -> fields.put(STATES_AFTER_TAG, time, (it, o) -> o.signed(it)));
       scope.division().ifPresent(stored -> stored.write(fields));
       fields.write(out);
     }
@@ -118,6 +132,10 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
             fields.get(KEPT_FROM_TAG, In::signed).orElse(Time.NEVER),
             fields.get(TAKEN_WAITS_TAG, TakenWaits::read),
             fields.get(CATCH_UP_TAG, all -> List.copyOf(all.list(In::text))),
+            fields
+                .get(STATES_AFTER_TAG, In::signed)
+                .map(OptionalLong::of)
+                .orElse(OptionalLong.empty()),
             StoredDivision.read(fields)));
   }
 }

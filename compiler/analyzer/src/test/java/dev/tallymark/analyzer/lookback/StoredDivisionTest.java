@@ -62,6 +62,7 @@ class StoredDivisionTest {
             Time.NEVER,
             Optional.empty(),
             Optional.empty(),
+            OptionalLong.empty(),
             StartPoint.read(new In(STORED)).scope().division());
     var source = new Source("program", ".decl o(d: symbol) .output o o(d) :- s(d, _).");
     assertThat(

@@ -1,8 +1,8 @@
 package dev.tallymark.language.core;
 
 /**
- * One column of a relation. In a program only a stream's columns have a role. In a plan, any column
- * that holds tokens once it has left a depot is {@link Role#BLINDED}.
+ * One column of a relation. In a program only a stream's columns have a role, and a state output's
+ * last. In a plan, any column that holds tokens once it has left a depot is {@link Role#BLINDED}.
  */
 public record Column(String name, Type type, Role role) {
 
@@ -23,6 +23,8 @@ public record Column(String name, Type type, Role role) {
     /** The value never leaves its depot. */
     PRIVATE,
     /** The value leaves its depot only as a token. */
-    BLINDED
+    BLINDED,
+    /** The last column of a {@link StateOutput}. */
+    CHANGE
   }
 }

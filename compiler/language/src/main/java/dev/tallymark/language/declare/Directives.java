@@ -3,6 +3,7 @@ package dev.tallymark.language.declare;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Checks {@code .input}, {@code .output} and {@code .printsize}. */
 public final class Directives {
@@ -28,7 +30,10 @@ public final class Directives {
           .ifPresent(
               signature -> {
                 boolean input = io.kind() == Directive.Kind.INPUT;
-                if (signature.isState()
+                if (signature.isState() && io.kind() == Directive.Kind.OUTPUT) {
+                  clash(io, signature).ifPresent(findings::add);
+                }
+                if ((signature.isState() && io.kind() != Directive.Kind.OUTPUT)
                     || (signature.relation().isReference() && !input)
                     || (signature.isFromSchema() && input)) {
                   findings.add(misplaced(io, signature));
@@ -38,6 +43,21 @@ public final class Directives {
               });
     }
     return List.copyOf(directives);
+  }
+
+  private static Optional<Diagnostic> clash(Statement.Io io, Signature state) {
+    return state.columnNames().stream()
+        .filter(List.of(StateOutput.AT, StateOutput.CHANGE)::contains)
+        .findFirst()
+        .map(
+            column ->
+                Diagnostic.error(
+                        "duplicate",
+                        "the output of state `%s` would have two columns `%s`"
+                            .formatted(state.name(), column),
+                        io.relation().span(),
+                        "this adds `at` and `change`")
+                    .help("give the state's column another name"));
   }
 
   private static Diagnostic misplaced(Statement.Io io, Signature signature) {
@@ -58,7 +78,7 @@ public final class Directives {
     if (signature.isState()) {
       return Diagnostic.error(
               "misplaced",
-              "state " + name + " cannot be an " + (input ? "input" : "output"),
+              "state " + name + (input ? " cannot be an input" : " has no one size"),
               span,
               "this changes over time")
           .help(

@@ -55,7 +55,16 @@ public final class Evaluator {
   public Function<String, Set<List<Object>>> model(
       Map<String, List<List<Object>>> inputs, long since, long horizon, Budget budget) {
     Function<String, Rows> model = settle(inputs, new Solver.Ticks(since, horizon), budget);
-    return name -> model.apply(name).all();
+    return name ->
+        isState(name)
+            ? StateHistory.changes(
+                model.apply(Clause.inserts(name)).all(), model.apply(Clause.deletes(name)).all())
+            : model.apply(name).all();
+  }
+
+  private boolean isState(String name) {
+    return declarations.get(name) instanceof Statement.Declaration declared
+        && declared.keyword() == Statement.Keyword.STATE;
   }
 
   /** The same model, with the ways in which each row follows. */

@@ -69,7 +69,11 @@ final class AnswerCalls {
         exchange.query("after").isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
-          new AnswerPage(session, schema.get(), program, filter(session, program)).read();
+          if (CurrentPage.isAskedFor(exchange)) {
+            new CurrentPage(session, schema.get(), program).read();
+          } else {
+            new AnswerPage(session, schema.get(), program, filter(session, program)).read();
+          }
         });
   }
 

@@ -93,10 +93,14 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
 
   /** Lets the subscription use its index, if the first column must equal some value. */
   void narrow(Tally.Subscription subscription) {
-    conditions.stream()
+    firstValue().ifPresent(first -> subscription.narrow(relation.orElseThrow(), first));
+  }
+
+  Optional<Term> firstValue() {
+    return conditions.stream()
         .filter(condition -> condition.column == 0 && condition.operator.equals("="))
-        .findFirst()
-        .ifPresent(first -> subscription.narrow(relation.orElseThrow(), first.constant));
+        .map(Condition::constant)
+        .findFirst();
   }
 
   /** Every event that is no answer passes. */

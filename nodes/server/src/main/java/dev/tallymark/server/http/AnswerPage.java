@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AnswerPage {
   private static final int USUAL_LIMIT = 1_000;
   private static final int MAX_LIMIT = 10_000;
-  private static final long MAX_BYTES = 4 << 20;
+  static final long MAX_BYTES = 4 << 20;
 
   /** A page ends after looking at about so many answers, however few have passed the filter. */
   private static final int MAX_POLLS = 200_000 / Tally.Subscription.EVENTS_A_POLL;
@@ -46,7 +46,7 @@ final class AnswerPage {
     this.filter = filter;
     Exchange exchange = session.exchange();
     since = program.startPoint().since().orElse(0);
-    limit = exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
+    limit = limitOf(exchange);
     awaited = exchange.queries("reach");
     List<Relation> outputs = session.ask(machines -> machines.role().outputs(program));
     nameBytes = outputs.stream().mapToLong(JsonText::nameBytes).max().orElse(1);
@@ -137,6 +137,10 @@ final class AnswerPage {
       Events.object(text.raw(i == 0 ? "" : ","), schema, since, answers.get(i));
     }
     text.raw("],").raw(rest.toString().substring(1)).raw("\n");
+  }
+
+  static int limitOf(Exchange exchange) {
+    return exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
   }
 
   private static int limit(String text) {

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Ask;
@@ -55,6 +56,9 @@ final class AskJson {
                     .addObject()
                     .put("name", column.name())
                     .put("type", column.type().name().toLowerCase(Locale.ROOT)));
+    if (StateOutput.is(relation)) {
+      ((ObjectNode) columns.get(columns.size() - 1)).put("role", StateOutput.CHANGE);
+    }
     return columns;
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -106,6 +108,7 @@ final class AnswerLog {
   private final ParkedAnswers early;
 
   private final VersionGate gate;
+  private final StateDifferences differences;
   private final Alarm releasing;
 
   private final AnswerWriter writer;
@@ -146,6 +149,7 @@ final class AnswerLog {
     tail = new Tail(writer, this::keyOf, name);
     early = new ParkedAnswers(disk, keyOf(EARLY).toBytes());
     gate = new VersionGate(this, disk, this::keyOf);
+    differences = new StateDifferences(this, disk, this::keyOf);
     releasing = writer.alarm(this::giveParkedAnswers);
 
     expiredThrough =
@@ -229,6 +233,7 @@ final class AnswerLog {
     coverage = Optional.of(new RunCoverage(program));
     resumedFrom = coverage.get().endOfLastGap();
     gate.follow(program);
+    differences.follow(program);
     offered = Time.NEVER; // a new version may have begun before it
     reachedByRun.keySet().retainAll(program.runs().map(Deployment::id).toList());
     saveIfResumed();
@@ -246,6 +251,35 @@ final class AnswerLog {
 
   VersionGate gate() {
     return gate;
+  }
+
+  StateDifferences differences() {
+    return differences;
+  }
+
+  /** Empty unless that output is a state. */
+  Optional<StateChanges> changesOf(int output) {
+    return Optional.of(outputs().get(output))
+        .filter(StateOutput::is)
+        .map(state -> new StateChanges(disk, keyOf(BY_IDENTITY).natural(output).toBytes(), state));
+  }
+
+  /** Empty if no run of that version is left. */
+  Optional<LastChance> lastChanceOf(int version) {
+    return Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
+        .filter(one -> one.program().tenure().version() == version && !one.program().isCatchUp())
+        .findFirst()
+        .map(one -> new LastChance(one.plan()));
+  }
+
+  /** The insertion of a state's tuple does not expire while that holds. */
+  boolean hasExpired(Stored answer) {
+    return hasExpired(answer.tuple.stamp())
+        && !stillHolds(outputs().indexOf(answer.relation), answer.tuple);
+  }
+
+  private boolean stillHolds(int output, Tuple change) {
+    return changesOf(output).filter(all -> all.stillHolds(all.of(change.values()))).isPresent();
   }
 
   List<Relation> outputs() {
@@ -339,7 +373,7 @@ final class AnswerLog {
   }
 
   private void appendAll(List<Entry> answers) {
-    answers.forEach(this::append);
+    answers.stream().filter(differences::admits).forEach(this::append);
     tail.write();
     wake();
   }
@@ -424,12 +458,20 @@ final class AnswerLog {
             .map(one -> new LastChance(one.plan()))
             .toList();
     for (Entry entry : expired) {
+      if (stillHolds(entry.output, entry.tuple)) {
+        continue;
+      }
+      // A node that has missed it may still have the insertion that it ends.
+      boolean deletes =
+          changesOf(entry.output)
+              .filter(all -> !all.of(entry.tuple.values()).inserts())
+              .isPresent();
       long last =
           chances.stream()
               .mapToLong(one -> one.of(entry.output, entry.tuple.values()))
               .max()
               .orElseThrow();
-      if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
+      if (deletes || last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
         erased.add(entry);
         batch.put(tombstone.toBytes(), new byte[0]);
@@ -449,7 +491,7 @@ final class AnswerLog {
       if (!isAdmitted) {
         releasing.within(0);
       }
-      return isAdmitted && append(answer);
+      return isAdmitted && differences.admits(answer) && append(answer);
     }
     if (!hasBegun(answer.version, progress())) {
       early.add(answer);
@@ -486,6 +528,9 @@ final class AnswerLog {
       giveEarlyAnswers(offered);
     }
     boolean isFenced = writer.isFenced(origin);
+    if (owesDeletions(isFenced)) {
+      return;
+    }
     long reached = gate.release(offered, isFenced, this::appendAll);
     if (gate.isPreparing()) {
       releasing.within(1);
@@ -495,6 +540,25 @@ final class AnswerLog {
       saveIfResumed();
       wake();
     }
+  }
+
+  /** Takes a step with those that a version's states begin with. The progress waits for them. */
+  private boolean owesDeletions(boolean isFenced) {
+    OptionalLong start = differences.owingBy(offered);
+    if (start.isPresent() && !isFenced) {
+      var _ = gate.release(start.getAsLong(), false, this::appendAll);
+      if (!gate.isPreparing()) {
+        differences.giveSome(offered, this::appendDeletions);
+      }
+      releasing.within(1);
+    }
+    return start.isPresent();
+  }
+
+  private void appendDeletions(List<Entry> deletions) {
+    deletions.forEach(this::append);
+    tail.write();
+    wake();
   }
 
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */

@@ -243,6 +243,15 @@ public final class Answers {
     return new Subscriber(fleetIdentity, logOf(program), bookmark, wake);
   }
 
+  /** See {@link Tally#current}. */
+  public void current(
+      Deployment program, Tally.CurrentQuery query, Consumer<Optional<Tally.Current>> done) {
+    AnswerLog log = logOf(program);
+    Optional<Tally.Current> read =
+        CurrentTuples.read(log, query, row -> SealId.of(log.program(), row.tuple(), fleetIdentity));
+    log.whenDurable(log.length(), log.progress(), () -> done.accept(read));
+  }
+
   /** See {@link Tally#findSecondTotals}. */
   public void findSecondTotals(Deployment program, List<Tally.Total> rows, Consumer<BitSet> done) {
     new SecondTotalSearch(host.clock(), logOf(program), rows, done).step();

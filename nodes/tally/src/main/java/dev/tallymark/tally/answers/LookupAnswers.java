@@ -4,7 +4,6 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.tally.Tally;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Answers that no log holds. Their question has ended when they are read, so their seals are gone.
@@ -16,9 +15,7 @@ public final class LookupAnswers {
   private LookupAnswers() {}
 
   public static Tally.Answer of(Relation relation, Tuple tuple, long fleetIdentity) {
-    var id = new SealId(NO_PROGRAM, tuple.need(), tuple.stamp(), OptionalLong.of(fleetIdentity));
-    Optional<String> seal =
-        tuple.need().parts().isEmpty() ? Optional.empty() : Optional.of(id.encode());
+    Optional<String> seal = SealId.of(NO_PROGRAM, tuple, fleetIdentity);
     return new Tally.Answer(
         relation, tuple.values(), tuple.stamp(), tuple.need(), seal, "", 1, false);
   }

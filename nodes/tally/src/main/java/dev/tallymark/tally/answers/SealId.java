@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
@@ -26,6 +27,13 @@ record SealId(long program, Need need, long stamp, OptionalLong fleet) {
 
   /** Anybody can make an id up, so what it unfolds to is bounded. */
   private static final int MAX_UNFOLDED_BYTES = 2 << 20;
+
+  /** An answer that waited for nothing has none. */
+  static Optional<String> of(long program, Tuple answer, long fleet) {
+    return Optional.of(answer.need())
+        .filter(need -> !need.parts().isEmpty())
+        .map(need -> new SealId(program, need, answer.stamp(), OptionalLong.of(fleet)).encode());
+  }
 
   String encode() {
     var out = new Out().natural(program);

@@ -124,7 +124,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
         sum = stored.sum();
         long covered = log.coveredAt(stored);
         if ((had == Time.NEVER || covered > had)
-            && !log.hasExpired(stored.tuple().stamp())
+            && !log.hasExpired(stored)
             && ahead.add(stored, covered, next.through)
             && position > sent) {
           events.add(answerOf(stored));

@@ -236,7 +236,9 @@ record NewRuns(
 
   private StartPoint startOf(ProgramVersion version, long from, long until) {
     return new StartPoint(
-        from, program.requestedStart().since(), new RunScope(until, version.tables(), outputs));
+            from, program.requestedStart().since(), new RunScope(until, version.tables(), outputs))
+        .inVersionFrom(
+            Math.max(version.from(), program.requestedStart().start()), version.source());
   }
 
   private Optional<Deployment> plan(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Handover;
@@ -250,7 +251,11 @@ public record NewSource(
       headings.add(
           output.columns().stream()
               .map(one -> one.name() + ": " + one.type().name().toLowerCase(Locale.ROOT))
-              .collect(Collectors.joining(", ", "`" + output.name() + "(", ")`")));
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      (StateOutput.is(output) ? "the state `" : "`") + output.name() + "(",
+                      ")`")));
     }
     return headings;
   }

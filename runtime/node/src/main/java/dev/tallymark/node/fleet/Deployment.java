@@ -99,7 +99,10 @@ public record Deployment(
     long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
     long first = Math.max(asked.start(), tenure().from());
     return new StartPoint(
-        Math.max(first, covered), asked.since(), startPoint().scope().endingAt(tenure().until()));
+            Math.max(first, covered),
+            asked.since(),
+            startPoint().scope().endingAt(tenure().until()))
+        .inVersionFrom(first, source);
   }
 
   /** Whether this run gives only what the earlier versions were waiting on. */

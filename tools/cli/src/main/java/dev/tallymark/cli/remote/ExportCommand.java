@@ -38,11 +38,19 @@ public final class ExportCommand extends RemoteCommand {
       description = "A column, one of = != < <= > >=, and a value. All that are given must hold.")
   private List<String> where = new ArrayList<>();
 
+  @Option(
+      names = "--current",
+      description = "For an output that is a state: the tuples that hold, and not their changes.")
+  private boolean current;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     var query = new AnswerQuery(Optional.ofNullable(relation), where, PAGE, Optional.empty());
     var export = new Export();
-    boolean whole = fleet.subscriber().pages(segment(name), query, export::print);
+    if (current) {
+      fleet.subscriber().current(segment(name), query, export::print);
+    }
+    boolean whole = current || fleet.subscriber().pages(segment(name), query, export::print);
     Set<String> gaps = export.gaps;
     if (!export.lost.isEmpty()) {
       gaps.add(AnswerPrinter.withoutSites(List.copyOf(export.lost)));

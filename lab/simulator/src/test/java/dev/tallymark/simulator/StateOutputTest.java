@@ -1,0 +1,175 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The rules of an output that is a state. */
+class StateOutputTest {
+  private static final String OPEN =
+      """
+      .state o(p: symbol)
+      .output o
+      +o(p) @ t :- scan{parcel: p, at: t, status: "arrive"}.
+      -o(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
+      """;
+  private static final String BY_GOLD = OPEN.replace("arrive", "gold");
+
+  private final OfficeFleet fleet = new OfficeFleet(1, 2, 2, 1);
+  private final Deployment open = fleet.deploy("open", OPEN);
+
+  @Test
+  void onlyWhatChangesATupleIsARowAndOnATieTheInsertWins() {
+    scan("a", 1_000, "delivered");
+    scan("a", 2_000, "arrive");
+    scan("a", 3_000, "arrive");
+    scan("a", 4_000, "arrive");
+    scan("a", 4_000, "delivered");
+    scan("a", 5_000, "delivered");
+    close(6_000);
+
+    assertThat(fleet.rows(open))
+        .containsExactlyInAnyOrder(List.of("a", 2_000L, "insert"), List.of("a", 5_000L, "delete"));
+    assertThat(fleet.holding("t0", open)).isEmpty();
+  }
+
+  @Test
+  void aReadingStaysAtTheProgressOfItsFirstStep() {
+    scan("a", 1_000, "arrive");
+    scan("b", 1_000, "arrive");
+    close(2_000);
+    Tally.Current first = fleet.current("t0", open, Optional.empty(), 1).orElseThrow();
+    scan("b", 3_000, "delivered");
+    scan("c", 3_000, "arrive");
+    close(4_000);
+
+    Tally.Current rest = fleet.current("t1", open, Optional.of(first.next()), 9).orElseThrow();
+
+    assertThat(rest.tuples())
+        .extracting(tuple -> Values.decode(tuple.values()))
+        .containsExactly(List.of("b"));
+    assertThat(fleet.holding("t1", open)).containsExactly(List.of("a"), List.of("c"));
+  }
+
+  @Test
+  void aNewVersionFirstGivesItsDifference() {
+    scan("old", 1_000, "arrive");
+    scan("both", 1_000, "arrive");
+    scan("both", 2_000, "gold");
+    scan("new", 2_000, "gold");
+    close(3_000);
+
+    replace(BY_GOLD, 5_000);
+    scan("both", 7_000, "delivered");
+    close(8_000);
+
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.nodes.answers(node, open))
+          .containsExactlyInAnyOrder(
+              List.of("old", 1_000L, "insert"),
+              List.of("both", 1_000L, "insert"),
+              List.of("old", 5_002L, "delete"),
+              List.of("new", 5_002L, "insert"),
+              List.of("both", 7_000L, "delete"));
+    }
+  }
+
+  @Test
+  void aDifferenceOfManyStepsIsGivenWholeThoughItsNodeCrashes() {
+    List<byte[]> many =
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> Values.encode(List.of("p" + i, "d000", 1_000L, "arrive")))
+            .toList();
+    assertThat(fleet.append("d000", "scan", many)).isInstanceOf(Depot.Acked.class);
+    scan("p77", 1_000, "gold");
+    close(2_000);
+    replace(BY_GOLD, 5_000);
+    fleet.close(8_000, "d000", "d001");
+    for (int i = 0; i < 5; i++) {
+      fleet.nodes.world.run(20 << i);
+      fleet.nodes.tally("t0").powerCut();
+      fleet.nodes.tally("t0").start();
+    }
+    fleet.nodes.world.run(60_000);
+
+    assertThat(fleet.holding("t0", open)).containsExactly(List.of("p77"));
+    assertThat(fleet.rows(open)).hasSize(9_999).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theInsertionOfATupleThatHoldsDoesNotExpire() {
+    scan("stays", 1_000, "arrive");
+    scan("goes", 1_000, "arrive");
+    scan("goes", 2_000, "delivered");
+    expireAnswers();
+
+    assertThat(fleet.rows(open)).containsExactly(List.of("stays", 1_000L, "insert"));
+    assertThat(fleet.holding("t0", open)).containsExactly(List.of("stays"));
+
+    fleet.nodes.wipeAndStart("t1");
+    fleet.nodes.world.run(90_000);
+    assertThat(fleet.holding("t1", open)).containsExactly(List.of("stays"));
+
+    scan("stays", 200_000, "delivered");
+    close(200_000);
+    assertThat(fleet.holding("t0", open)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasMissedAnExpiredDeletionDoesNotKeepItsTuple() {
+    scan("stays", 1_000, "arrive");
+    scan("goes", 1_000, "arrive");
+    close(1_500);
+    FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
+    scan("goes", 2_000, "delivered");
+    expireAnswers();
+
+    fleet.nodes.tally("t1").restore(old);
+    fleet.nodes.tally("t1").start();
+    fleet.nodes.world.run(90_000);
+
+    assertThat(fleet.holding("t1", open)).containsExactly(List.of("stays"));
+    assertThat(fleet.nodes.answers("t1", open)).containsExactly(List.of("stays", 1_000L, "insert"));
+  }
+
+  @Test
+  void aChangeIsRefusedOnceTheFactsOfATupleMayHaveExpired() {
+    scan("stays", 1_000, "arrive");
+    expireAnswers();
+
+    assertThat(new Reviser(fleet.nodes, "t0").replace(open, OPEN.replace("delivered", "gone")))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class);
+  }
+
+  private void expireAnswers() {
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(16_000), OptionalLong.of(16_000)));
+    scan("ages", 50_000, "other");
+    close(100_000);
+    fleet.nodes.world.run(120_000);
+  }
+
+  private void replace(String source, long at) {
+    assertThat(new Reviser(fleet.nodes, "t0").replace(open, source, at))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private void scan(String parcel, long at, String status) {
+    fleet.send("scan", parcel, "d000", at, status);
+  }
+
+  private void close(long through) {
+    fleet.close(through, "d000", "d001");
+    fleet.nodes.world.run(20_000);
+  }
+}
