@@ -53,6 +53,7 @@ class PurgeTest {
   @Test
   void aReadAsOfAPurgedTimeIsRefusedAndALaterOneSharesTheCopy() {
     deploy("tiers", 1);
+    fleet.change("account", false, "ann", 5_000L, "basic", 1L);
     deleteTheLeaver();
     closeAll(100_000);
     rest();

@@ -92,20 +92,31 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, division);
+    return new RunScope(
+        time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, division);
   }
 
   public RunScope withStatesAfter(long start) {
-return new RunScope(until, tables, outputs, ranges, keptFrom, taken, catchUp, OptionalLong.of(start), division);
-}
+    return new RunScope(
+        until, tables, outputs, ranges, keptFrom, taken, catchUp, OptionalLong.of(start), division);
+  }
 
   public RunScope keepingFrom(long firstKept) {
-    return new RunScope(until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, division);
+    return new RunScope(
+        until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, division);
   }
 
   public RunScope taking(TakenWaits waits) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, Optional.of(waits), catchUp, statesAfter, division);
+        until,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        Optional.of(waits),
+        catchUp,
+        statesAfter,
+        division);
   }
 
   /** The waits on facts before this clock were given up. {@link Time#NEVER} if none was. */
@@ -120,7 +131,15 @@ return new RunScope(until, tables, outputs, ranges, keptFrom, taken, catchUp, Op
 
   public RunScope catchingUp(List<String> oldTables) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, taken, Optional.of(oldTables), statesAfter, division);
+        until,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        taken,
+        Optional.of(oldTables),
+        statesAfter,
+        division);
   }
 
   /**
@@ -132,7 +151,8 @@ return new RunScope(until, tables, outputs, ranges, keptFrom, taken, catchUp, Op
   }
 
   public RunScope with(List<ColumnRange> known) {
-    return new RunScope(until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, division);
+    return new RunScope(
+        until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, division);
   }
 
   /** The names of the later tables that the run reads. */

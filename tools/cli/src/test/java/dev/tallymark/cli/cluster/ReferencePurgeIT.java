@@ -97,7 +97,7 @@ class ReferencePurgeIT {
           .includes("{\"purged_through\": %d}".formatted(START + 4 * HOUR));
       try (Subscriber names = cluster.node("t0").subscribe("names")) {
         JsonNode answer = names.through(START + 8 * HOUR).answers().getLast();
-        assertThat(run("verify", answer.path("seal").asString()).exits(0)).contains("office");
+        assertThat(run("verify", answer.at("/seal/id").asString()).exits(0)).contains("office");
       }
 
       restoreTheOffice();
