@@ -87,7 +87,7 @@ final class AnswerLog {
   // The kinds of key.
   static final int LENGTH = 0;
   static final int BY_POSITION = 1;
-  private static final int BY_IDENTITY = 2;
+  static final int BY_IDENTITY = 2;
   private static final int EXPIRED = 3;
 
   /** Lists the identities that outlive their answers, because those could be derived again. */
@@ -362,6 +362,7 @@ final class AnswerLog {
       var _ = copy.tuple.stamp() == Time.NEVER ? offer(copy) : append(copy);
     }
     tail.write();
+    writer.keepUp();
     wake();
   }
 
@@ -375,6 +376,7 @@ final class AnswerLog {
   private void appendAll(List<Entry> answers) {
     answers.stream().filter(differences::admits).forEach(this::append);
     tail.write();
+    writer.keepUp();
     wake();
   }
 
@@ -450,7 +452,7 @@ final class AnswerLog {
   }
 
   private void erase(List<Entry> expired) {
-    tail.write();
+    tail.index();
     var batch = new Batch();
     var erased = new ArrayList<Entry>();
     List<LastChance> chances =
@@ -477,7 +479,7 @@ final class AnswerLog {
         batch.put(tombstone.toBytes(), new byte[0]);
       } else if (last <= expiredThrough) {
         erased.add(entry);
-        batch.delete(identityOf(entry.output, entry.tuple));
+        batch.delete(tail.identityOf(entry));
         gate.totals().forget(entry, batch);
       }
     }
@@ -504,7 +506,6 @@ final class AnswerLog {
   private boolean append(Entry answer) {
     long stamp = answer.tuple.stamp();
     return tail.offer(
-        identityOf(answer.output, answer.tuple),
         answer,
         outputs().get(answer.output),
         stamp == Time.NEVER ? heldThrough(answer.version) : stamp);
@@ -662,9 +663,7 @@ final class AnswerLog {
 
   /** Begins to look for an output's answers with this first value, from a position on. */
   IndexSearch search(String relation, byte[] firstValue, long from) {
-    if (tail.written() < length()) {
-      tail.write();
-    }
+    tail.index();
     int output = planned().plan().outputs().stream().map(Relation::name).toList().indexOf(relation);
     byte[] prefix = keyOf(BY_IDENTITY).natural(output).raw(firstValue).toBytes();
     return new IndexSearch(disk, this, prefix, from);
@@ -676,9 +675,7 @@ final class AnswerLog {
   }
 
   void indexOlderAnswers(int max) {
-    tail.index(
-        entries(tail.unindexedFrom(), tail.unindexedTo(), max),
-        entry -> identityOf(entry.output, entry.tuple));
+    tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max));
   }
 
   List<Entry> entries(long from, long to, int max) {
@@ -731,10 +728,6 @@ final class AnswerLog {
     Invariant.check(durableLength <= tail.written(), "only written answers are durable (I4)");
     Invariant.check(
         durableProgress <= tail.writtenProgress(), "only a written progress is durable (I4)");
-  }
-
-  private byte[] identityOf(int output, Tuple tuple) {
-    return keyOf(BY_IDENTITY).natural(output).raw(tuple.values()).toBytes();
   }
 
   private Out keyOf(int kind) {

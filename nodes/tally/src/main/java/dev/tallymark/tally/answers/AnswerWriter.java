@@ -21,9 +21,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the answer logs of a node share. It writes the answers that no subscriber has read, a little
- * at a time and in the quiet part of each second. That loses nothing: the twins send again whatever
- * came after the places that were last saved.
+ * What the answer logs of a node share. It indexes their answers, and writes those that no
+ * subscriber has read, a little at a time and in the quiet part of each second. That loses nothing:
+ * the twins send again whatever came after the places that were last saved.
  */
 final class AnswerWriter {
   private static final long REPORT_DELAY_MILLIS = 250;
@@ -31,7 +31,7 @@ final class AnswerWriter {
   /** A millisecond or two. */
   private static final int ANSWERS_A_STEP = 512;
 
-  private static final int MANY_UNWRITTEN = 50_000;
+  private static final int MANY_UNINDEXED = 50_000;
   private static final int ABANDONED_KEPT = 256;
   private static final long FILTER_BYTES = 64 << 20;
 
@@ -57,7 +57,10 @@ final class AnswerWriter {
   private List<Runnable> afterSync = new ArrayList<>();
 
   private @Nullable Promise promise;
-  private long unwritten;
+  private long unindexed;
+
+  /** How many more it indexes before it rests until the next second. */
+  private long owed;
 
   private boolean listening;
   private boolean wallClock;
@@ -152,28 +155,32 @@ final class AnswerWriter {
     return Math.max(clock.wallMillis(), sitesTime.get().orElse(VersionStarts.FIRST_CLOCK));
   }
 
-  /** A tail has so many more answers to write. */
+  /** A tail has so many more answers to index. */
   void note(Tail tail, int answers) {
     dirty.add(tail);
-    unwritten += answers;
-    if (unwritten > MANY_UNWRITTEN) {
+    unindexed += answers;
+    if (unindexed > MANY_UNINDEXED) {
       step.within(0);
     }
   }
 
-  /** A tail has nothing to write any more, and had so many answers. */
-  void clear(Tail tail, int answers) {
+  /** A tail has written all, and has indexed so many answers. Others go before its rest. */
+  void indexed(Tail tail, int answers, boolean isDone) {
     dirty.remove(tail);
-    unwritten -= answers;
+    if (!isDone) {
+      dirty.add(tail);
+    }
+    unindexed -= answers;
+    owed = Math.max(0, owed - answers);
     if (promise != null) {
       promise.tails.remove(tail);
     }
   }
 
-  /** Keeps memory bounded when answers come faster than the steps. */
+  /** Bounds memory, and the work of the next start, when answers come faster than the steps. */
   void keepUp() {
-    while (unwritten > 2 * MANY_UNWRITTEN) {
-      writeSome();
+    while (unindexed > 2 * MANY_UNINDEXED) {
+      indexSome();
     }
   }
 
@@ -181,6 +188,7 @@ final class AnswerWriter {
   void whenWritten(Runnable then) {
     Invariant.check(promise == null, "places are saved one after another");
     promise = new Promise(new HashSet<>(dirty), then);
+    owed = unindexed;
     step();
   }
 
@@ -202,23 +210,20 @@ final class AnswerWriter {
   }
 
   private void step() {
-    writeSome();
+    indexSome();
     if (promise instanceof Promise(var tails, var then) && tails.isEmpty()) {
       promise = null;
       then.run();
     }
-    if (promise != null || unwritten > MANY_UNWRITTEN) {
+    if (promise != null || owed > 0 || unindexed > MANY_UNINDEXED) {
       step.within(1);
     }
   }
 
-  private void writeSome() {
+  private void indexSome() {
     var batch = new Batch();
-    long before = unwritten;
-    while (!dirty.isEmpty()
-        && batch.edits().size() < 2 * ANSWERS_A_STEP
-        && before - unwritten < MANY_UNWRITTEN) {
-      dirty.getFirst().writeTo(batch);
+    while (!dirty.isEmpty() && batch.edits().size() < ANSWERS_A_STEP) {
+      dirty.getFirst().indexTo(batch, ANSWERS_A_STEP);
     }
     disk.write(batch);
   }

@@ -13,10 +13,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** The end of one answer log, where answers are told from repeats and wait to be written. */
+/**
+ * The end of one answer log, where answers are told from repeats and wait for the disk.
+ *
+ * <p>They reach it in two steps. To <i>write</i> them takes a key for dozens, and is all that a
+ * subscriber or a saved place waits for. To <i>index</i> them takes a key for each one's identity.
+ * That is done later, or else from the written answers when the log is next opened.
+ */
 final class Tail {
   /**
    * Whoever has the first {@code length} answers has all that are stamped up to {@code through}.
@@ -31,17 +36,24 @@ final class Tail {
   /** A long answer counts as several, so that the bytes that wait to be written are bounded too. */
   private static final int BYTES_AN_ANSWER = 128;
 
-  private record Unwritten(byte[] identity, Entry entry) {}
+  private static final int REPLAYED_A_BATCH = 4_096;
+
+  /** An answer that is not indexed, and the generation of {@link Recent} in which it came. */
+  private record Fresh(byte[] identity, Entry entry, int weight, long generation) {}
 
   private final AnswerWriter writer;
   private final IntFunction<Out> keyOf;
+  private final byte[] identities;
   private final StoredAnswers stored;
   private final Sightings sightings;
   private final List<Milestone> milestones = new ArrayList<>();
-  private List<Unwritten> unwritten = new ArrayList<>();
-  private int unwrittenWeight;
+  private List<Fresh> fresh = new ArrayList<>();
 
   private long length;
+
+  /** The position of the first answer that is not on the disk. */
+  private long written;
+
   private long lastMilestone;
 
   /** A progress that covers every answer since the last milestone. */
@@ -54,9 +66,6 @@ final class Tail {
   private long progress = Time.NEVER;
 
   private long writtenProgress = Time.NEVER;
-
-  /** The generation of {@link Recent} in which the first unwritten answer came. */
-  private long generation;
 
   /** Of the hashes of all the rows that it has ever held. */
   private long sum;
@@ -72,8 +81,10 @@ final class Tail {
   Tail(AnswerWriter writer, IntFunction<Out> keyOf, long unknownSum) {
     this.writer = writer;
     this.keyOf = keyOf;
+    identities = keyOf.apply(AnswerLog.BY_IDENTITY).toBytes();
     stored = new StoredAnswers(writer.disk, keyOf.apply(AnswerLog.BY_POSITION).toBytes());
     long latest = Time.NEVER;
+    long indexed = 0;
     if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] saved) {
       var in = new In(saved);
       length = in.natural();
@@ -83,9 +94,33 @@ final class Tail {
       sum = in.hasMore() ? in.fixed() : length == 0 ? 0 : unknownSum;
       unindexedFrom = in.hasMore() ? in.natural() : 0;
       unindexedTo = in.hasMore() ? in.natural() : length;
+      indexed = in.hasMore() ? in.natural() : length;
     }
+    written = length;
     lastMilestone = length;
     sightings = new Sightings(writer.allowance, latest);
+    replay(indexed);
+  }
+
+  /** Indexes what the last run had only written. {@link AnswerWriter} keeps that short. */
+  private void replay(long indexed) {
+    for (long next = indexed; next < length; ) {
+      List<Entry> entries = stored.read(next, length, REPLAYED_A_BATCH, 1 << 20);
+      var batch = new Batch();
+      entries.forEach(entry -> putIdentity(identityOf(entry), entry, batch));
+      next = entries.isEmpty() ? length : entries.getLast().position() + 1;
+      if (next == length) {
+        writeTo(batch);
+      }
+      writer.disk.write(batch);
+    }
+  }
+
+  byte[] identityOf(Entry entry) {
+    return new Out(identities.length + Integer.BYTES)
+        .raw(identities)
+        .natural(entry.output())
+        .followedBy(entry.tuple().values(), 0);
   }
 
   long length() {
@@ -102,15 +137,16 @@ final class Tail {
 
   void checkInvariants() {
     Invariant.check(
-        unwritten.isEmpty()
-            || (unwritten.getFirst().entry.position() == written()
-                && unwritten.getLast().entry.position() == length - 1
-                && unwritten.getLast().entry.sum() == sum),
-        "the unwritten answers are the end of the log, with no gap");
+        fresh.isEmpty()
+            || (fresh.getFirst().entry.position() == indexed()
+                && fresh.getLast().entry.position() == length - 1
+                && fresh.getLast().entry.sum() == sum),
+        "the answers in memory are the end of the log, with no gap");
+    Invariant.check(indexed() <= written && written <= length, "only written answers are indexed");
     Invariant.check(writtenProgress <= progress, "the disk claims no more than the log has (I4)");
     Invariant.check(lastMilestone <= length, "a milestone lies within its log");
     Invariant.check(
-        unindexedFrom <= unindexedTo && unindexedTo <= written(),
+        unindexedFrom <= unindexedTo && unindexedTo <= written,
         "what an earlier build wrote lies before all else");
   }
 
@@ -119,7 +155,8 @@ final class Tail {
   }
 
   /** Says whether the answer was new. It is taken for a repeat only if its identity is found. */
-  boolean offer(byte[] identity, Entry answer, Relation relation, long time) {
+  boolean offer(Entry answer, Relation relation, long time) {
+    byte[] identity = identityOf(answer);
     Tuple tuple = answer.tuple();
     long hash = Sightings.hash(identity);
     if (writer.recent.find(identity, hash) instanceof Recent.Arrival first) {
@@ -134,14 +171,12 @@ final class Tail {
       return false;
     }
     sightings.add(hash, date);
-    generation = unwritten.isEmpty() ? writer.recent.generation() : generation;
     sum += hash;
-    unwritten.add(new Unwritten(identity, answer.placed(length++, sum)));
-
     latestStamp = Math.max(latestStamp, time);
     coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
     int weight = 1 + (identity.length + (int) tuple.need().nameBytes()) / BYTES_AN_ANSWER;
-    unwrittenWeight += weight;
+    fresh.add(
+        new Fresh(identity, answer.placed(length++, sum), weight, writer.recent.generation()));
     writer.note(this, weight);
     return true;
   }
@@ -149,7 +184,7 @@ final class Tail {
   /** The disk is about to get identities that have not passed through here. */
   void distrust() {
     sightings.giveUp();
-    write();
+    index();
   }
 
   void expireThrough(long time) {
@@ -193,25 +228,26 @@ final class Tail {
                     in.hasMore() ? in.signed() : Time.FOR_EVER));
   }
 
-  /** The position of the first answer that is not on the disk. */
   long written() {
-    return length - unwritten.size();
+    return written;
+  }
+
+  /** The position of the first answer whose identity is not on the disk. */
+  private long indexed() {
+    return length - fresh.size();
   }
 
   /** The first few from one position up to another. Empty only if there are none. */
   List<Entry> entries(long from, long to, int max, int maxBytes) {
-    List<Entry> onDisk =
-        from < Math.min(to, written())
-            ? stored.read(from, Math.min(to, written()), max, maxBytes)
-            : List.of();
-    return onDisk.isEmpty() ? inMemory(Math.max(from, written()), to, max, maxBytes) : onDisk;
+    List<Entry> onDisk = stored.read(from, Math.min(to, indexed()), max, maxBytes);
+    return onDisk.isEmpty() ? inMemory(Math.max(from, indexed()), to, max, maxBytes) : onDisk;
   }
 
   private List<Entry> inMemory(long from, long to, int max, int maxBytes) {
     var entries = new ArrayList<Entry>();
     long bytes = 0;
     for (long at = from; at < to && entries.size() < max && bytes < maxBytes; at++) {
-      entries.add(unwritten.get((int) (at - written())).entry);
+      entries.add(fresh.get((int) (at - indexed())).entry);
       bytes += entries.getLast().tuple().values().length;
     }
     return entries;
@@ -223,16 +259,38 @@ final class Tail {
     writer.disk.write(batch);
   }
 
+  /** Writes and indexes all. */
+  void index() {
+    if (!fresh.isEmpty()) {
+      var batch = new Batch();
+      indexTo(batch, Integer.MAX_VALUE);
+      writer.disk.write(batch);
+    }
+  }
+
   void writeIfChanged(Batch batch) {
-    if (!unwritten.isEmpty() || progress != writtenProgress) {
+    if (written < length || progress != writtenProgress) {
       writeTo(batch);
     }
   }
 
-  void writeTo(Batch batch) {
-    // Keys that lie together are put together.
-    stored.append(unwritten.stream().map(Unwritten::entry).toList(), batch);
-    unwritten.forEach(one -> putIdentity(one.identity, one.entry, batch));
+  /** Writes all, and indexes the first so many. */
+  void indexTo(Batch batch, int max) {
+    writeAnswers(batch);
+    List<Fresh> first = fresh.subList(0, Math.min(max, fresh.size()));
+    first.forEach(one -> putIdentity(one.identity, one.entry, batch));
+    forget(first);
+    writeLength(batch);
+  }
+
+  private void writeTo(Batch batch) {
+    writeAnswers(batch);
+    writeLength(batch);
+  }
+
+  private void writeAnswers(Batch batch) {
+    stored.append(inMemory(written, length, Integer.MAX_VALUE, Integer.MAX_VALUE), batch);
+    written = length;
     for (Milestone one : milestones) {
       batch.put(
           milestoneKey(one.length),
@@ -243,6 +301,10 @@ final class Tail {
               .signed(one.coveredAt)
               .toBytes());
     }
+    milestones.clear();
+  }
+
+  private void writeLength(Batch batch) {
     batch.put(
         keyOf.apply(AnswerLog.LENGTH).toBytes(),
         new Out()
@@ -253,8 +315,9 @@ final class Tail {
             .fixed(sum)
             .natural(unindexedFrom)
             .natural(unindexedTo)
+            .natural(indexed())
             .toBytes());
-    empty();
+    writtenProgress = progress;
   }
 
   private static void putIdentity(byte[] identity, Entry entry, Batch batch) {
@@ -270,9 +333,9 @@ final class Tail {
   }
 
   /** Indexes the first of the answers that are not. With none, all the rest have expired. */
-  void index(List<Entry> first, Function<Entry, byte[]> identityOf) {
+  void indexOlder(List<Entry> first) {
     var batch = new Batch();
-    first.forEach(entry -> putIdentity(identityOf.apply(entry), entry, batch));
+    first.forEach(entry -> putIdentity(identityOf(entry), entry, batch));
     unindexedFrom = first.isEmpty() ? unindexedTo : first.getLast().position() + 1;
     writeTo(batch);
     writer.disk.write(batch);
@@ -284,8 +347,8 @@ final class Tail {
    */
   private void preferEarlierStamp(long position, Entry answer) {
     Tuple tuple = answer.tuple();
-    if (position >= written()) {
-      write();
+    if (position >= indexed()) {
+      index();
     }
     if (stored.at(position).orElse(null) instanceof Entry later
         && later.output() == answer.output()
@@ -304,21 +367,25 @@ final class Tail {
   /** The log has been removed. */
   void discard() {
     sightings.giveUp();
-    empty();
+    written = length;
+    writtenProgress = progress;
+    milestones.clear();
+    forget(fresh);
   }
 
-  private void empty() {
-    writtenProgress = progress;
-    writer.clear(this, unwrittenWeight);
-    unwrittenWeight = 0;
-
-    unwritten = new ArrayList<>();
-    milestones.clear();
+  /** They are the first in memory. */
+  private void forget(List<Fresh> first) {
+    int weight = first.stream().mapToInt(Fresh::weight).sum();
+    first.clear();
+    if (fresh.isEmpty()) {
+      fresh = new ArrayList<>(); // a burst may have left it large
+    }
+    writer.indexed(this, weight, fresh.isEmpty());
   }
 
   private boolean isOnDisk(byte[] identity) {
-    if (!unwritten.isEmpty() && !writer.recent.remembers(generation)) {
-      write();
+    if (!fresh.isEmpty() && !writer.recent.remembers(fresh.getFirst().generation)) {
+      index();
     }
     return writer.disk.get(identity) != null;
   }

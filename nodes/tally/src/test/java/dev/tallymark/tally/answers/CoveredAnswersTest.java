@@ -64,8 +64,7 @@ class CoveredAnswersTest {
 
   private boolean offer(long number) {
     byte[] row = Values.encode(List.of(number + PADDING, "d", 1L));
-    byte[] identity = AnswerLog.prefix().octet(2).raw(row).toBytes();
     return tail.offer(
-        identity, new AnswerLog.Entry(0, new Tuple(row, 1, Need.NOTHING), 1, false), RELATION, 1);
+        new AnswerLog.Entry(0, new Tuple(row, 1, Need.NOTHING), 1, false), RELATION, 1);
   }
 }

@@ -180,7 +180,7 @@ class IndexSearchTest {
 
   /** Its identities had no positions, and its length said nothing of an index. */
   private void becomeFormat5() {
-    log.save();
+    restart(); // which indexes all
     Disk disk = machine.node().disk();
     var batch = new Batch();
     byte[] identities = key(2);
