@@ -1,5 +1,7 @@
 package dev.tallymark.tally;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.Health;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What clients can ask of any tally node. Programs come and go through the catalog. */
 public interface Tally {
@@ -48,6 +52,30 @@ public interface Tally {
       int version,
       boolean catchUp)
       implements Event {}
+
+  /** Answers that several subscribers may be given, so that their text is made only once. */
+  final class SharedAnswers {
+    private final List<Answer> answers;
+    private @Nullable Object style;
+    private @Nullable Object form;
+
+    public SharedAnswers(List<Answer> answers) {
+      this.answers = answers;
+    }
+
+    public List<Answer> answers() {
+      return answers;
+    }
+
+    /** What a reader has made of them. {@code wanted} is all else that this depends on. */
+    public <T> T form(Object wanted, Class<T> type, Function<List<Answer>, T> make) {
+      if (!wanted.equals(style)) {
+        form = make.apply(answers);
+        style = wanted;
+      }
+      return type.cast(requireNonNull(form));
+    }
+  }
 
   /** {@code writtenOff} are the lost depots whose write-off it rests on. */
   record Progress(long through, List<String> writtenOff, String cursor) implements Event {}
@@ -77,6 +105,11 @@ public interface Tally {
      * The next events, about {@code max} at most. The subscriber is woken when there may be more.
      */
     List<Event> poll(int max);
+
+    /** The first events of the last poll, if other subscribers may get the same. Once a poll. */
+    default Optional<SharedAnswers> takeShared() {
+      return Optional.empty();
+    }
 
     /**
      * Says, before the first poll, that only the answers of this output that begin with this value

@@ -103,6 +103,10 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         .findFirst();
   }
 
+  List<Tally.Event> select(List<Tally.Event> events) {
+    return relation.isEmpty() ? events : events.stream().filter(this::passes).toList();
+  }
+
   /** Every event that is no answer passes. */
   boolean passes(Tally.Event event) {
     if (relation.isEmpty() || !(event instanceof Tally.Answer answer)) {

@@ -34,7 +34,7 @@ final class Events {
         + (event instanceof Tally.Answer answer ? JsonText.nameBytes(answer.relation()) : 0);
   }
 
-  static void write(JsonText text, Schema schema, long since, List<Tally.Event> events) {
+  static void write(JsonText text, Schema schema, long since, List<? extends Tally.Event> events) {
     for (Tally.Event event : events) {
       text.raw("event: ").raw(nameOf(event)).raw("\n");
       if (!event.cursor().isEmpty()) {

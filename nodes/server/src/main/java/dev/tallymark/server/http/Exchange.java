@@ -371,6 +371,12 @@ public final class Exchange {
     lastPiece = response().write(text);
   }
 
+  /** The same, for whole lines. The buffer is only read, so other replies may have it too. */
+  void writeLines(Buffer text) {
+    midLine = false;
+    lastPiece = response().write(text);
+  }
+
   /** Whether the last piece has left a line unfinished. */
   boolean isMidLine() {
     return midLine;

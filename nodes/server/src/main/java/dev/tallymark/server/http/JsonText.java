@@ -6,9 +6,11 @@ import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.server.Json;
+import io.vertx.core.buffer.Buffer;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
@@ -30,6 +32,12 @@ final class JsonText {
   JsonText(Writer text) {
     this.text = text;
     json = JSON.createGenerator(ObjectWriteContext.empty(), text);
+  }
+
+  static Buffer bytesOf(Consumer<JsonText> content) {
+    var text = new JsonText();
+    content.accept(text);
+    return Buffer.buffer(text.finish());
   }
 
   /** What the names of a relation and its columns add to each of its rows. */

@@ -18,8 +18,6 @@ final class Ahead {
   /** So that a cursor fits the 8 KiB that proxies commonly allow a header. */
   static final int MAX = 512;
 
-  private final MessageDigest sha = sha();
-
   // In order of stamps and then of digests. They are arrays since a node has thousands of these.
   private final LongArrayList stamps = new LongArrayList(0);
   private final LongArrayList digests = new LongArrayList(0);
@@ -39,13 +37,13 @@ final class Ahead {
     named.forEach(digest -> remember(latest, digest));
   }
 
-  /** False if the subscriber came with it. It has it from now on, either way. */
-  boolean add(AnswerLog.Stored answer, long stamp, long progress) {
+  /** False if the subscriber came with the stretch's answer. It has it from now on, either way. */
+  boolean add(Stretches.Stretch stretch, int index, long stamp, long progress) {
     boolean named = stamp > Math.max(progress, forgotten);
     if (!named && expected.isEmpty()) {
       return true;
     }
-    long digest = digest(answer);
+    long digest = stretch.digest(index);
     boolean isNew = !expected.remove(digest);
     int place = isNew ? -1 : placeOf(expectedThrough, digest);
     if (place >= 0) {
@@ -54,15 +52,15 @@ final class Ahead {
     if (named) {
       remember(stamp, digest);
     }
-    if (stamps.size() > MAX) {
-      forgotten = Math.max(forgotten, stamps.getLong(0));
-      forget(0, 1);
+    if (stamps.size() > 2 * MAX) {
+      trim();
     }
     return isNew;
   }
 
   /** The digests of all that are stamped later, or of none if some have been forgotten. */
   List<Long> beyond(long progress) {
+    trim();
     int passed = 0;
     while (passed < stamps.size() && stamps.getLong(passed) <= progress) {
       passed++;
@@ -77,6 +75,14 @@ final class Ahead {
 
   long latest() {
     return stamps.isEmpty() ? Time.NEVER : stamps.topLong();
+  }
+
+  private void trim() {
+    int surplus = stamps.size() - MAX;
+    if (surplus > 0) {
+      forgotten = Math.max(forgotten, stamps.getLong(surplus - 1));
+      forget(0, surplus);
+    }
   }
 
   private void remember(long stamp, long digest) {
@@ -94,6 +100,9 @@ final class Ahead {
 
   /** If it is absent, the complement of where it belongs. */
   private int placeOf(long stamp, long digest) {
+    if (stamps.isEmpty() || stamps.topLong() < stamp) {
+      return ~stamps.size();
+    }
     int low = 0;
     for (int high = stamps.size(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -108,8 +117,13 @@ final class Ahead {
     return ~low;
   }
 
+  static long[] digestsOf(List<AnswerLog.Stored> answers) {
+    MessageDigest sha = sha();
+    return answers.stream().mapToLong(answer -> digest(sha, answer)).toArray();
+  }
+
   /** Two answers with one digest would lose one, so it must be as good as random. */
-  private long digest(AnswerLog.Stored answer) {
+  private static long digest(MessageDigest sha, AnswerLog.Stored answer) {
     sha.update(answer.relation().name().getBytes(UTF_8));
     sha.update((byte) 0);
     return ByteBuffer.wrap(sha.digest(answer.tuple().values())).getLong();

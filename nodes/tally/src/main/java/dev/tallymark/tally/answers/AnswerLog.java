@@ -18,6 +18,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.RunCoverage;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -118,6 +119,7 @@ final class AnswerLog {
 
   private Lane lane = Lane.NORMAL;
 
+  private int subscribers;
   private long expiredThrough;
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
@@ -599,6 +601,7 @@ final class AnswerLog {
     long savedProgress = progress();
     writer.whenDurable(
         tail,
+        lane,
         () -> {
           durableLength = Math.max(durableLength, savedLength);
           durableProgress = Math.max(durableProgress, savedProgress);
@@ -649,6 +652,26 @@ final class AnswerLog {
       tail.write();
     }
     return entries.stream().map(this::stored).toList();
+  }
+
+  /** The same, for a subscriber that would pass them all on. Others may be given them too. */
+  Stretches.Stretch readShared(long from, long to, int max) {
+    return subscribers > 1 && max >= Tally.Subscription.EVENTS_A_POLL
+        ? writer.stretches.shared(this, from, to, max)
+        : unshared(read(from, to, max));
+  }
+
+  Stretches.Stretch unshared(List<Stored> answers) {
+    return writer.stretches.own(answers);
+  }
+
+  long rewrites() {
+    return tail.rewrites();
+  }
+
+  /** So many subscribers have come, or, if it is negative, left. */
+  void countSubscribers(int more) {
+    subscribers += more;
   }
 
   private Stored stored(Entry entry) {

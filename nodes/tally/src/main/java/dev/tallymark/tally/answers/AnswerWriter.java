@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ final class AnswerWriter {
   final Disk disk;
   final DeliveryQueue deliveries;
   final IndexUpgrade indexUpgrade;
+  final Stretches stretches;
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
 
@@ -76,6 +78,7 @@ final class AnswerWriter {
     clock = host.clock();
     deliveries = new DeliveryQueue(host.clock());
     indexUpgrade = new IndexUpgrade(host.clock());
+    stretches = new Stretches(host.clock());
     step = new Alarm(host.clock(), this::step);
     syncing = new Alarm(host.clock(), this::sync);
   }
@@ -193,10 +196,15 @@ final class AnswerWriter {
   }
 
   /** Runs the task once the tail's answers and progress so far are durable. */
-  void whenDurable(Tail tail, Runnable task) {
+  void whenDurable(Tail tail, Lane lane, Runnable task) {
     tailsToSync.add(tail);
     afterSync.add(task);
-    syncing.within(0);
+    if (lane == Lane.CRITICAL) {
+      syncing.cancel();
+      sync();
+    } else {
+      syncing.within(0);
+    }
   }
 
   private void sync() {

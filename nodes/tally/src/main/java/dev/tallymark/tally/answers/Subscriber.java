@@ -17,6 +17,14 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   /** Progress that holds for a subscriber that has the first {@code length} answers. */
   private record Goal(long length, long through, boolean onTheWay) {}
 
+  /** All that the cursors of its answers depend on, beside their places. */
+  private record View(
+      long positionWhenTold,
+      long through,
+      List<Long> named,
+      long namedThrough,
+      List<Bookmark.Place> elsewhere) {}
+
   /** A cursor that names answers is long, so only progress and one answer in so many have one. */
   private static final int ANSWERS_A_LONG_CURSOR = 1024;
 
@@ -59,6 +67,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   /** It takes the place of the log up to the goal. */
   private @Nullable IndexSearch search;
 
+  private Optional<Tally.SharedAnswers> shared = Optional.empty();
   private Optional<String> suspended = Optional.empty();
 
   /** The bookmark must be of this fleet and program. */
@@ -81,6 +90,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     // What it had since its last progress is read again, unsent, for the next progress to name.
     position = sent - Math.min(here.map(Bookmark.Place::fresh).orElse(0L), MAX_READ_AGAIN);
     positionWhenTold = position;
+    log.countSubscribers(1);
   }
 
   @Override
@@ -96,6 +106,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   @Override
   public List<Tally.Event> poll(int max) {
+    shared = Optional.empty();
     if (log.isRemoved()) {
       return List.of();
     }
@@ -115,20 +126,16 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       // What is read again is not sent, so it does not count against the caller's limit.
       boolean again = position < sent;
       long end = again ? Math.min(sent, next.length) : next.length;
-      List<AnswerLog.Stored> read =
-          search != null ? search.read(max) : log.read(position, end, again ? EVENTS_A_POLL : max);
-      position = read.isEmpty() ? end : position;
-      for (AnswerLog.Stored stored : read) {
-        position = stored.position() + 1;
-        summed = position;
-        sum = stored.sum();
-        long covered = log.coveredAt(stored);
-        if ((had == Time.NEVER || covered > had)
-            && !log.hasExpired(stored)
-            && ahead.add(stored, covered, next.through)
-            && position > sent) {
-          events.add(answerOf(stored));
-        }
+      Stretches.Stretch read =
+          search != null
+              ? log.unshared(search.read(max))
+              : again
+                  ? log.unshared(log.read(position, end, EVENTS_A_POLL))
+                  : log.readShared(position, end, max);
+      if (read.answers.isEmpty()) {
+        position = end;
+      } else {
+        pass(read, next.through, events);
       }
     }
     if (search != null) {
@@ -158,6 +165,39 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       log.await(this);
     }
     return events;
+  }
+
+  /** Goes past some answers, and adds those that it has not had to the events. */
+  private void pass(Stretches.Stretch read, long progress, List<Tally.Event> events) {
+    List<AnswerLog.Stored> all = read.answers;
+    var wanted = new ArrayList<AnswerLog.Stored>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      AnswerLog.Stored stored = all.get(i);
+      long covered = log.coveredAt(stored);
+      if ((had == Time.NEVER || covered > had)
+          && !log.hasExpired(stored)
+          && ahead.add(read, i, covered, progress)
+          && stored.position() >= sent) {
+        wanted.add(stored);
+      }
+    }
+    position = read.end();
+    summed = position;
+    sum = all.getLast().sum();
+    if (wanted.size() == all.size() && events.isEmpty()) {
+      var view = new View(positionWhenTold, through, named, namedThrough, elsewhere);
+      shared = Optional.of(read.as(view, () -> answersOf(all)));
+      events.addAll(shared.get().answers());
+    } else {
+      events.addAll(answersOf(wanted));
+    }
+  }
+
+  @Override
+  public Optional<Tally.SharedAnswers> takeShared() {
+    Optional<Tally.SharedAnswers> taken = shared;
+    shared = Optional.empty();
+    return taken;
   }
 
   @Override
@@ -210,6 +250,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   @Override
   public void cancel() {
+    log.countSubscribers(cancelled ? 0 : -1);
     cancelled = true;
     log.forget(this);
   }
@@ -262,6 +303,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
         .orElseGet(() -> new Goal(log.length(), log.progress(), false));
   }
 
+  private List<Tally.Answer> answersOf(List<AnswerLog.Stored> stored) {
+    return stored.stream().map(this::answerOf).toList();
+  }
+
   private Tally.Answer answerOf(AnswerLog.Stored stored) {
     Need need = stored.tuple().need();
     Optional<String> seal =
@@ -270,7 +315,9 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             : Optional.of(
                 new SealId(log.program(), need, stored.tuple().stamp(), OptionalLong.of(fleet))
                     .encode());
-    String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
+    long after = stored.position() + 1;
+    String cursor =
+        named.isEmpty() || after % ANSWERS_A_LONG_CURSOR == 0 ? cursorAt(after, stored.sum()) : "";
     return new Tally.Answer(
         stored.relation(),
         stored.tuple().values(),
@@ -288,17 +335,21 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       summed = position;
       sum = log.sumOfFirst(position);
     }
+    return cursorAt(position, summed == position ? sum : AnswerLog.NO_SUM);
+  }
+
+  private String cursorAt(long place, long sumThere) {
     return new Bookmark(
             log.program(),
             log.name(),
-            position,
-            position - positionWhenTold,
+            place,
+            place - positionWhenTold,
             through,
             named,
             namedThrough,
             OptionalLong.of(fleet),
             elsewhere,
-            summed == position ? sum : AnswerLog.NO_SUM)
+            sumThere)
         .encode();
   }
 }

@@ -54,6 +54,7 @@ final class Tail {
   /** The position of the first answer that is not on the disk. */
   private long written;
 
+  private long rewrites;
   private long lastMilestone;
 
   /** A progress that covers every answer since the last milestone. */
@@ -361,7 +362,13 @@ final class Tail {
           new Entry(position, later.output(), tuple, later.version(), later.catchUp(), later.sum()),
           batch);
       writer.disk.write(batch);
+      rewrites++;
     }
+  }
+
+  /** Rises whenever an answer is changed. */
+  long rewrites() {
+    return rewrites;
   }
 
   /** The log has been removed. */
