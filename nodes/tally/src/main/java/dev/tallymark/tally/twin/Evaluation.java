@@ -478,6 +478,18 @@ final class Evaluation implements InputOwner {
     return false;
   }
 
+  /**
+   * Whether each stage has finished the cut that it was given last, and so no close waits for it.
+   */
+  boolean worksAhead() {
+    for (TallyStage stage : stages.values()) {
+      if (!stage.hasFinishedItsCut()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether it has yet to work through its first cut. */
   boolean isNew() {
     return !stages.isEmpty() && stages.firstEntry().getValue().finished() == null;

@@ -410,8 +410,10 @@ final class Evaluations {
    *
    * @param crowded whether receivers are behind, so that a program which floods them must wait
    * @param backedUp the programs that must wait until some of their answers have been disclosed
+   * @param isPrompt whether, just after a close, a program that has finished it ends the turn. The
+   *     rows that it then sifts ahead delay neither its answers nor their disclosed values.
    */
-  boolean work(boolean crowded, LongPredicate backedUp) {
+  boolean work(boolean crowded, LongPredicate backedUp, boolean isPrompt) {
     LongPredicate mayRun =
         program ->
             (!crowded || !mustWait(program))
@@ -421,7 +423,9 @@ final class Evaluations {
     if (!isBrief && awake.leavesWorkersIdle()) {
       awake.help(() -> arrangements.siftAhead(awake.all().toList()));
     }
-    boolean more = awake.turn(mayRun, this::slice, isBrief);
+    boolean more =
+        awake.turn(
+            mayRun, (program, worker) -> slice(program, worker, isBrief && isPrompt), isBrief);
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);
       given.clear();
@@ -682,10 +686,17 @@ final class Evaluations {
   }
 
   /** On a worker. */
-  private long slice(long program, int worker) {
+  private long slice(long program, int worker, boolean isPrompt) {
     Evaluation evaluation = requireNonNull(running.get(program));
     long before = evaluation.guard().work();
-    if (evaluation.work(inputOf(program), worker, awake::isTurnOver)
+    BooleanSupplier mustYield =
+        () -> {
+          if (isPrompt && evaluation.worksAhead()) {
+            awake.endTurn();
+          }
+          return awake.isTurnOver();
+        };
+    if (evaluation.work(inputOf(program), worker, mustYield)
         || evaluation.guard().stopped().isPresent()) {
       awake.remove(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {

@@ -227,6 +227,11 @@ final class RunQueue {
     return hadWorkLeft;
   }
 
+  /** On any worker. */
+  void endTurn() {
+    turnEndsAt = Long.MIN_VALUE;
+  }
+
   /** A slice should end soon after this says so, since the other workers then wait for it. */
   boolean isTurnOver() {
     return steadyMillis.getAsLong() >= turnEndsAt;

@@ -53,6 +53,11 @@ final class TallyStage {
     return finished;
   }
 
+  /** Unlike {@link #finished}, it is true as soon as the engine has, in the middle of a slice. */
+  boolean hasFinishedItsCut() {
+    return last() == handed;
+  }
+
   boolean awaits(@Nullable Cut cut) {
     return cut != null && cut != given && (engine.awaits(limit(cut)) || hasTicksLeft(cut));
   }

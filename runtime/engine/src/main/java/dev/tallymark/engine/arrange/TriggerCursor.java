@@ -38,10 +38,11 @@ final class TriggerCursor {
       this.listed = listed;
     }
 
-    /** The clock by which it falls due. */
+    /** When it falls due: at least half the spread early, so that no close waits for its sift. */
     long due() {
+      long half = spreadMillis / 2;
       return Saturating.subtract(
-          from, Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, spreadMillis));
+          from, half + Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, half));
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.tallymark.engine.token;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -59,7 +58,8 @@ final class ShortBlocks {
     }
     byte[] value = Arrays.copyOfRange(block, 1, 1 + length);
     for (int i = 0; length > LONGEST_RAW && i < length; i++) {
-      int group = ByteBuffer.wrap(block).getInt(i / 4 * 3);
+      int at = i / 4 * 3;
+      int group = (block[at + 1] & 0xFF) << 16 | (block[at + 2] & 0xFF) << 8 | block[at + 3] & 0xFF;
       value[i] = ALPHABET[group >>> CODE_BITS * (3 - i % 4) & ALPHABET.length - 1];
     }
     byte[] again = new byte[BLOCK_BYTES];
