@@ -17,8 +17,10 @@ import dev.tallymark.node.ledger.LedgerMessage;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.seal.In;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +38,9 @@ public final class DisclosureThread {
   /** Messages beyond this are dropped, and their senders repeat them. */
   private static final long MAX_QUEUED_BYTES =
       Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 48);
+
+  /** More than a message with no request has. */
+  private static final int PROBE_BYTES = 16;
 
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureThread.class);
 
@@ -127,10 +132,12 @@ public final class DisclosureThread {
     }
   }
 
+  /** One site may serve the whole fleet, so alerts and probes pass whatever else has come. */
   private void receiveRequests(String from, byte[] body) {
     handMessage(
         from,
         body,
+        body.length <= PROBE_BYTES || DisclosureRequests.isForAlerts(body),
         it -> {
           DisclosureRequests message = DisclosureRequests.decode(body);
           message.requests().forEach(request -> expect(request.run()));
@@ -146,15 +153,15 @@ public final class DisclosureThread {
   }
 
   private void receiveLedger(String from, byte[] body) {
-    handMessage(from, body, it -> it.ledger.receive(from, LedgerMessage.decode(body)));
+    handMessage(from, body, true, it -> it.ledger.receive(from, LedgerMessage.decode(body)));
   }
 
-  private void handMessage(String from, byte[] body, Consumer<Parts> task) {
-    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+  private void handMessage(String from, byte[] body, boolean isUrgent, Consumer<Parts> task) {
+    if (queuedBytes.get() > (isUrgent ? 2 : 1) * MAX_QUEUED_BYTES) {
       return;
     }
     queuedBytes.addAndGet(body.length);
-    hand(
+    Consumer<Parts> taking =
         it -> {
           queuedBytes.addAndGet(-body.length);
           try {
@@ -162,7 +169,8 @@ public final class DisclosureThread {
           } catch (In.Malformed e) {
             LOG.warn("dropped a malformed message from {}", from, e);
           }
-        });
+        };
+    hand(isUrgent ? taking : it -> it.putOff(taking));
   }
 
   private void hand(Consumer<Parts> task) {
@@ -183,6 +191,8 @@ public final class DisclosureThread {
     final Ledger ledger;
     final TrafficCollector traffic;
     final Discloser discloser;
+    private final Queue<Consumer<Parts>> putOff = new ArrayDeque<>();
+    private final Alarm turn = new Alarm(host.clock(), this::takeNext);
 
     Parts(Fleet fleet) {
       ledger = new Ledger(host, siteIn(fleet), keepersIn(fleet), this::collectTraffic, this::retry);
@@ -201,6 +211,18 @@ public final class DisclosureThread {
       ledger.follow(siteIn(fleet), keepersIn(fleet));
       traffic.follow(fleet);
       discloser.follow(fleet);
+    }
+
+    void putOff(Consumer<Parts> task) {
+      putOff.add(task);
+      turn.within(0);
+    }
+
+    private void takeNext() {
+      putOff.remove().accept(this);
+      if (!putOff.isEmpty()) {
+        turn.within(0);
+      }
     }
 
     private void collectTraffic() {

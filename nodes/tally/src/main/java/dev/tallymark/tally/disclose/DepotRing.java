@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -16,10 +17,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the depots to ask. Every asker walks the same ring from the same place, so both twins of
- * every shard ask the same two, and those count a value once however often it is asked for. A depot
- * that has been silent is passed over until it answers a probe. One that is much nearer than both
- * takes the place of the second.
+ * Chooses the two nodes to ask. They are the pair of the office, unless that is known to be far, or
+ * else of a depot that is much nearer than others. So no far line carries a request or a value.
+ *
+ * <p>With no such site, every asker walks the same ring of owners from the same place. So both
+ * twins of every shard ask the same two, and those count a value once however often it is asked
+ * for. A node that has been silent is passed over until it answers a probe.
  */
 final class DepotRing {
   static final int DEPOTS_ASKED = 2;
@@ -33,7 +36,7 @@ final class DepotRing {
   private final Consumer<String> probe;
   private final NearDepots near;
 
-  /** By owner. It is filled with the ring. */
+  /** By owner and by replica. It is filled with the ring. */
   private final Map<String, String> depots = new HashMap<>();
 
   /** The nodes that have not replied since they were first asked. */
@@ -41,6 +44,7 @@ final class DepotRing {
 
   private SortedMap<String, Site> sites = Collections.emptySortedMap();
   private @Nullable List<String> owners;
+  private Optional<String> office = Optional.empty();
 
   DepotRing(Clock clock, Consumer<String> probe) {
     this.clock = clock;
@@ -57,7 +61,7 @@ final class DepotRing {
   }
 
   /**
-   * The owners of up to two depots. If all are silent or avoided, it is still some two.
+   * Up to two nodes. If all are silent or avoided, it is still some two.
    *
    * @param patienceMillis how long a node may take to reply
    */
@@ -74,22 +78,40 @@ final class DepotRing {
         chosen.add(node);
       }
     }
-    if (chosen.size() == DEPOTS_ASKED) {
-      near.muchNearerThan(chosen.stream().map(depots::get).toList())
-          .flatMap(depot -> Stream.ofNullable(sites.get(depot)))
-          .map(Site::owner)
-          .filter(node -> depots.containsKey(node) && !avoided.contains(node))
-          .filter(node -> !probeIfSilent(node, patienceMillis))
-          .findFirst()
-          .ifPresent(node -> chosen.set(DEPOTS_ASKED - 1, node));
-    }
-    return chosen.isEmpty() ? others.stream().limit(DEPOTS_ASKED).toList() : chosen;
+    List<String> best =
+        Stream.concat(nearPair(chosen, avoided, patienceMillis).stream(), chosen.stream())
+            .distinct()
+            .limit(DEPOTS_ASKED)
+            .toList();
+    return best.isEmpty() ? others.stream().limit(DEPOTS_ASKED).toList() : best;
   }
 
-  /** A request has been served after this long. */
-  void served(long roundTripMillis) {
-    if (owners().size() > DEPOTS_ASKED && near.beginsSurveyAfter(roundTripMillis)) {
-      owners().forEach(probe);
+  /** Those members of the nearest site that can be asked. */
+  private List<String> nearPair(List<String> usual, Set<String> avoided, long patienceMillis) {
+    Stream<String> nearer =
+        usual.size() == DEPOTS_ASKED
+            ? near.muchNearerThan(usual.stream().map(depots::get).toList())
+            : Stream.empty();
+    return Stream.concat(office.filter(name -> !near.isKnownToBeFar(name)).stream(), nearer)
+        .flatMap(depot -> Stream.ofNullable(sites.get(depot)))
+        .map(
+            site ->
+                Stream.of(site.owner(), site.replica())
+                    .filter(node -> depots.containsKey(node) && !avoided.contains(node))
+                    .filter(node -> !probeIfSilent(node, patienceMillis))
+                    .toList())
+        .filter(members -> !members.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** The node has served a request after this long. */
+  void served(String node, long roundTripMillis) {
+    if (owners().size() > DEPOTS_ASKED || office.isPresent()) {
+      near.served(depots.getOrDefault(node, node), roundTripMillis);
+      if (near.beginsSurveyAfter(roundTripMillis)) {
+        owners().forEach(probe);
+      }
     }
   }
 
@@ -147,6 +169,8 @@ final class DepotRing {
               .toList();
       depots.clear();
       ring.forEach(site -> depots.put(site.owner(), site.depot()));
+      ring.forEach(site -> depots.put(site.replica(), site.depot()));
+      office = ring.stream().filter(Site::isOffice).map(Site::depot).findFirst();
       owners = ring.stream().map(Site::owner).toList();
     }
     return owners;

@@ -22,7 +22,10 @@ final class NearDepots {
   private static final long FIRST_PAUSE_MILLIS = 10_000;
   private static final long LAST_PAUSE_MILLIS = 3_600_000;
 
+  private static final long QUICK_FOR_MILLIS = 600_000;
+
   private final Clock clock;
+  private final Map<String, Long> quickAt = new HashMap<>();
   private final Map<String, Long> roundTrips = new HashMap<>();
   private final SortedSet<String> nearest = new TreeSet<>();
   private long leastMillis;
@@ -33,6 +36,20 @@ final class NearDepots {
   NearDepots(Clock clock) {
     this.clock = clock;
     surveyedAt = clock.steadyMillis();
+  }
+
+  /** The depot has served a request after this long. */
+  void served(String depot, long roundTripMillis) {
+    if (roundTripMillis < SLOW_MILLIS) {
+      quickAt.put(depot, clock.steadyMillis());
+    }
+  }
+
+  /** A survey that met a burst of its own requests at the depot does not make it far. */
+  boolean isKnownToBeFar(String depot) {
+    return roundTrips.containsKey(depot)
+        && !nearest.contains(depot)
+        && !(quickAt.get(depot) instanceof Long at && surveyedAt - at < QUICK_FOR_MILLIS);
   }
 
   /** Notes how long a disclosure took. If it returns true, every depot must be probed now. */

@@ -43,6 +43,11 @@ public record DisclosureRequests(
     return out.list(requests, Request::write).toBytes();
   }
 
+  /** Reads only who asks. */
+  public static boolean isForAlerts(byte[] body) {
+    return LaneShard.read(new In(body)).isCriticalTwin();
+  }
+
   public static DisclosureRequests decode(byte[] body) {
     var in = new In(body);
     return new DisclosureRequests(

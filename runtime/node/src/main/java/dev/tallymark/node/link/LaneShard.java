@@ -16,6 +16,10 @@ public record LaneShard(Lane lane, int shard) {
     return new LaneShard(lane, Route.ANSWERS);
   }
 
+  public boolean isCriticalTwin() {
+    return lane == Lane.CRITICAL && !isAnswers();
+  }
+
   public boolean isAnswers() {
     return shard == Route.ANSWERS;
   }
