@@ -191,6 +191,11 @@ public final class AnswerLoan {
     }
 
     @Override
+    public boolean asksAhead() {
+      return true;
+    }
+
+    @Override
     public boolean take(byte[] piece) {
       var in = new In(piece);
       // The lender has nothing of programs that it knows to be removed, and this node must know

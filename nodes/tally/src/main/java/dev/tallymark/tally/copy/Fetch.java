@@ -16,6 +16,11 @@ public final class Fetch {
     /** Called once. If the copy is not whole, the lender has changed or gone silent. */
     void ended(boolean whole);
 
+    /** Whether the lender may make the next piece while this takes one, or refuses it. */
+    default boolean asksAhead() {
+      return false;
+    }
+
     /** What it asks for first. With nothing, that is the start of everything. */
     default byte[] firstCursor() {
       return new byte[0];
@@ -62,7 +67,13 @@ public final class Fetch {
   }
 
   public void receive(Note.Piece piece) {
-    if (over || piece.name() != name || !taker.take(piece.body())) {
+    if (over || piece.name() != name) {
+      return;
+    }
+    if (taker.asksAhead() && piece.next().length > 0) {
+      new Note.Pull(name + 1, piece.next()).send(host, lender, part);
+    }
+    if (!taker.take(piece.body())) {
       return;
     }
     bytes += piece.body().length;
@@ -73,6 +84,9 @@ public final class Fetch {
     if (cursor.length == 0) {
       patience.copyIsWhole();
       end(true);
+    } else if (taker.asksAhead()) {
+      tries = 1;
+      pull.moveTo(host.clock().steadyMillis() + RETRY_MILLIS);
     } else {
       pull.within(BREATH_MILLIS);
     }
