@@ -52,7 +52,7 @@ class IndexSearchTest {
 
   private final World world = new World(1);
   private final Machine<Host> machine = world.start("t", host -> host);
-  private final Planned planned = plan();
+  private final Planned planned = plan(world);
   private final SplittableRandom random = new SplittableRandom(1);
   private AnswerLog log = open();
   private long time;
@@ -225,7 +225,7 @@ class IndexSearchTest {
     return new Out().natural(output).raw(Values.encode(List.of(row))).toBytes();
   }
 
-  private Planned plan() {
+  static Planned plan(World world) {
     Genesis genesis = SmallFleet.genesis(SCHEMA, 1, 0, 1, 1);
     var catalog = new FakeCatalog(world, genesis);
     CompiledProgram compiled =
