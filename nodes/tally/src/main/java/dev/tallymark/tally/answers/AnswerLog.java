@@ -281,7 +281,9 @@ final class AnswerLog {
   }
 
   private boolean stillHolds(int output, Tuple change) {
-    return changesOf(output).filter(all -> all.stillHolds(all.of(change.values()))).isPresent();
+    Optional<StateChanges> changes = changesOf(output);
+    changes.ifPresent(_ -> tail.index()); // they are read from the identities
+    return changes.filter(all -> all.stillHolds(all.of(change.values()))).isPresent();
   }
 
   List<Relation> outputs() {
@@ -586,8 +588,9 @@ final class AnswerLog {
     return coverage.filter(runs -> endOfGap() <= runs.forgottenUntil()).isPresent();
   }
 
-  /** Writes its answers and its progress. They are durable after the next sync. */
+  /** Writes and indexes its answers, and writes its progress. The next sync makes that durable. */
   void save() {
+    tail.index();
     tail.write();
   }
 

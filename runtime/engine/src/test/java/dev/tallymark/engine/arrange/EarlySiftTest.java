@@ -29,7 +29,9 @@ class EarlySiftTest {
     runUntilFinished(closedThrough(640_009));
     assertThat(rig.engine.pendingCandidates()).isLessThan(64);
     rig.finish();
-    assertThat(rig.engine.pendingCandidates()).as("so that the next close sifts none").isEqualTo(640);
+    assertThat(rig.engine.pendingCandidates())
+        .as("so that the next close sifts none")
+        .isEqualTo(640);
 
     runUntilFinished(closedThrough(640_010));
     assertThat(rig.answers).hasSize(640);
