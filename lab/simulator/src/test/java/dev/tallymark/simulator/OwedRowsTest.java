@@ -59,7 +59,7 @@ class OwedRowsTest {
     assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
         .isInstanceOf(ReplaceOutcome.CannotStart.class)
         .asString()
-        .contains("have expired", "`handover=false`");
+        .contains("must catch up on what was open", "have expired", "`handover=false`");
     assertThat(ann.now("p")).isEqualTo(program);
     assertThat(ann.replaceWithoutHandover(program, missing("1h"), OptionalLong.empty()))
         .isEqualTo(done(50 * HOUR, "p"));
