@@ -406,3 +406,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N52: a lookup at one depot needed all of them](n52-a-lookup-at-one-depot-needed-all.md)
 - [Rows that streamed past a suspension go with the last tally disk](rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md)
 - [The console's list of versions closed by itself](the-list-of-versions-closed-by-itself.md)
+- [A test took a node for paused too soon](a-test-took-a-node-for-paused-too-soon.md)

@@ -104,8 +104,19 @@ public record Node(JsonNode entry, String token, HttpClient http) {
   }
 
   /** Such as KILL, STOP or CONT. */
-  public void signal(String name) throws IOException, InterruptedException {
+  public void signal(String name) throws Exception {
     Shell.succeed(Shell.run("sh", "-c", "kill -" + name + " " + pid()));
+    if (name.equals("STOP")) {
+      // On a busy machine, the other threads go on until one has been scheduled to take the signal.
+      Shell.eventually(name() + " to stop", this::hasStopped);
+    }
+  }
+
+  private boolean hasStopped() throws IOException, InterruptedException {
+    return Shell.run("ps", "-L", "-o", "state=", "-p", pid())
+        .output()
+        .lines()
+        .allMatch(state -> state.strip().matches("[TD]"));
   }
 
   public void kill() throws Exception {
