@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.disclose.FlowTraffic;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +43,11 @@ final class BackfillReader implements Outlink.Cursor {
   private static final long WORK_A_TURN = 10_000;
 
   private static final long MOST_WAITING_BYTES = 32 << 10;
+
+  /** A pass for rows has the usual window for each so many facts that the twin's shard gets. */
+  private static final long FACTS_A_WINDOW = 1_000_000;
+
+  private static final int MOST_WINDOWS = 8;
 
   /** A pass ends this near to the end of a log that keeps growing. The live flow does the rest. */
   private static final int NEAR_ENTRIES = 16;
@@ -176,7 +183,9 @@ final class BackfillReader implements Outlink.Cursor {
     Fuel fuel = parts.fuel(WORK_A_TURN);
     turnFuel = fuel;
     FlowWriter writer =
-        gathered == null ? new FlowWriter(flow, now, () -> turnFuel, traffic) : gathered;
+        gathered == null
+            ? new FlowWriter(flow, now, () -> turnFuel, traffic).scaled(windows())
+            : gathered;
     gathered = writer;
     writer.resume(now);
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(flow, writer, fuel)) {
@@ -209,6 +218,24 @@ final class BackfillReader implements Outlink.Cursor {
   /** It will not be filled again. */
   void close() {
     history.close();
+  }
+
+  /**
+   * A twin appends in one turn what its flows have brought, and keeps the depots level. So the
+   * largest depot's window limits each turn, and a small one leaves most of the twin's cores idle.
+   * The critical lane keeps its turns short, since a close may come during one.
+   */
+  private int windows() {
+    if (arrangements.isEmpty() || parts.works().lane() == Lane.CRITICAL) {
+      return 1;
+    }
+    long facts = factsBefore(end) - factsBefore(position);
+    return Math.clamp(
+        Math.ceilDiv(facts, parts.works().shards() * FACTS_A_WINDOW), 1, MOST_WINDOWS);
+  }
+
+  private long factsBefore(long entry) {
+    return log.prefix(entry).marks().stream().mapToLong(Mark::count).sum();
   }
 
   /** The first entry after the current one from which a member may derive something. */

@@ -26,6 +26,7 @@ final class FlowWriter {
   private final Out loose = new Out();
   private int bytesInParts;
   private boolean sent;
+  private int scale = 1;
 
   FlowWriter(Outflow flow, long now, Supplier<Fuel> fuel) {
     this(flow, now, fuel, FlowTraffic.uncollected());
@@ -36,6 +37,13 @@ final class FlowWriter {
     this.flow = flow;
     this.now = now;
     this.fuel = fuel;
+  }
+
+  /** Makes its messages, and its flow's window, so many times the usual size. */
+  FlowWriter scaled(int times) {
+    scale = times;
+    flow.scaleWindow(times);
+    return this;
   }
 
   /** For a writer that keeps what it has gathered from one turn to the next. */
@@ -111,7 +119,7 @@ final class FlowWriter {
   }
 
   private void flushIfFull() {
-    if (Packer.isFull(bytesInParts + loose.size())) {
+    if (Packer.isFull((bytesInParts + loose.size()) / scale)) {
       flush();
     }
   }

@@ -58,8 +58,10 @@ final class RowPass implements BackfillFlow.Owner {
   /** The larger an index of keys is, the more rows it takes to share its pages. */
   private static final long ROWS_A_FACTOR = 1 << 21;
 
-  /** A close that comes meanwhile waits for up to a tenth of a second. */
   private static final int LARGEST_FACTOR = 32;
+
+  /** A close that comes meanwhile waits for up to a tenth of a second. */
+  private static final long MOST_BYTES_A_TURN = 8 << 20;
 
   /** While room is short, a turn takes this part of the room that is left beyond the least. */
   private static final int ROOM_PART = 256;
@@ -253,7 +255,8 @@ final class RowPass implements BackfillFlow.Owner {
     long usual = (long) BYTES_A_WORKER * context.host.workers().count();
     long factor =
         Math.clamp(context.rows.rowsOf(members) / ROWS_A_FACTOR, CALM_FACTOR, LARGEST_FACTOR);
-    long most = context.isUrgent.getAsBoolean() ? usual : factor * usual;
+    long most =
+        context.isUrgent.getAsBoolean() ? usual : Math.min(factor * usual, MOST_BYTES_A_TURN);
     return context.rows.isShortOfRoom()
         ? Math.clamp((context.rows.freeBytes() - LEAST_ROOM_BYTES) / ROOM_PART, 1, most)
         : most;

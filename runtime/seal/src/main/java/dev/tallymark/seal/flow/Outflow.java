@@ -47,6 +47,7 @@ public final class Outflow {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private long count;
   private long bytesInFlight;
+  private long windowBytes = WINDOW_BYTES;
   private boolean credit = true;
   private byte[] terms = new byte[0];
 
@@ -79,7 +80,12 @@ public final class Outflow {
 
   /** Whether there is room for work that can wait, such as a backfill, and for more beside it. */
   public boolean hasRoomToSpare() {
-    return hasRoom() && inFlight.size() < Held.WINDOW / 2 && bytesInFlight < WINDOW_BYTES / 2;
+    return hasRoom() && inFlight.size() < Held.WINDOW / 2 && bytesInFlight < windowBytes / 2;
+  }
+
+  /** From now on it has so many times the usual bytes under way, in no more messages. */
+  public void scaleWindow(int scale) {
+    windowBytes = (long) scale * WINDOW_BYTES;
   }
 
   /** The receiver's terms, as last heard. Empty if it has none. */
@@ -189,7 +195,7 @@ public final class Outflow {
   }
 
   private boolean windowIsOpen() {
-    return credit && inFlight.size() < Held.WINDOW && bytesInFlight < WINDOW_BYTES;
+    return credit && inFlight.size() < Held.WINDOW && bytesInFlight < windowBytes;
   }
 
   private void transmit(long now) {

@@ -36,6 +36,23 @@ class OutflowTest {
   }
 
   @Test
+  void aScaledWindowTakesMoreBytesButNoMoreMessages() {
+    flow.scaleWindow(4);
+    for (int i = 0; i < 5; i++) {
+      flow.send(new byte[Outflow.WINDOW_BYTES], 0);
+    }
+    assertThat(sent).hasSize(4);
+
+    sent.clear();
+    var small = new Outflow(NAME, sent::add);
+    small.scaleWindow(4);
+    for (int i = 0; i <= Held.WINDOW; i++) {
+      small.send(new byte[1], 0);
+    }
+    assertThat(sent).hasSize(Held.WINDOW);
+  }
+
+  @Test
   void aSealWaitsUntilItsMessagesHaveLeft() {
     for (int i = 0; i <= Held.WINDOW; i++) {
       flow.send(new byte[1], 0);
