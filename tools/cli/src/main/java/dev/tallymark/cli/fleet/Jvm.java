@@ -159,6 +159,8 @@ public final class Jvm {
     // Else a backfill's pauses make the heap grow, though that does not shorten them.
     own.add("-XX:GCTimeRatio=4");
     own.add("-Dtallymark.trim=true");
+    // A node has much warm code. With the usual limits, optimizing it takes twice as long.
+    own.addAll(List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000"));
     return withHugePages(join(own, heap));
   }
 
