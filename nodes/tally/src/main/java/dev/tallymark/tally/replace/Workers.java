@@ -20,6 +20,8 @@ public final class Workers {
   private final Host host;
   private final String purpose;
   private final List<Clock> threads = new ArrayList<>();
+  private int jobsUnderWay;
+  private int nextThread;
 
   public Workers(Host host, String purpose) {
     this.host = host;
@@ -29,11 +31,16 @@ public final class Workers {
   /** Calls back on the node's thread, with the results in order. */
   public <T, R> void map(List<T> items, Function<T, R> work, Consumer<List<R>> done) {
     int wanted = Math.clamp(items.size(), 1, THREADS);
-    while (threads.size() < wanted) {
+    jobsUnderWay++;
+    while (threads.size() < Math.min(Math.max(wanted, jobsUnderWay), THREADS)) {
       threads.add(host.threads().start(purpose + "-" + threads.size(), Lane.NORMAL).clock());
     }
     var job = new Job<>(items, work, done, wanted);
-    threads.subList(0, wanted).forEach(thread -> thread.after(0, () -> job.step(thread)));
+    for (int i = 0; i < wanted; i++) {
+      nextThread = (nextThread + 1) % threads.size();
+      Clock thread = threads.get(nextThread);
+      thread.after(0, () -> job.step(thread));
+    }
   }
 
   private final class Job<T, R> {
@@ -58,8 +65,13 @@ public final class Workers {
         results.put(index, work.apply(items.get(index)));
         thread.after(0, () -> step(thread));
       } else if (busy.decrementAndGet() == 0) {
-        host.clock().after(0, () -> done.accept(List.copyOf(results.values())));
+        host.clock().after(0, this::finish);
       }
+    }
+
+    private void finish() {
+      jobsUnderWay--;
+      done.accept(List.copyOf(results.values()));
     }
   }
 }

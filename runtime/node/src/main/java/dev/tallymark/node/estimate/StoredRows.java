@@ -1,22 +1,42 @@
 package dev.tallymark.node.estimate;
 
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Finds the rows that the deployed programs of a lane have the shards keep. For any thread. */
 public final class StoredRows {
+  private record Counted(TallyRoom room, KeptRows rows) {}
+
   private final Map<Long, List<KeptRows.Kept>> byProgram = new HashMap<>();
+  private final Map<Lane, Counted> countedByLane = new EnumMap<>(Lane.class);
 
   public KeptRows in(FleetProfile fleet) {
     return fleet.room().map(this::in).orElseGet(KeptRows::new);
   }
 
+  /** Goes on from the last count if programs have only been added, as in a burst of deploys. */
   private synchronized KeptRows in(TallyRoom room) {
+    if (countedByLane.get(room.lane()) instanceof Counted last
+        && last.room.suspended().equals(room.suspended())) {
+      if (last.room.fleet().onlyAddsProgramsTo(room.fleet())) {
+        return last.rows; // another thread has overtaken this one
+      }
+      if (last.room.fleet().programsNotIn(room.fleet()).isEmpty()) {
+        return count(
+            room, last.rows.with(List.of()), room.fleet().programsNotIn(last.room.fleet()));
+      }
+    }
     byProgram.keySet().removeIf(room.fleet().removed()::test);
-    var kept = new KeptRows();
-    for (Deployment program : room.fleet().programs().values()) {
+    return count(room, new KeptRows(), room.fleet().programs().values());
+  }
+
+  private KeptRows count(TallyRoom room, KeptRows kept, Collection<Deployment> programs) {
+    for (Deployment program : programs) {
       if (program.priority() == room.lane() && !room.suspended().contains(program.id())) {
         byProgram
             .computeIfAbsent(
@@ -25,6 +45,7 @@ public final class StoredRows {
             .forEach(kept::add);
       }
     }
+    countedByLane.put(room.lane(), new Counted(room, kept));
     return kept;
   }
 }
