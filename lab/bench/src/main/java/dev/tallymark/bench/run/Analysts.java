@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class Analysts {
   static final String MAIN_JOB = "missing";
 
-  private static final int PUTS_AT_ONCE = 16;
+  private static final int PUTS_AT_ONCE = 64;
   private static final int LISTENING_THREADS = 3;
   private static final long MINUTE = 60 * Timetable.SECOND;
   private static final Pattern CROWD_NAME = Pattern.compile("a\\d{4,}_\\w+");
