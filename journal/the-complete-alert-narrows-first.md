@@ -45,8 +45,8 @@ One later run had 60 depots and 282 million facts of 4.6 days, under a manual cl
 The alert kept up, at 327 times real time or more, and 97.6% of its 62,413 answers were about parcels gone astray. But its progress stalled for up to 11 s at full hours, on which all deadlines fall.
 Its state was 6.6 GiB and still rising, so our estimate was far too low.
 
-## The shards keep 8.4 days of scans for it, not 14.4
+## The shards keep 9.4 days of scans for it, not 14.4
 
-The last negation searched from the parcel's own scan to its last deadline: eight days in containers, and six after that. It is now two, which meet at the last sighting. By the plan, the longest search is 8.4 days, and the others 6.4. The answers and their deadlines are the same, and a change still reads 14.4 days.
+The last negation searched from the parcel's own scan to its last deadline: eight days in containers, and six after that. It is now two, of which the first ends a day after the sighting. By the plan, the longest search is 9.4 days. [That also takes most of the work off the full hours.](bugs/n46-the-complete-alert-stalls-at-full-hours.md) A change still reads 14.4 days.
 
 Those are the bounds that the rules state, for the longest holiday, and not the waits that are open. To follow those, each stage would have to tell the earlier ones the first time that any of its candidates can still read. That is not built.

@@ -23,8 +23,27 @@ With 3,000 parcels an hour, the quarter of a working hour that held the full hou
 
 ## What we tried
 
-We refuted candidates ahead of their deadline, in the rules: two negations that end earlier by the scan's own minutes. That spread the work over the hour. But it took 43% more steps by the fourth day and over half more state, and its busiest quarters were no lighter. So the example stays as it is.
+We refuted candidates ahead of their deadline, in the rules: two negations that end earlier by the scan's own minutes. That spread the work over the hour. But it took 43% more steps by the fourth day and over half more state, and its busiest quarters were no lighter.
 
 The engine cannot simply look ahead. The negation of a scan that is not void has another inside it, so a witness counts only once its own voids are closed. That takes a second need for each witness, which plans do not have.
 
-**Test.** `FullHoursTest` is marked `@KnownBug`.
+## What helped
+
+Two changes to the rules, neither of which changes an answer.
+
+1. A candidate whose deadline is at most 25 hours away no longer waits for it before its bags are looked up. The last rules test that time anyway. So on working days it goes on at its own scan's minute.
+2. A sighting is first tested up to a day after itself, which is at its own minute too. Few are left for the deadline.
+
+These are the steps of all stages on two shards, for 20,000 generated parcels in 200 hours, half of them in bags, with a weekend and some voids. The model-written driver is not in the repository. All five gave the same 1,319 answers.
+
+| rules | at full hours | the worst of those closes | in all | longest search |
+| --- | ---: | ---: | ---: | ---: |
+| before | 1,668,314 | 12,636 | 2,995,230 | 14.4 days |
+| the last negation split at the sighting | 1,987,056 | 14,865 | 3,412,580 | 8.4 |
+| that, and 1 | 748,601 | 6,890 | 3,765,967 | 8.4 |
+| 1 and 2 | 475,609 | 4,483 | 3,452,794 | 9.4 |
+| **the same, with an `if` for 1, where those have two branches** | 397,205 | 4,232 | 3,314,039 | 9.4 |
+
+So the stall should be about a third of what it was, for 11% more work. It is not gone, and we have not run it at a tenth of the full size again.
+
+**Test.** `FullHoursTest` demands that under a quarter of the work falls on full hours. It failed before.

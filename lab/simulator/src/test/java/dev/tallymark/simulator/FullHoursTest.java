@@ -29,7 +29,6 @@ class FullHoursTest {
       fleet.deploy("lost", ScriptedFleet.read("../carrier/lost.dl"), StartPoint.BEGINNING);
 
   @Test
-  @KnownBug("the work at full hours")
   void parcelsThatComeEvenlyAreDecidedEvenly() {
     for (long at = 1; at < HOUR; at += 30_000) {
       String parcel = "P" + at;
