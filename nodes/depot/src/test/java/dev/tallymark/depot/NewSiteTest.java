@@ -93,6 +93,16 @@ class NewSiteTest {
   }
 
   @Test
+  void norIfItIsEmptyToo() {
+    loseEveryTraceOfTheLog();
+    rig.spare().wipe();
+    rig.spare().start();
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+  }
+
+  @Test
   void norIfThatSpareIsDown() {
     loseEveryTraceOfTheLog();
 
