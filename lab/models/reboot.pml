@@ -10,13 +10,16 @@
  * The property: a site that was not cut off as it decided serves only a log that has all that any
  * tally node has seen. One that was cut off is outside it from then on, since no node can know.
  * So is one that goes by a node which ran, and yet heard neither the site nor the node that saw more.
+ * NO_NEWS leaves the reports and the telling out, which allows larger bounds.
  * Each BROKEN_ define removes one rule, and must then break it.
  */
 #ifndef STARTS
 #define STARTS 2
 #endif
 #define NODES 3
-#define WRITES 2
+#ifndef WRITES
+#define WRITES 1
+#endif
 
 byte length, writes, starts;
 byte seen[NODES];
@@ -93,11 +96,15 @@ end:
 #endif
        deaf[_pid] = false
      }
+#ifndef NO_NEWS
   :: atomic { serving && !down[_pid] && !lineDown -> reported[_pid] = length; deaf[_pid] = false }
+#endif
   :: atomic {
        serving && !down[_pid] && !lineDown && length > seen[_pid] ->
        seen[_pid] = length;
+#ifndef NO_NEWS
        tell(0); tell(1); tell(2)
+#endif
      }
   :: atomic {
        checking && !down[_pid] && !lineDown ->

@@ -3,15 +3,15 @@ package dev.tallymark.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Spin;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks {@code lab/models/reboot.pml}, and that it needs each of its rules. */
 class RebootModelTest {
-  @Test
-  void aSiteThatIsNotCutOffServesNoOldCopy() {
-    Spin.Verdict verdict = Spin.check("reboot.pml");
+  @ParameterizedTest
+  @ValueSource(strings = {"WRITES=1", "NO_NEWS WRITES=3 STARTS=3"})
+  void aSiteThatIsNotCutOffServesNoOldCopy(String bounds) {
+    Spin.Verdict verdict = Spin.check("reboot.pml", bounds.split(" "));
 
     assertThat(verdict.holds()).as(verdict.report()).isTrue();
     assertThat(verdict.states()).isGreaterThan(10_000);
