@@ -95,6 +95,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## The depot
 
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
+- [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
+- [A commit keeps needing both members, and not the owner and either other](a-commit-keeps-needing-both-members.md)
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.

@@ -30,3 +30,32 @@ The protocol is unchanged: the model already lets a member recruit the spare at 
 **Cost.** A swap is a failover: it ends the site's flows, and a backfill that is under way reads on from where it was.
 
 ## Measured
+Waits are from a close's due time to its `progress`, in ms. A busy machine ran each once, with 40 ms each way and each fault lasting 12 s. No scan was refused with the change.
+
+```sh
+lab/bench/waits_under_faults.py slow50-owner,slow1000-owner,slow200-replica,starve-owner --seed 7 --depots 2 \
+  --hub-share 0.5 --rate 200 --office --line-delay 40-40 --programs missing --analysts 0 --history 1 --warmup 3 --seconds 95
+```
+
+| fault | before: median and worst after 5 s | after: the same | after: worst of the first 5 s |
+| --- | ---: | ---: | ---: |
+| none | 72, 97 | 53, 68 | |
+| the owner's syncs take 50 ms more | 111, 117 | 52, 60 | 101 |
+| 1 s more | 4,104, 6,104 | 52, 55 | 2,007 |
+| the replica's take 200 ms more | 1,258, 1,262 | 51, 53 | 291 |
+| the owner runs for a tenth of the time | 95, 151 | 52, 58 | 97 |
+
+The machine was busier in the first column, which shows in its calm wait.
+
+On quiet cores, `bench --real --depots 4 --depots-named 600 --programs missing --analysts 200 --history 0 --rate 200 --hub-share 0.7 --seconds 46` ran three times each, in turn, with new seeds. One owner's syncs take 50 to 200 ms more. All checked answers were right.
+
+| close to progress, ms | median | worst |
+| --- | --- | --- |
+| 7d3e0ee92 | 230, 212, 200 | 1,232, 354, 389 |
+| with this, and the trial of [any two disks](a-commit-keeps-needing-both-members.md) | 49, 52, 45 | 72, 67, 60 |
+
+The same runs had fleets with this change alone, and with the faults above under 200 programs. Our script printed too much, and their figures were lost. The trial's entry shows that it moves the median by under 4 ms.
+
+`Closer`'s part alone is shown only in virtual time: at a site of two whose replica's syncs take 210 or 240 ms, every close now waits under 1 s, where the worst took longer.
+
+**What is left.** The slow machine is the spare, so the next failover at that site goes through its disk several times. One such pause, we believe, cost 1,069 ms.
