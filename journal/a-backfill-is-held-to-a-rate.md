@@ -1,3 +1,5 @@
+Replaced by [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md).
+
 # A backfill is held to a rate, not to a window
 
 ## The problem

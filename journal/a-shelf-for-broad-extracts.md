@@ -1,3 +1,5 @@
+Replaced by [Programs search shared arrangements in place, and batch operators only sift](programs-search-arrangements-in-place.md).
+
 # A shelf for broad extracts
 
 **The problem.** An extract crosses the wire once, but every program that reads it still pays for each tuple.

@@ -1,3 +1,5 @@
+Replaced by [Programs search shared arrangements in place, and batch operators only sift](programs-search-arrangements-in-place.md).
+
 # A sieve sifts in the order of time
 
 **The problem.** Copies of `missing` with different bounds read the same extracts, and a shelf is no help, since
