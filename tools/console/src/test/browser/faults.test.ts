@@ -207,6 +207,21 @@ quiet(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2
     await see("not complete");
   });
 
+  test("a state shows the tuples that hold, and the time at which they do", async () => {
+    const source = `.state open(parcel: symbol) .output open
++open(p) @ t :- scan{parcel: p, at: t}.
+-open(p) @ t + 1h :- scan{parcel: p, depot: "d000", at: t}.`;
+    await call("PUT", `${url}/v1/programs/open`, source);
+    const progress = async () => JSON.parse(await call("GET", `${url}/v1/programs/open/rows`));
+    await expect.poll(progress, PATIENTLY).toMatchObject({ through: Date.UTC(2026, 2, 2, 13) });
+    await page.goto(`${url}/#/watch/open`);
+    await page.reload();
+    await rows(page, "Answers").getByText("delete").waitFor();
+    await click("tab", "Holding now");
+    await see("1 tuple as of 2026-03-02 13:00:00");
+    expect(await exported(page)).toMatch(/^parcel,seal\r\nP2,\S+\r\n$/);
+  });
+
   test("a filter outlasts a reload", async () => {
     await watchNew("filtered");
     await page.getByLabel(/^Filter/).fill("parcel=P2");

@@ -3,7 +3,7 @@
 export type Column = {
   name: string;
   type: string;
-  role: "plain" | "owner" | "clock" | "private" | "blinded";
+  role: "plain" | "owner" | "clock" | "private" | "blinded" | "change";
   key?: boolean;
 };
 export type Relation = { name: string; columns: Column[] };

@@ -11,6 +11,7 @@ import { Empty, Loading, Notice, Prose } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
 import { store, useStored } from "../ui/useStored";
 import { HoldUpNotice, useHoldUp } from "../why/Holders";
+import { Current, isState } from "./Current";
 import { Explain, ExplainButton } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
 import { rowFilter } from "./filter";
@@ -25,6 +26,9 @@ const LINKS = {
   lost: <Badge tone="warn">reconnecting</Badge>,
   refused: <Badge tone="bad">stopped</Badge>,
 };
+
+const CHANGES: string = "Changes";
+const HOLDING = "Holding now";
 
 const NO_MATCH =
   "Nothing matches the filter. It compares whole values: put one with spaces in quotes, or write `column~text` for a part.";
@@ -74,12 +78,18 @@ function isLoading({ answers, dropped, through, expired }: Snapshot, atOpening: 
 export function Answers({ program, relations }: { program: Program; relations: Relation[] }) {
   const outputs = relations.map((one) => one.name);
   const [output, setOutput] = useState("");
+  const [view, setView] = useState(CHANGES);
   const relation = relations.find((one) => one.name === output) ?? relations[0];
   if (!relation) return <Empty icon={Hourglass} title="This program has no output" />;
   return (
     <>
       {outputs.length > 1 && <Tabs tabs={outputs} chosen={relation.name} onChoose={setOutput} />}
-      <Output program={program} relation={relation} />
+      {isState(relation) && <Tabs tabs={[CHANGES, HOLDING]} chosen={view} onChoose={setView} />}
+      {isState(relation) && view === HOLDING ? (
+        <Current key={relation.name} program={program} changes={relation} />
+      ) : (
+        <Output program={program} relation={relation} />
+      )}
     </>
   );
 }

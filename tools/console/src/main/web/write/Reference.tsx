@@ -116,7 +116,7 @@ function Declared({ relation, kind }: { relation: Relation; kind: string }) {
         <div key={name} className="column">
           <code>{name}</code>
           <span className="muted">{type}</span>
-          {role !== "plain" && (
+          {role !== "plain" && role !== "change" && (
             <span className="muted">
               <Badge tone={role === "private" ? "bad" : "info"}>{role}</Badge> {ROLES[role]}
             </span>

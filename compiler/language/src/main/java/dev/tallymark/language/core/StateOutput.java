@@ -19,6 +19,10 @@ public final class StateOutput {
     return !output.columns().isEmpty() && output.columns().getLast().role() == Column.Role.CHANGE;
   }
 
+  public static boolean isAnyOf(Program program) {
+    return program.outputs().stream().map(program::relation).anyMatch(StateOutput::is);
+  }
+
   /** The output of a state that has these columns. */
   public static Relation changesOf(Relation state) {
     var columns = new ArrayList<>(state.columns());

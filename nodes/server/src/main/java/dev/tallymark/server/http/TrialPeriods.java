@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -52,6 +53,12 @@ record TrialPeriods(
     long after = first - 1;
     Timeline timeline =
         Timeline.underEachTable(text(), reads, revisions, after, Math.max(last, after + 1) - 1);
+    if (timeline.periods().size() > 1 && whole.outputs().stream().anyMatch(StateOutput::is)) {
+      throw new Problem(
+          422,
+          "A static relation got a new table at %d, and a trial cannot follow a state across that. Give it later facts."
+              .formatted(timeline.periods().getLast().tenure().from()));
+    }
     var analyses = new VersionAnalyses(genesis, revisions);
     var periods = new ArrayList<Supplier<Optional<Trial.Period>>>();
     for (Timeline.Period one : timeline.periods()) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
@@ -218,6 +219,7 @@ public final class Ask {
     StartPoint from = wantsAll ? firstTick(versions.getFirst().version()) : wanted;
     versions.stream().filter(one -> from.start() < one.replacedAt()).forEach(later::add);
     version = later.remove();
+    refuseStatesAcrossTables();
     Optional<QuestionRun> catchUp = catchUp(from);
     isCatchingUp = catchUp.isPresent();
     run = catchUp.orElseGet(() -> run(startOf(version, from), ahead));
@@ -500,6 +502,16 @@ public final class Ask {
             QuestionFailed.Kind.UNAVAILABLE,
             "`%s` got a new table while the question was waiting. Ask again.".formatted(name));
       }
+    }
+  }
+
+  /** Only an answer log can tell which tuples a new table ends. */
+  private void refuseStatesAcrossTables() {
+    if (!later.isEmpty() && StateOutput.isAnyOf(analysis.program())) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "A static relation got a new table at %d, and a question cannot follow a state across that. Give it that `start`, and it begins with the tuples that hold."
+              .formatted(later.getLast().tenure().from()));
     }
   }
 

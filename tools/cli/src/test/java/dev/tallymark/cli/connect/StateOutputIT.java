@@ -92,6 +92,27 @@ class StateOutputIT {
   }
 
   @Test
+  void aNewTableEndsATupleAndNoQuestionShowsItAsHolding() throws Exception {
+    try (Cluster up = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual")) {
+      cluster = up;
+      String north = OPEN.replace("status: \"arrive\"}", "depot: d}, region(d, \"north\")");
+      Path file = Files.writeString(temp.resolve("open.dl"), north);
+      putRegion("north", START);
+      run("deploy", file).exits(0);
+      send("A", START + HOUR, "arrive");
+      close(START + 2 * HOUR);
+      assertThat(run("export", "open", "--current").exits(0)).hasLineCount(2);
+
+      putRegion("south", START + 3 * HOUR);
+      close(START + 4 * HOUR);
+
+      assertThat(run("export", "open", "--current").exits(0)).hasLineCount(1);
+      assertThat(run("ask", file).output()).contains("cannot follow a state");
+      assertThat(run("ask", file, "--start", START + 3 * HOUR).exits(0)).doesNotContain("insert");
+    }
+  }
+
+  @Test
   void aTestExpectsItsChanges() throws Exception {
     Files.writeString(temp.resolve("open.dl"), OPEN);
     Files.copy(Cluster.SCHEMA, temp.resolve("schema.dl"));
@@ -151,6 +172,10 @@ class StateOutputIT {
     String path = "PYTHONPATH=" + Shell.HOME.resolve("tools/python");
     assertThat(Shell.run("env", path, "python3", "-B", "-c", script, cluster.dir()).output())
         .contains("[{'parcel': 'A'}, {'parcel': 'C'}]");
+  }
+
+  private void putRegion(String region, long from) throws Exception {
+    cluster.node("t0").as(cluster.adminToken()).insist("PUT", "/v1/statics/region?from=" + from, "d000\t" + region + "\n").is(200);
   }
 
   private Connector startSink() throws Exception {
