@@ -332,6 +332,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [The office purges by writing its live rows again, and each twin by copying its arrangement](the-office-purges-by-writing-its-live-rows-again.md)
 - [Trials from outside of keys, claims, times, sums and tickets](trials-from-outside-of-keys-claims-times-sums-and-tickets.md)
+- [A snapshot is sent while it is read](a-snapshot-is-sent-while-it-is-read.md)
 - [A state's output is ordinary rules, and the answer log is its table](a-states-output-is-rules-and-the-log-is-its-table.md)
 - [Trials from outside of the main job and the office](trials-from-outside-of-the-main-job-and-the-office.md)
 - [Trials from outside of lines, minima and the judges](trials-from-outside-of-lines-minima-and-the-judges.md)

@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -15,6 +14,7 @@ import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;

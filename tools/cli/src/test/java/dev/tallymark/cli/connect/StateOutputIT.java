@@ -175,7 +175,11 @@ class StateOutputIT {
   }
 
   private void putRegion(String region, long from) throws Exception {
-    cluster.node("t0").as(cluster.adminToken()).insist("PUT", "/v1/statics/region?from=" + from, "d000\t" + region + "\n").is(200);
+    cluster
+        .node("t0")
+        .as(cluster.adminToken())
+        .insist("PUT", "/v1/statics/region?from=" + from, "d000\t" + region + "\n")
+        .is(200);
   }
 
   private Connector startSink() throws Exception {
