@@ -6,10 +6,10 @@ It counts steps on 6,000 facts and on 60,000 in the same 30 hours, a tenth of th
 
 | steps a fact at 60,000, and their growth from 6,000 | before | after |
 | --- | ---: | ---: |
-| a parcel's count over 6 h, `eval` | 76, ×3.8 | 17, ×0.9 |
-| the same, searched in the shards' store | 345, ×5.7 | 48, ×0.8 |
-| a depot's count over 1 h | 194, ×6.3 | 42, ×1.4 |
-| a route's sum or maximum over 6 h | 169, ×1.6 | 54, ×1.0 |
+| a parcel's count over 6 h, `eval` | 76, ×3.8 | 17, ×1.0 |
+| the same, searched in the shards' store | 345, ×5.7 | 39, ×0.8 |
+| a depot's count over 1 h | 194, ×6.3 | 41, ×1.3 |
+| a route's sum or maximum over 6 h | 169, ×1.6 | 46, ×1.0 |
 | a parcel's threshold of 4 in 6 h, on the shards | 93, ×5.1 | 26, ×1.6 |
 | `late(w, _, _), n = top(10) m : late(w, p, m)`, `eval` | stopped at 16,796 | 9, ×1.0 |
 | the same over each parcel's total, on the shards | 274, ×6.3 | 4, ×1.0 |
@@ -20,8 +20,11 @@ It counts steps on 6,000 facts and on 60,000 in the same 30 hours, a tenth of th
 2. **Remember totals for one cut.** With a close each second, each would still read the whole window once. Reasoned, not built.
 3. **Remember the totals of aligned blocks, whose lengths are powers of four.** Chosen. A block inside a window whose need is met is final, so its total holds in any order and under any cut. It serves `count`, `sum`, `mean`, `min` and `max`, and is never saved.
 
-`SlidingFold` reads a block whole if that takes under 32 steps, and else divides it. A key gets blocks only once a costly window has met an earlier one, so quiet keys pay nothing. The cache has at most 16 MiB for an aggregate, and drops its smallest blocks first.
-Its keys are texts, since a symbol's word can pass to another. A search in the store may walk 128 links whatever it finds, so it gets five times the steps. With fewer it would divide down to single milliseconds.
+`SlidingFold` reads a block whole if it has at most 24 members, and else divides it. A key gets blocks only once a window of over 96 has met an earlier one, so quiet keys pay nothing. The cache has at most 16 MiB for an aggregate, and drops its smallest blocks first.
+Its keys are texts, since a symbol's word can pass to another.
+
+**What failed.** At first a block was divided if it took over 32 steps. But a body that begins with a table takes that many over any interval, so it was divided down to single milliseconds. The oracle's random programs, with tiny limits, ran out of memory on that.
+Such a body still pays for its table at each reading, which is a few times for each candidate.
 
 ## The two other kinds
 

@@ -23,6 +23,28 @@ class SlidingWindowTest {
     }
   }
 
+  @Test
+  void aBodyThatIsCostlyOverAnyIntervalIsNotDividedForThat() {
+    var rig =
+        new Rig(
+            """
+            .decl held(depot: symbol, parcel: symbol) held("d0", cat("P", to_string(range(0, 200)))).
+            .decl out(at: time, scans: number) .output out
+            out(t, n) :- scan{parcel: "asks", depot: d, at: t},
+              n = count : { held(d, p), scan{parcel: p, at: u}, t - 1h < u, u <= t }.
+            """);
+    for (int i = 0; i < 200; i++) {
+      rig.scan("P" + i, "d0", 10_000L * i);
+    }
+    for (int i = 0; i < 5; i++) {
+      rig.scan("asks", "d0", 3_000_000 + i);
+    }
+    rig.close(4_000_000);
+
+    assertThat(rig.engine.run(100_000)).isTrue();
+    assertThat(rig.answers()).hasSize(5).allMatch(row -> row.getLast().equals(200L));
+  }
+
   private static void check(long seed) throws IOException {
     var random = new Random(seed);
     long before = 300 + random.nextInt(3_000);

@@ -65,6 +65,10 @@ public final class Accumulator {
     infiniteSum = to.infiniteSum;
   }
 
+  long count() {
+    return count;
+  }
+
   Partial partial() {
     return count == 0 ? Partial.NONE : new Partial(count, value, finiteSum, infiniteSum);
   }

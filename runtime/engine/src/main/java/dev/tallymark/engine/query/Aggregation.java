@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds an aggregate's result. A costly one is remembered for others with equal outer values. */
@@ -19,7 +20,7 @@ final class Aggregation extends Level {
   private final Machine machine;
   private final Folding folding;
   private final @Nullable SlidingFold sliding;
-  private final LongConsumer taker;
+  private final LongPredicate taker;
   private final Accumulator accumulator;
   private final @Nullable RankSearch search;
   private final Type resultType;
@@ -67,9 +68,14 @@ final class Aggregation extends Level {
                         l instanceof Literal.Atom atom
                             && body.descendBy(
                                 atom.arguments().indexOf(aggregate.target().orElseThrow())));
-    folding = new Folding(machine, body, accumulator.ignoresRepeats(), firstIsGreatest);
+    folding = new Folding(machine, body, accumulator.ignoresRepeats());
     sliding = firstIsGreatest ? null : slidingInto.apply(accumulator);
-    taker = search == null ? accumulator::add : search::add;
+    LongConsumer add = search == null ? accumulator::add : search::add;
+    taker =
+        term -> {
+          add.accept(term);
+          return !firstIsGreatest;
+        };
   }
 
   int result() {
@@ -116,7 +122,7 @@ final class Aggregation extends Level {
       value = search == null ? accumulator.result(resultType) : search.result();
       remember(value);
       if (sliding != null && !slides) {
-        sliding.noteCost(registers, work);
+        sliding.noteMembers(registers, accumulator.count());
       }
     }
     finished = true;

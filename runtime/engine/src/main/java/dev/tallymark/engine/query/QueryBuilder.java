@@ -369,13 +369,8 @@ public final class QueryBuilder {
     inner.bind(SlidingWindow.FROM.name(), inner.fresh());
     inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
     Query body = whole(sources, inner, window.body(), terms);
-    var folding = new Folding(scope.machine(), body, into.ignoresRepeats(), false);
-    boolean isInPlace =
-        window.body().stream()
-            .anyMatch(
-                one -> one instanceof Atom atom && sources.inPlace(atom.relation()).isPresent());
-    long fuel = SlidingFold.FUEL_OF_A_READING * (isInPlace ? SlidingFold.DEARER_IN_PLACE : 1);
-    return new SlidingFold(inner, window, ends, folding, into, fuel);
+    var folding = new Folding(scope.machine(), body, into.ignoresRepeats());
+    return new SlidingFold(inner, window, ends, folding, into);
   }
 
   private Scope inner(Literal.Point point) {

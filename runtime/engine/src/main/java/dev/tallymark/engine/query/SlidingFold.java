@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
  * never saved, and any may be dropped.
  */
 final class SlidingFold {
-  /** An interval that costs more to read is divided. */
-  static final int FUEL_OF_A_READING = 32;
-
-  /** A search outside the engine may walk all the links of a key that is not hot. */
-  static final int DEARER_IN_PLACE = 5;
+  /**
+   * An interval with more is divided. Its steps must not decide that, since a body that joins a
+   * table may take many over any interval, however short.
+   */
+  private static final int MEMBERS_OF_A_READING = 24;
 
   /** Times up to this can be shifted by as much with no overflow, and have names as blocks. */
   private static final long FAR = 1L << 59;
 
-  /** A window that cost so many times the fuel of one reading makes its key busy. */
-  private static final int READINGS_OF_A_BUSY_KEY = 3;
+  /** A window with more makes its key busy. */
+  private static final int MEMBERS_OF_A_BUSY_KEY = 96;
 
   private static final int BLOCK_BYTES = 80;
   private static final int KEY_BYTES = 400;
@@ -61,7 +61,6 @@ final class SlidingFold {
   private final int[] keyRegisters;
   private final int fromRegister;
   private final int throughRegister;
-  private final long fuelOfAReading;
   private final Map<ByteBuffer, BlockTotals> busyKeys = new HashMap<>();
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private final long[] interval = new long[2];
@@ -73,24 +72,17 @@ final class SlidingFold {
   private boolean hasNoBeginning;
   private Partial sum = Partial.NONE;
   private @Nullable Task reading;
-  private long fuelLeftToRead;
 
   /**
    * @param scope that in which the window's body was compiled
    */
   SlidingFold(
-      Scope scope,
-      SlidingWindow window,
-      Limit[] ends,
-      Folding folding,
-      Accumulator accumulator,
-      long fuelOfAReading) {
+      Scope scope, SlidingWindow window, Limit[] ends, Folding folding, Accumulator accumulator) {
     machine = scope.machine();
     this.window = window;
     this.ends = ends;
     this.folding = folding;
     this.accumulator = accumulator;
-    this.fuelOfAReading = fuelOfAReading;
     keyRegisters = window.key().stream().mapToInt(one -> scope.register(one.name())).toArray();
     fromRegister = scope.register(SlidingWindow.FROM.name());
     throughRegister = scope.register(SlidingWindow.THROUGH.name());
@@ -114,9 +106,9 @@ final class SlidingFold {
     return known.slides;
   }
 
-  /** Hears what a window has cost that was read row by row. */
-  void noteCost(long[] registers, long fuel) {
-    if (fuel > READINGS_OF_A_BUSY_KEY * fuelOfAReading && findInterval(registers)) {
+  /** Hears of a window that was read row by row. */
+  void noteMembers(long[] registers, long members) {
+    if (members > MEMBERS_OF_A_BUSY_KEY && findInterval(registers)) {
       ByteBuffer name = keyIn(registers);
       if (busyKeys.putIfAbsent(name, new BlockTotals(interval[0], interval[1])) == null) {
         count(KEY_BYTES + name.capacity());
@@ -139,7 +131,6 @@ final class SlidingFold {
       }
     }
     accumulator.reset(sum);
-    sweepIfLarge();
     return true;
   }
 
@@ -157,42 +148,42 @@ final class SlidingFold {
       accumulator.reset();
       folding.body().start();
       reading = task;
-      fuelLeftToRead = task.canBeDivided() ? fuelOfAReading : Long.MAX_VALUE;
     } else {
       divide(task);
     }
   }
 
   private void readOn(Task task, BlockTotals known) {
-    long whole = machine.fuel();
-    long lent = Math.min(whole, fuelLeftToRead);
-    machine.refuel(lent);
-    boolean isRead = folding.read(accumulator::add);
-    long used = lent - machine.fuel();
-    machine.refuel(whole - used);
-    fuelLeftToRead -= used;
-    if (isRead) {
-      reading = null;
-      finish(task, known, accumulator.partial(), sum);
-      if (!task.isBlock()
-          && task.canBeDivided()
-          && fuelLeftToRead > fuelOfAReading - fuelOfAReading / 8) {
-        known.edgeBits[edgeOf(task)] = Math.max(known.edgeBits[edgeOf(task)], task.bits() + 2);
-      }
-    } else if (fuelLeftToRead <= 0) {
-      reading = null;
-      folding.stop();
-      if (!task.isBlock()) {
+    long most = task.canBeDivided() ? MEMBERS_OF_A_READING : Long.MAX_VALUE;
+    boolean hasEnded =
+        folding.read(
+            term -> {
+              accumulator.add(term);
+              return accumulator.count() <= most;
+            });
+    if (!hasEnded) {
+      return;
+    }
+    reading = null;
+    boolean isEdge = !task.isBlock() && task.canBeDivided();
+    if (accumulator.count() > most) {
+      if (isEdge) {
         known.edgeBits[edgeOf(task)] = task.bits() - 2;
       }
       divide(task);
+      return;
     }
+    if (isEdge && accumulator.count() <= most / 8) {
+      known.edgeBits[edgeOf(task)] = Math.max(known.edgeBits[edgeOf(task)], task.bits() + 2);
+    }
+    finish(task, known, accumulator.partial(), sum);
   }
 
   private void finish(Task task, BlockTotals known, Partial total, Partial before) {
     if (task.isBlock()) {
       known.put(task.from, task.bits(), total);
       count(BLOCK_BYTES);
+      sweepIfLarge();
     }
     sum = accumulator.combine(before, total);
   }
