@@ -39,6 +39,9 @@ class WaitsOnExpiredFactsTest {
       "!{ scan{parcel: p, at: u, status: \"done\"}, t < u, u <= e }";
   private static final String OUTPUT = ".decl o(parcel: symbol, due: time) .output o\n";
   private static final String LATE = rule("!cancelled(p), " + UNDONE);
+  private static final String WARNING =
+      ".decl soon(parcel: symbol) .output soon soon(p) :- %s, %s.\n"
+          .formatted(PICKUP, UNDONE.replace("<= e", "<= e - 2h"));
 
   private final ScriptedFleet fleet =
       ScriptedFleet.seeded(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2, 2, 2);
@@ -214,6 +217,80 @@ class WaitsOnExpiredFactsTest {
         edit(edited, LocalWork.ALL_ON_SHARDS), "other expired facts", "ends at " + 200 * HOUR);
     close(200);
     expectQuietly(edit(edited, LocalWork.ALL_ON_SHARDS));
+  }
+
+  @Test
+  void evenIfAnotherRuleStillHasAUseForThem() {
+    Deployment reader = deploy(rule(UNDONE) + WARNING, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    for (String wait :
+        List.of(
+            UNDONE.replace("done", "returned"),
+            UNDONE + ", " + UNDONE.replace("done", "returned"),
+            UNDONE.replace("!{", "n = count : {") + ", n < 2")) {
+      expectRefusal(edit(rule(wait) + WARNING, LocalWork.ALL_ON_SHARDS), "other expired facts");
+    }
+    expectQuietly(
+        edit(rule(UNDONE.replace("<= e", "<= e + 1h")) + WARNING, LocalWork.ALL_ON_SHARDS));
+    close(201);
+
+    assertThat(fleet.answers("t1", reader))
+        .containsExactlyInAnyOrder(List.of("open"), List.of("open", 200 * HOUR));
+  }
+
+  @Test
+  void orThatReadsALostColumnInOneOfTwoRules() {
+    deploy(rule(UNDONE) + WARNING, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    expectRefusal(
+        edit(rule("r != \"x\", " + UNDONE) + WARNING, LocalWork.ALL_ON_SHARDS), "`route`");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void rulesForDifferentFactsEachKeepTheirOwn(LocalWork where) {
+    String others =
+        "o(p, 1) :- %s, d >= \"d001\", %s.\n"
+            .formatted(PICKUP, UNDONE.replace("<= e", "<= e + 3h"));
+    Deployment reader =
+        deploy(
+            rule("d < \"d001\", !cancelled(p), " + UNDONE).replace("o(p, e)", "o(p, 0)") + others,
+            where);
+    pickUp(1, 200, "open", "first", "second");
+    fleet.dueScans(List.of("other"), "d001", HOUR, "pickup", 200 * HOUR);
+    close(20);
+    expectQuietly(put("cancelled", "other"));
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "first"));
+    closeAndExpire(150);
+    expectQuietly(put("cancelled", "second"));
+    close(202);
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v4");
+    close(203);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactlyInAnyOrder("open v4", "other v4");
+  }
+
+  @Test
+  @KnownBug("open v2")
+  void aScanAfterTheNewDeadlineRefutesNothing() {
+    put("grace", 100L);
+    Deployment reader =
+        deploy(
+            rule("grace(h), " + UNDONE.replace("<= e", "<= e + h * 1h")), LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 101, "open");
+    done(110, "open");
+    closeAndExpire(100);
+
+    expectQuietly(put("grace", 1L));
+    close(120);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Has a new plan go on with the waits that old ones have open on facts which it cannot read.
@@ -49,7 +51,7 @@ public final class TakeOver {
    */
   public record Times(long first, long since, long seen, long progress) {}
 
-  /** {@code untaken} are the rows that no rule of the plan has a use for. */
+  /** {@code untaken} are the rows whose own rule may be unable to go on with them. */
   public record Outcome(Plan plan, List<OpenRows> untaken) {}
 
   /** What is known of the facts behind some open rows. Each has come by one of the ways. */
@@ -80,12 +82,13 @@ public final class TakeOver {
     var pass = new TakeOver(plan, times);
     var untaken = new ArrayList<OpenRows>();
     for (OpenRows rows : open) {
-      Known known = knownOf(rows);
+      Known known = knownOf(rows, new PlanWays(rows.plan()));
       boolean isTaken = false;
       for (WaitingStep step : WaitingStep.in(pass.next)) {
         isTaken |= pass.offer(known, step);
       }
-      if (!isTaken) {
+      // Another rule's use for the rows says nothing of their own, which may have been edited.
+      if (!isTaken || pass.takers(known, pass.next) < pass.takers(known, known.plan)) {
         untaken.add(rows);
       }
     }
@@ -98,8 +101,7 @@ public final class TakeOver {
         List.copyOf(untaken));
   }
 
-  private static Known knownOf(OpenRows rows) throws Impossible {
-    var old = new PlanWays(rows.plan());
+  private static Known knownOf(OpenRows rows, PlanWays old) throws Impossible {
     List<WaitingStep> steps = WaitingStep.in(old);
     WaitingStep model = steps.get(steps.get(rows.step()).model());
     Step.Decide step = model.step();
@@ -133,6 +135,57 @@ public final class TakeOver {
     return texts;
   }
 
+  /**
+   * How many rules of a plan could go on with the rows. A start divides a rule into several steps,
+   * which differ only in tests against fixed times.
+   */
+  private int takers(Known known, PlanWays plan) {
+    FactWay old = known.ways.getFirst();
+    Set<String> passed = textsOf(known.ways.stream(), known.plan);
+    var rules = new HashSet<Set<String>>();
+    for (WaitingStep waiting : ownSteps(plan)) {
+      Step.Decide step = waiting.step();
+      for (FactWay way : plan.ofCandidates(step).map(Ways::each).orElse(List.of())) {
+        if (soughtWitnesses(known, plan, step, way).orElse(null) instanceof List<FactWay> all
+            && canTest(way, plan, old, passed)) {
+          Stream<String> tests =
+              Stream.concat(Stream.of(way), all.stream())
+                  .flatMap(one -> one.tests().stream())
+                  .filter(test -> !hasAFixedTime(test))
+                  .map(plan::text);
+          rules.add(
+              Stream.concat(Stream.of(step.head().relation()), tests).collect(Collectors.toSet()));
+        }
+      }
+    }
+    return rules.size();
+  }
+
+  private static boolean hasAFixedTime(Literal test) {
+    return test instanceof Literal.Comparison(_, var left, var right, _)
+        && left.type() == Type.TIME
+        && (left instanceof Term.Numeric || right instanceof Term.Numeric);
+  }
+
+  private static List<WaitingStep> ownSteps(PlanWays plan) {
+    return WaitingStep.in(plan).stream().filter(step -> !step.isTakenOver()).toList();
+  }
+
+  /** Present if the way may have the rows' facts, and the old plan has sought all its witnesses. */
+  private static Optional<List<FactWay>> soughtWitnesses(
+      Known known, PlanWays plan, Step.Decide step, FactWay way) {
+    if (!way.waitsIn().isEmpty()
+        || known.ways.stream().noneMatch(old -> fitsTheConstants(way, old))) {
+      return Optional.empty();
+    }
+    return plan.ofWitnesses(step, way)
+        .filter(
+            all ->
+                all.stream()
+                    .map(one -> conditions(one, way, plan))
+                    .allMatch(one -> known.witnesses.stream().anyMatch(one::containsAll)));
+  }
+
   /** Says whether the step now decides those of the rows that pass its tests. */
   private boolean offer(Known known, WaitingStep waiting) throws Impossible {
     List<Use> uses = usesOf(known.ways.getFirst(), known, waiting);
@@ -153,34 +206,60 @@ public final class TakeOver {
     var uses = new LinkedHashSet<Use>();
     for (FactWay way : next.ofCandidates(step).map(Ways::each).orElse(List.of())) {
       if (mayHaveTheFacts(way, old)
-          && way.waitsIn().isEmpty()
-          && next.ofWitnesses(step, way).orElse(null) instanceof List<FactWay> witnesses
-          && witnesses.stream().allMatch(one -> wasSought(one, way, known))) {
+          && soughtWitnesses(known, next, step, way).orElse(null)
+              instanceof List<FactWay> witnesses) {
         requireAllWitnesses(witnesses);
         requireOnlyTestsAfter(waiting);
-        uses.add(new Use(way.row(), tests(way, old, known.plan), witnesses));
+        try {
+          Set<String> passed = textsOf(Stream.of(old), known.plan);
+          uses.add(new Use(way.row(), tests(way, next, old, passed), witnesses));
+        } catch (Impossible lostColumn) {
+          // A way with another old rule's tests is for that rule's rows.
+          if (!canTest(way, next, old, textsOf(candidateWays(known.plan), known.plan))) {
+            throw lostColumn;
+          }
+        }
       }
     }
     return List.copyOf(uses);
   }
 
+  private static Stream<FactWay> candidateWays(PlanWays plan) {
+    return ownSteps(plan).stream()
+        .flatMap(waiting -> plan.ofCandidates(waiting.step()).stream())
+        .flatMap(ways -> ways.each().stream());
+  }
+
+  private static Set<String> textsOf(Stream<FactWay> ways, PlanWays plan) {
+    return ways.flatMap(way -> way.tests().stream()).map(plan::text).collect(Collectors.toSet());
+  }
+
+  private boolean canTest(FactWay way, PlanWays plan, FactWay old, Set<String> passed) {
+    try {
+      tests(way, plan, old, passed);
+      return true;
+    } catch (Impossible _) {
+      return false;
+    }
+  }
+
   private boolean mayHaveTheFacts(FactWay way, FactWay old) {
-    return way.fact().relation().equals(old.fact().relation())
+    return fitsTheConstants(way, old)
         && way.tests().stream()
             .flatMap(test -> way.leastClock(test).stream())
             .allMatch(least -> least <= times.first)
         && way.tests().stream()
-            .allMatch(test -> way.outcomeIfComeBy(times.progress, test).orElse(true))
+            .allMatch(test -> way.outcomeIfComeBy(times.progress, test).orElse(true));
+  }
+
+  private static boolean fitsTheConstants(FactWay way, FactWay old) {
+    return way.fact().relation().equals(old.fact().relation())
         && way.fact().arguments().stream()
             .allMatch(
                 column ->
                     way.constantIn(column).isEmpty()
                         || old.constantIn(column).isEmpty()
                         || way.constantIn(column).equals(old.constantIn(column)));
-  }
-
-  private boolean wasSought(FactWay witness, FactWay candidate, Known known) {
-    return known.witnesses.stream().anyMatch(conditions(witness, candidate, next)::containsAll);
   }
 
   private void requireAllWitnesses(List<FactWay> witnesses) throws Impossible {
@@ -221,7 +300,8 @@ public final class TakeOver {
    * The tests that are to be made on the rows. One that reads a lost column is left out if the old
    * plan has made the very same.
    */
-  private List<Literal> tests(FactWay way, FactWay old, PlanWays oldPlan) throws Impossible {
+  private List<Literal> tests(FactWay way, PlanWays plan, FactWay old, Set<String> passed)
+      throws Impossible {
     var tests = new ArrayList<Literal>();
     Set<Variable> given = Variables.ofTerms(old.row());
     var lost = new HashSet<Variable>();
@@ -236,11 +316,10 @@ public final class TakeOver {
         .filter(test -> !way.leastClock(test).equals(Optional.of(times.first)))
         .filter(test -> way.outcomeIfComeBy(times.progress, test).isEmpty())
         .forEach(tests::add);
-    Set<String> passed = old.tests().stream().map(oldPlan::text).collect(Collectors.toSet());
     for (int before = -1; before != tests.size(); ) {
       before = tests.size();
       for (Literal test : List.copyOf(tests)) {
-        if (!Collections.disjoint(Variables.of(test), lost) && passed.contains(next.text(test))) {
+        if (!Collections.disjoint(Variables.of(test), lost) && passed.contains(plan.text(test))) {
           tests.remove(test);
           Variables.of(test).stream().filter(one -> !given.contains(one)).forEach(lost::add);
         }
@@ -249,19 +328,20 @@ public final class TakeOver {
     Set<Variable> used = Variables.of(tests);
     used.addAll(Variables.ofTerms(way.row()));
     if (!Collections.disjoint(used, lost) || !Variables.bound(tests, given).containsAll(used)) {
-      throw new Impossible("no node has kept their " + columnsAmong(lost, used, way));
+      throw new Impossible("no node has kept their " + columnsAmong(lost, used, way, plan));
     }
     return tests;
   }
 
-  private String columnsAmong(Set<Variable> lost, Set<Variable> used, FactWay way) {
+  private static String columnsAmong(
+      Set<Variable> lost, Set<Variable> used, FactWay way, PlanWays plan) {
     List<Term> columns = way.fact().arguments();
     String names =
         Variables.of(way.fact()).stream()
             .filter(column -> lost.contains(column) && used.contains(column))
             .map(
                 column ->
-                    next.relation(way.fact().relation()).columns().get(columns.indexOf(column)))
+                    plan.relation(way.fact().relation()).columns().get(columns.indexOf(column)))
             .map(column -> "`" + column.name() + "`")
             .collect(Collectors.joining(" and "));
     return (names.isEmpty() ? "other columns" : names) + ", which the new version reads";

@@ -70,6 +70,10 @@ public record WaitingStep(
     return List.copyOf(own);
   }
 
+  boolean isTakenOver() {
+    return step.candidate().relation().startsWith(TAKEN);
+  }
+
   /** The candidates of facts before {@code first} are among those from before this time. */
   public long oldBefore(long first) {
     return tellsItsAge ? first : Time.FOR_EVER;
