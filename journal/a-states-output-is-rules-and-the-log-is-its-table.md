@@ -26,6 +26,6 @@ Such a deletion has no seal. It rests on the log as well as on facts.
 
 ## Checked by
 
-- `StateCampaignTest` draws seven shapes and changes between them, under faults and emptied disks. It compares the tuples at each time with the oracle's, which plays the inserts and deletes in order and has none of these rules. Seeds 0 to 39 passed. It has no expiry, and one column.
+- `StateCampaignTest` draws seven shapes and changes between them, under faults and emptied disks. It compares the tuples at each time with the oracle's, which plays the inserts and deletes in order and has none of these rules. Seeds 0 to 159 passed. It has no expiry, and one column.
 - `StateOutputTest` has a script for each rule, with expiry, and the mutants named `state:` break them.
 - `StateOutputIT` reads a real fleet with each tool, and stops the PostgreSQL sink while a deletion expires.

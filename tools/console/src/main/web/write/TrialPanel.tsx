@@ -54,7 +54,7 @@ export function TrialPanel({
   const [edited, setEdited] = useRemembered("trial.facts", new Map<string, string>());
   const [since, setSince] = useRemembered("trial.since", SAMPLE_SINCE);
   const [through, setThrough] = useRemembered("trial.through", SAMPLE_THROUGH);
-  const streams = schema.streams
+  const streams = [...schema.streams, ...schema.references]
     .filter(({ name }) => analysis.relations.some(({ reads }) => reads.includes(name)))
     .map((stream) => ({
       name: stream.name,
