@@ -23,8 +23,8 @@ It counts steps on 6,000 facts and on 60,000 in the same 30 hours, a tenth of th
 `SlidingFold` reads a block whole if it has at most 24 members, and else divides it. A key gets blocks only once a window of over 96 has met an earlier one, so quiet keys pay nothing. The cache has at most 16 MiB for an aggregate, and drops its smallest blocks first.
 Its keys are texts, since a symbol's word can pass to another.
 
-**What failed.** At first a block was divided if it took over 32 steps. But a body that begins with a table takes that many over any interval, so it was divided down to single milliseconds. The oracle's random programs, with tiny limits, ran out of memory on that.
-Such a body still pays for its table at each reading, which is a few times for each candidate.
+**What failed.** At first a block was divided if it took over 32 steps. But a body that begins with another atom takes that many over any interval, so it was divided down to single milliseconds. The oracle's random programs, with tiny limits, ran out of memory on that.
+Such a body still pays for that atom at each reading, which is a few times for each candidate.
 
 ## The two other kinds
 

@@ -28,10 +28,10 @@ class SlidingWindowTest {
     var rig =
         new Rig(
             """
-            .decl held(depot: symbol, parcel: symbol) held("d0", cat("P", to_string(range(0, 200)))).
             .decl out(at: time, scans: number) .output out
             out(t, n) :- scan{parcel: "asks", depot: d, at: t},
-              n = count : { held(d, p), scan{parcel: p, at: u}, t - 1h < u, u <= t }.
+              n = count : { scan{depot: d, parcel: p, at: v}, v <= 2000000,
+                            scan{parcel: p, at: u}, t - 1h < u, u <= t }.
             """);
     for (int i = 0; i < 200; i++) {
       rig.scan("P" + i, "d0", 10_000L * i);

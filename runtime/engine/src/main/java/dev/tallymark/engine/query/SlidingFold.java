@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlidingFold {
   /**
-   * An interval with more is divided. Its steps must not decide that, since a body that joins a
-   * table may take many over any interval, however short.
+   * An interval with more is divided. Its steps must not decide that, since a body that joins
+   * another atom may take many over any interval, however short.
    */
   private static final int MEMBERS_OF_A_READING = 24;
 
