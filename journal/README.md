@@ -299,6 +299,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A large backfill gets more of the twin's thread](a-backfill-gets-more-of-the-twins-thread.md)
 - [A large depot's pass for rows gets a larger window](a-large-depots-pass-gets-a-larger-window.md)
 - [A tally node inlines less, and the planner is still optimized](a-tally-node-inlines-less.md)
+- [Live rows are appended on the twin's own thread](live-rows-are-appended-on-one-thread.md)
 - [A checkpoint pauses busy programs, and a restart reads no answers twice](a-checkpoint-pauses-busy-programs.md)
 - [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
 - [A live twin polls its programs seldom](a-live-twin-polls-seldom.md)

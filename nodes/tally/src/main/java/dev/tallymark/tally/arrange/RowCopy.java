@@ -9,6 +9,7 @@ import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.table.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -149,7 +150,7 @@ final class RowCopy {
       if (source.scan.hasMore()) {
         byte[] selected = source.select(source.scan.next(count));
         if (selected.length > 0) {
-          target.append(List.of(selected));
+          target.append(List.of(selected), RowTable.Arrival.BULK);
         }
         return true;
       }

@@ -13,6 +13,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.table.RowTable;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.PerProgram;
 import java.util.ArrayList;
@@ -167,12 +168,17 @@ public final class RowIntake {
 
   /** Takes the rows among the items of one message, and says whether there were any. */
   public boolean take(String depot, List<Item> items) {
-    return append(items, rows -> frontier.admit(depot, rows), _ -> grown);
+    return append(items, RowTable.Arrival.LIVE, rows -> frontier.admit(depot, rows), _ -> grown);
   }
 
   /** Appends the rows of a backfill. */
   public void appendHistory(List<Item> items) {
-    var _ = append(items, _ -> true, target -> target.hasCaughtUp ? grown : withheld);
+    var _ =
+        append(
+            items,
+            RowTable.Arrival.BULK,
+            _ -> true,
+            target -> target.hasCaughtUp ? grown : withheld);
   }
 
   /** A backfill has appended all the rows that these arrangements have of so much of a log. */
@@ -208,6 +214,7 @@ public final class RowIntake {
    */
   private boolean append(
       List<Item> items,
+      RowTable.Arrival arrival,
       Predicate<Item.Rows> isNew,
       Function<SharedArrangement, Set<SharedArrangement>> notedIn) {
     var batches = new LinkedHashMap<SharedArrangement, List<byte[]>>();
@@ -220,7 +227,7 @@ public final class RowIntake {
     }
     batches.forEach(
         (target, rows) -> {
-          target.append(rows);
+          target.append(rows, arrival);
           appended = true;
           notedIn.apply(target).add(target);
         });

@@ -11,6 +11,7 @@ import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.Manifest;
+import dev.tallymark.storage.table.RowTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -154,9 +155,9 @@ final class SharedArrangement {
     }
   }
 
-  void append(List<byte[]> pieces) {
+  void append(List<byte[]> pieces, RowTable.Arrival arrival) {
     long before = rows.rows();
-    rows.append(pieces);
+    rows.append(pieces, arrival);
     bytesReceived += pieces.stream().mapToLong(piece -> piece.length).sum();
 
     futureRows.countArrivals(rows.rows() - before);

@@ -142,15 +142,20 @@ public final class Arrangement {
 
   /** The same for several pieces, in order. Many rows are appended on all the workers. */
   public long append(List<byte[]> pieces) {
+    return append(pieces, RowTable.Arrival.BULK);
+  }
+
+  public long append(List<byte[]> pieces, RowTable.Arrival arrival) {
     context.appends++;
     if (expiry.stepMillis().isEmpty()) {
-      return table.append(pieces, decoder::decode, this::announce);
+      return table.append(pieces, decoder::decode, this::announce, arrival);
     }
     long latest = Long.MIN_VALUE;
     for (ClockSteps.Step step :
         ClockSteps.of(pieces, spec.width(), clockColumn(), expiry.stepMillis().getAsLong())) {
       expiry.beforeAppending(step.start());
-      latest = Math.max(latest, table.append(step.pieces(), decoder::decode, this::announce));
+      latest =
+          Math.max(latest, table.append(step.pieces(), decoder::decode, this::announce, arrival));
     }
     return latest;
   }

@@ -61,8 +61,13 @@ final class Appender {
 
   /** Returns the least and the greatest of their clocks. If decoding fails, nothing is appended. */
   LongSummaryStatistics append(
-      List<byte[]> encoded, long bytes, Function<byte[], NewRows> decoder) {
-    boolean areFew = bytes / LEAST_ROW_BYTES < limits.parallelRows();
+      List<byte[]> encoded,
+      long bytes,
+      Function<byte[], NewRows> decoder,
+      RowTable.Arrival arrival) {
+    boolean areFew =
+        bytes / LEAST_ROW_BYTES
+            < (arrival == RowTable.Arrival.LIVE ? limits.segmentRows() : limits.parallelRows());
     Workers cores = areFew ? Workers.ALONE : workers;
     List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, bytes / cores.count()));
     var pieces = new Piece[groups.size()];

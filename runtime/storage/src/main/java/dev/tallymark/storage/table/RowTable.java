@@ -33,6 +33,16 @@ import java.util.stream.Stream;
  * may throw {@link DamagedFile}, after which the table must be closed.
  */
 public final class RowTable {
+  /** How rows come. */
+  public enum Arrival {
+    /**
+     * A message at a time, with time to spare. Waking other threads would cost more than it saves.
+     */
+    LIVE,
+    /** As fast as they can be appended. */
+    BULK
+  }
+
   // The tags of a manifest's fields.
   private static final int SEED = 1;
   private static final int LIMITS = 2;
@@ -137,6 +147,14 @@ public final class RowTable {
    */
   public long append(
       List<byte[]> pieces, Function<byte[], NewRows> decoder, LongConsumer listener) {
+    return append(pieces, decoder, listener, Arrival.BULK);
+  }
+
+  public long append(
+      List<byte[]> pieces,
+      Function<byte[], NewRows> decoder,
+      LongConsumer listener,
+      Arrival arrival) {
     // The keys of a larger batch share more of a large index's pages.
     long mostBytes =
         Math.clamp(segments.rows() / 4, limits.bufferBytes() / 8, limits.bufferBytes());
@@ -147,7 +165,8 @@ public final class RowTable {
         bytes += pieces.get(end++).length;
       }
       long position = segments.head();
-      LongSummaryStatistics clocks = appender.append(pieces.subList(first, end), bytes, decoder);
+      LongSummaryStatistics clocks =
+          appender.append(pieces.subList(first, end), bytes, decoder, arrival);
       latest = Math.max(latest, clocks.getMax());
       leastClock = Math.min(leastClock, clocks.getMin());
       greatestClock = Math.max(greatestClock, latest);
