@@ -218,7 +218,8 @@ final class Judge {
         .filter(part -> part.stream() == plan.schema().streamNumber(stream))
         .filter(
             part ->
-                cut.resolve(part.stream(), part.depots()).includes(Depots.named(List.of(depot))))
+                cut.resolve(part.stream(), part.depots(), Time.NEVER)
+                    .includes(Depots.named(List.of(depot))))
         .mapToLong(Need.Part::through)
         .max()
         .orElse(Time.NEVER);

@@ -75,7 +75,9 @@ class KnownNeedsTest {
             .map(
                 part ->
                     new Need.Part(
-                        part.stream(), part.through(), fleet.resolve(part.stream(), part.depots())))
+                        part.stream(),
+                        part.through(),
+                        fleet.resolve(part.stream(), part.depots(), Time.NEVER)))
             .toList());
   }
 }

@@ -10,6 +10,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Mark;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What a depot has committed, put together from what each of its owners has shown, and checked as
@@ -46,6 +48,8 @@ final class DepotRecord {
   private final TreeMap<Long, List<Fact>> kept = new TreeMap<>();
 
   private final Expiries expiries;
+  private final Set<String> announced = new TreeSet<>();
+  private JoinQuorum promised = JoinQuorum.NONE;
   private int schemaRevision;
   private boolean mending;
   private boolean lost;
@@ -95,6 +99,19 @@ final class DepotRecord {
 
   Optional<Entry.ClockSetting> clockSetting() {
     return clockSetting;
+  }
+
+  /** The newcomers whose news it has committed. */
+  Set<String> announced() {
+    return announced;
+  }
+
+  JoinQuorum promised() {
+    return promised;
+  }
+
+  boolean hasLeft() {
+    return closes.stream().allMatch(stream -> stream.lastKey() == Time.FOR_EVER);
   }
 
   long horizon() {
@@ -207,6 +224,7 @@ final class DepotRecord {
     kept.clear();
     closes.forEach(stream -> stream.tailMap(Time.NEVER, false).clear());
     schemaRevision = 0;
+    promised = JoinQuorum.NONE;
     clockSetting = Optional.empty();
     for (int position = 0; position < left; position++) {
       add(entries.get(position), position);
@@ -276,6 +294,15 @@ final class DepotRecord {
             name,
             setting);
         clockSetting = Optional.of(setting);
+      }
+      case Entry.Join join -> announced.add(join.depot());
+      case Entry.Quorum(JoinQuorum next) -> {
+        Violation.check(
+            next.sponsors() >= promised.sponsors() && next.depots() >= promised.depots(),
+            "a depot never demands less of a join than it has promised",
+            name,
+            next);
+        promised = next;
       }
       case Entry.State _ -> expiries.logged();
       default -> {}

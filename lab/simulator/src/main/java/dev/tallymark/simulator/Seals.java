@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Checks that answers wait for their needs, and that their evidence is what the depots hold. */
@@ -23,6 +25,9 @@ final class Seals {
   private final Map<Reliance, Long> reliedOn = new LinkedHashMap<>();
 
   private final Map<String, Need> named = new LinkedHashMap<>();
+
+  /** How far answers have relied on there being no depot but the founders and these newcomers. */
+  private final Map<Set<String>, Long> reliedOnNoOthers = new LinkedHashMap<>();
 
   Seals(Cluster cluster) {
     this.cluster = cluster;
@@ -47,10 +52,12 @@ final class Seals {
     }
     for (Need.Part part : answer.need().parts()) {
       if (reliedOn.putIfAbsent(new Reliance(part, writtenOff), step) == null) {
+        if (namesAnUnlistedDepot(part)) {
+          checkNoQuorumIsBehind(row, part.through());
+        }
         for (DepotRecord depot : depotsOf(part, writtenOff)) {
-          boolean founding = cluster.genesis().fleet().sites().containsKey(depot.name());
           Violation.check(
-              !founding || depot.hadClosed(part.stream(), part.through(), step),
+              !isFounder(depot) || depot.hadClosed(part.stream(), part.through(), step),
               "an answer comes after the closes that it needs",
               row,
               part,
@@ -76,6 +83,40 @@ final class Seals {
                 check(answer.need(), marks);
               }
             });
+  }
+
+  private static boolean namesAnUnlistedDepot(Need.Part part) {
+    return part.depots() instanceof Depots.Named(var names) && names.contains(Depots.UNLISTED);
+  }
+
+  /** Those that have not closed so far must be too few to admit a depot among themselves (I7). */
+  private void checkNoQuorumIsBehind(Judge.Row row, long time) {
+    List<DepotRecord> behind =
+        cluster.depots().values().stream()
+            .filter(depot -> isFounder(depot) || depot.horizon() != Time.NEVER)
+            .filter(depot -> depot.horizon() < time)
+            .toList();
+    List<DepotRecord> open =
+        behind.stream()
+            .filter(depot -> !depot.hasLeft() && !cluster.isWrittenOff(depot.name()))
+            .toList();
+    for (DepotRecord sponsor : open) {
+      Violation.check(
+          open.size() < sponsor.promised().sponsors()
+              && behind.size() < sponsor.promised().depots(),
+          "an answer passes no depots that could admit a newcomer beneath it",
+          row,
+          time,
+          behind.stream().map(DepotRecord::name).toList());
+    }
+    var announced = new TreeSet<String>();
+    cluster.depots().values().forEach(depot -> announced.addAll(depot.announced()));
+    cluster.depots().keySet().stream().filter(cluster::isAdmitted).forEach(announced::add);
+    reliedOnNoOthers.merge(announced, time, Math::max);
+  }
+
+  private boolean isFounder(DepotRecord depot) {
+    return cluster.genesis().fleet().sites().containsKey(depot.name());
   }
 
   /**
@@ -105,12 +146,25 @@ final class Seals {
     return need.parts().stream()
         .allMatch(
             part ->
-                depotsOf(part).stream()
-                    .allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
+                // Only the closes of all are sure to show that a name is no depot.
+                (namesAnUnlistedDepot(part) ? cluster.depots().values() : depotsOf(part))
+                    .stream()
+                        .allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
   }
 
   /** A newcomer had closed too, or else it joined after every time that was relied on (I7). */
   void checkNewcomers() {
+    reliedOnNoOthers.forEach(
+        (announced, time) ->
+            cluster.depots().values().stream()
+                .filter(depot -> !isFounder(depot) && !announced.contains(depot.name()))
+                .forEach(
+                    depot ->
+                        Violation.check(
+                            !cluster.isAdmitted(depot.name()) || joinedAt(depot) >= time,
+                            "a depot joins above the answers that took it for unlisted",
+                            time,
+                            depot.name())));
     reliedOn.forEach(
         (reliance, step) -> {
           Need.Part part = reliance.part();

@@ -156,8 +156,17 @@ record Reviser(ScriptedFleet fleet, String node) {
 
   /** A table of one row. */
   ReplaceOutcome putRow(String relation, List<Object> row, OptionalLong from, boolean handover) {
+    return put(relation, List.of(row), from, handover);
+  }
+
+  ReplaceOutcome putTable(String relation, List<List<Object>> table) {
+    return put(relation, table, OptionalLong.empty(), true);
+  }
+
+  private ReplaceOutcome put(
+      String relation, List<List<Object>> table, OptionalLong from, boolean handover) {
     var outcome = new ArrayList<ReplaceOutcome>();
-    var rows = StaticTable.Rows.of(relation, List.of(Values.encode(row)));
+    var rows = StaticTable.Rows.of(relation, table.stream().map(Values::encode).toList());
     var request = new NewTable(rows, from, "admin", 0, false, handover);
     fleet
         .tally(node)

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.EndedFacts;
 import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.JoinOffer;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
@@ -29,6 +30,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.node.fleet.UnknownPast;
 import dev.tallymark.node.fleet.VersionGap;
+import dev.tallymark.node.fleet.Vouchers;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -164,6 +166,13 @@ final class Forms {
         precondition.ifPresent(it -> it.write(out));
         writeChange(asked, out);
       }
+      case Change.Vouch c -> out.octet(240).text(c.depot()).text(c.sponsor()).signed(c.at());
+      case Change.VouchForLostSites c ->
+          c.heard().write(out.octet(241).text(c.depot()).text(c.node()));
+      case Change.Admit c when !c.quorum().equals(JoinQuorum.NONE) -> {
+        out.octet(242).text(c.depot()).signed(c.joinedAt()).text(c.sponsor());
+        c.quorum().write(out.list(c.endedStreams(), (stream, o) -> o.natural(stream)));
+      }
       case Change.Admit c when !c.endedStreams().isEmpty() ->
           out.octet(118)
               .text(c.depot())
@@ -252,6 +261,15 @@ final class Forms {
       case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
+      case 240 -> new Change.Vouch(in.text(), in.text(), in.signed());
+      case 241 -> new Change.VouchForLostSites(in.text(), in.text(), Vouchers.OfLostSites.read(in));
+      case 242 ->
+          new Change.Admit(
+              in.text(),
+              in.signed(),
+              in.text(),
+              List.copyOf(in.list(In::index)),
+              JoinQuorum.read(in));
       case 118 ->
           new Change.Admit(in.text(), in.signed(), in.text(), List.copyOf(in.list(In::index)));
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));

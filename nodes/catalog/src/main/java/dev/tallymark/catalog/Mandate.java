@@ -47,6 +47,7 @@ public final class Mandate {
       case Change.ReportClock report -> isAt(fleet, node, report.depot());
       case Change.CloseAhead close -> isAt(fleet, node, close.depot());
       // Any depot may be the one whose log carries a newcomer's news, or whose closes are furthest.
+      case Change.Vouch vouch -> isAt(fleet, node, vouch.sponsor());
       case Change.Admit admit -> isAt(fleet, node, admit.sponsor());
       case Change.Expire _, Change.DrawDisclosures _ ->
           fleet.sites().values().stream().anyMatch(site -> site.nodes().contains(node));

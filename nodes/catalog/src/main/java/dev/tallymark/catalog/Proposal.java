@@ -81,6 +81,8 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportRestore _,
           Change.ReportEndedFacts _,
           Change.OfferJoin _,
+          Change.Vouch _,
+          Change.VouchForLostSites _,
           Change.Admit _ ->
           Optional.empty();
     };

@@ -159,7 +159,7 @@ final class AgedPrefix implements Reaper.Ripe {
         worthwhile |= again.rows().stream().allMatch(row -> isDue(again.stream(), row, marks));
         return takes(again, marks);
       }
-      case Entry.Join _,
+      case Entry.RosterNews _,
           Entry.SchemaNews _,
           Entry.ClockSetting _,
           Entry.Receipt _,

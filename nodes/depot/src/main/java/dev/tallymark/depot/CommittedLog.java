@@ -1,7 +1,9 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Mark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,7 +20,31 @@ public interface CommittedLog {
    * @param horizon the greatest finite close
    */
   record Prefix(
-      long position, long digest, List<Mark> marks, long horizon, List<Entry.Join> joins) {}
+      long position,
+      long digest,
+      List<Mark> marks,
+      long horizon,
+      List<Entry.RosterNews> rosterNews) {
+    public List<Entry.Join> joins() {
+      var joins = new ArrayList<Entry.Join>();
+      for (Entry.RosterNews news : rosterNews) {
+        if (news instanceof Entry.Join join) {
+          joins.add(join);
+        }
+      }
+      return joins;
+    }
+
+    /** The last that it has promised. */
+    public JoinQuorum quorum() {
+      for (Entry.RosterNews news : rosterNews.reversed()) {
+        if (news instanceof Entry.Quorum(JoinQuorum promised)) {
+          return promised;
+        }
+      }
+      return JoinQuorum.NONE;
+    }
+  }
 
   /** Whether this member is the owner and has reconciled with its partner since it started. */
   boolean leads();

@@ -1,6 +1,7 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
@@ -89,7 +90,13 @@ public sealed interface Entry {
    * The news of another depot, which will have no facts up to {@code at}. No close before this
    * entry is above that time (I7).
    */
-  record Join(String depot, long at) implements Entry {}
+  record Join(String depot, long at) implements RosterNews {}
+
+  /** The depot admits no newcomer whose news comes later, unless this quorum has vouched for it. */
+  record Quorum(JoinQuorum promised) implements RosterNews {}
+
+  /** What every later prefix of the log goes on saying about the list of depots. */
+  sealed interface RosterNews extends Entry {}
 
   /**
    * How the depot closes from here on. Before the first such entry, it closes as it was configured.

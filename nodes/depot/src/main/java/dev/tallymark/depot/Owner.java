@@ -46,6 +46,7 @@ final class Owner {
   private final Lead lead;
   private final Intake intake;
   private final Sponsor sponsor;
+  private final QuorumPromise quorum;
   private final Reaper reaper;
   private final ReferencePurger purger;
   private final SiteReporter reporter;
@@ -122,6 +123,8 @@ final class Owner {
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);
     limits = new TimeLimits(genesis, catalog, log, lead, () -> closer != null);
+    quorum =
+        new QuorumPromise(genesis, catalog, log, lead, pause::hasTakenNothingSinceItsCloseAhead);
     sponsor = new Sponsor(depot, catalog, log, lead, limits);
     reaper =
         new Reaper(
@@ -214,6 +217,9 @@ final class Owner {
       purger.catalogChanged();
     } else {
       reaper.catalogChanged();
+      if (!hasLeft()) {
+        quorum.renew();
+      }
       sponsor.lookForNewcomers();
     }
     pause.report();

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.JoinOffer;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * <p>An answer that knows nothing of the newcomer has seen none of the sponsor's closes after the
  * news, so it relied on no time above {@code at}, and the newcomer will have no facts up to there.
  * That holds for each sponsor alone, so it does not matter which of several the catalog hears.
+ *
+ * <p>A depot that has promised a {@link JoinQuorum} first waits until others have vouched in the
+ * same way. An answer can then pass a few silent depots, since those could have admitted nobody.
  */
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
@@ -60,8 +64,12 @@ final class Sponsor {
         rank++;
       }
     }
-    // The first depot tries at once. With each turn that passes, twice as many do.
-    long delay = TURN_MILLIS * (Integer.SIZE - Integer.numberOfLeadingZeros(rank));
+    // The first quorum of depots tries at once. With each turn that passes, twice as many do.
+    long delay =
+        TURN_MILLIS
+            * (Integer.SIZE
+                - Integer.numberOfLeadingZeros(
+                    rank / log.prefix(log.length()).quorum().sponsors()));
     // A newcomer takes no facts up to its sponsor's closes, so one that closed far ahead goes last.
     if (!newcomers.isEmpty() && hasClosedAhead()) {
       delay += FAR_AHEAD_DELAY_MILLIS;
@@ -92,16 +100,41 @@ final class Sponsor {
       if (ended > 0 && ended == all.marks().size()) {
         return; // It has left, and no time is above its closes.
       }
-      boolean mayPassOnItsEnds =
-          othersHaveEnded(ended) || listed.standingOffer(catalog.current()).isPresent();
       // It can at least make an offer for a depot that has ended more streams.
-      if (!mayPassOnItsEnds || anotherOpensSooner(all.horizon(), ended)) {
+      boolean mayBegin =
+          mayPassOnItsEnds(listed, ended)
+              && !anotherOpensSooner(all.horizon(), ended)
+              && isQuorumOpen(all.quorum());
+      if (!mayBegin && !shouldSecond(listed, all)) {
         lead.later(TURN_MILLIS, () -> sponsor(newcomer));
         return;
       }
       lead.append(List.of(new Entry.Join(newcomer, all.horizon())));
     }
     lead.whenCommitted(() -> admit(newcomer));
+  }
+
+  /** The news holds up every answer that needs all depots, so it waits until the join can end. */
+  private boolean isQuorumOpen(JoinQuorum quorum) {
+    List<Site> open = catalog.current().sites().values().stream().filter(Site::isOpen).toList();
+    return quorum.sponsors() == 1
+        || open.stream().filter(site -> opensAt(site) <= lead.now()).count()
+            >= Math.min(quorum.sponsors(), open.size());
+  }
+
+  /** Another depot has begun. One that has closed ahead joins in only if it is needed. */
+  private boolean shouldSecond(Site newcomer, CommittedLog.Prefix all) {
+    Site own = requireNonNull(catalog.current().sites().get(depot));
+    return !vouchersOf(newcomer).isEmpty()
+        && (opensAt(own) <= lead.now() || !isQuorumOpen(all.quorum()));
+  }
+
+  private static Set<String> vouchersOf(Site newcomer) {
+    return newcomer.status().history().vouchers().depots().keySet();
+  }
+
+  private boolean mayPassOnItsEnds(Site newcomer, int streams) {
+    return othersHaveEnded(streams) || newcomer.standingOffer(catalog.current()).isPresent();
   }
 
   /**
@@ -163,10 +196,21 @@ final class Sponsor {
     Fleet fleet = catalog.current();
     List<Integer> ended = ClosesReporter.endedStreams(told.marks());
     boolean leavesItToAnother = at > lead.now() && anotherOpensSooner(at, ANY_NUMBER);
-    if (!leavesItToAnother) {
-      catalog.propose(new Change.Admit(newcomer, at, depot, ended), _ -> again.run());
-    } else if (fleet.sites().get(newcomer) instanceof Site site
-        && site.standingOffer(fleet).isEmpty()) {
+    if (!(fleet.sites().get(newcomer) instanceof Site site) || site.joinedAt().isPresent()) {
+      again.run();
+    } else if ((told.quorum().sponsors() > 1 || !vouchersOf(site).isEmpty())
+        && !vouchersOf(site).contains(depot)) {
+      catalog.propose(
+          new Change.Vouch(newcomer, depot, at),
+          outcome ->
+              lead.later(
+                  outcome == Catalog.Outcome.CHANGED ? 0 : TURN_MILLIS, () -> sponsor(newcomer)));
+    } else if (!vouchersOf(site).isEmpty() && !mayPassOnItsEnds(site, ended.size())) {
+      again.run(); // It has only seconded.
+    } else if (!leavesItToAnother) {
+      catalog.propose(
+          new Change.Admit(newcomer, at, depot, ended, told.quorum()), _ -> again.run());
+    } else if (site.standingOffer(fleet).isEmpty()) {
       catalog.propose(
           new Change.OfferJoin(newcomer, new JoinOffer(depot, at, ended)), _ -> again.run());
     } else {

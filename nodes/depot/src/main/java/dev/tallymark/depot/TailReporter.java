@@ -111,7 +111,7 @@ final class TailReporter {
   /** Facts stay, and so does a program's state, which may hold private values (I1). */
   private static boolean mayLeaveTheSite(Entry entry) {
     return switch (entry) {
-      case Entry.Join _,
+      case Entry.RosterNews _,
           Entry.ClockSetting _,
           Entry.SchemaNews _,
           Entry.Expire _,

@@ -89,6 +89,7 @@ final class History {
           Entry.State _,
           Entry.Carried _,
           Entry.Kept _,
+          Entry.Quorum _,
           Entry.Expire _ -> {}
       case Entry.Join join ->
           // No time is above a close for ever, so the newcomer must end such a stream too.

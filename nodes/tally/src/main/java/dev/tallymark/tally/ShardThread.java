@@ -57,6 +57,8 @@ final class ShardThread {
 
   private volatile @Nullable TwinSlot slot;
 
+  private volatile long followedVersion;
+
   // Touched on that thread only.
   private final Set<Long> suspendedEverywhere = new HashSet<>();
   private @Nullable Fleet newest;
@@ -160,6 +162,11 @@ final class ShardThread {
     return slot instanceof TwinSlot place && place.wasGood();
   }
 
+  /** Whether its twin, if it has one, goes by that version of the catalog or a later one. */
+  boolean hasFollowed(long version) {
+    return followedVersion >= version;
+  }
+
   boolean isOutOfRoom() {
     return slot instanceof TwinSlot place && place.wasOutOfRoom();
   }
@@ -182,6 +189,7 @@ final class ShardThread {
       slot = build.apply(own);
     }
     slot.follow(own);
+    followedVersion = own.version();
     suspendedEverywhere.removeIf(own::hasRemoved);
     newest = null;
     long now = host.clock().steadyMillis();

@@ -214,7 +214,13 @@ public final class TallyNode implements Tally {
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
-    new SharedPoints(machine, catalog, sites::committedAsReportedSince);
+    var points = new SharedPoints(machine, catalog, sites::committedAsReportedSince);
+    new LostSitesVoucher(
+            host,
+            catalog,
+            points,
+            version -> shards.values().stream().allMatch(shard -> shard.hasFollowed(version)))
+        .start();
     new TwinStandby(host, catalog, answers, sharesMachine);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));

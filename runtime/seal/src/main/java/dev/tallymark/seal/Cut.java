@@ -3,13 +3,14 @@ package dev.tallymark.seal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * How far each depot has closed each stream. Immutable.
  *
- * <p>A name that the roster lacks is as far as the slowest depot. That is the language's rule for
- * unknown names, and it is also true of a depot that has joined unheard of: it joins above the
- * closes of the depot that carries the news (I7).
+ * <p>A name that the roster lacks may be that of a depot which has joined unheard of, or will. It
+ * joins above the closes of each depot that carries the news, so it is at least as far as the
+ * slowest. Where a join needs several depots, it {@linkplain #withUnlistedThrough is further} (I7).
  *
  * <p>A stream beyond those that it has was added to the schema, and counts as not closed at all.
  *
@@ -17,8 +18,9 @@ import java.util.List;
  * Roster#references reference}, and that close brings no tick.
  *
  * <p>Laws: {@link #includes} is a partial order with {@link #meet} as its greatest lower bound, and
- * a meet covers a need exactly when both cuts do. There is no join, on purpose: two senders that
- * have each worked through one cut have not between them worked through both (I3).
+ * a meet covers a need only if both cuts do, and exactly then if they list all its names. There is
+ * no join, on purpose: two senders that have each worked through one cut have not between them
+ * worked through both (I3).
  */
 public final class Cut {
   /** The close of a stream at a position in the roster. */
@@ -27,10 +29,17 @@ public final class Cut {
     long through(int stream, int depot);
   }
 
+  /** Added to the number of streams in the binary form. */
+  private static final int HAS_UNLISTED = 1 << 20;
+
   private final Roster roster;
   private final long[][] through;
   private final long[] slowest;
   private final long[] furthest;
+
+  /** Between the slowest and the furthest, since a {@code Due} reads only those two. */
+  private final long[] unlisted;
+
   private final long horizon;
   private final long ticksKnown;
 
@@ -71,6 +80,17 @@ public final class Cut {
       furthest[stream] = most;
     }
     ticksKnown = allClosed ? Time.FOR_EVER : horizon;
+    unlisted = slowest;
+  }
+
+  private Cut(Cut closes, long[] unlisted) {
+    roster = closes.roster;
+    through = closes.through;
+    slowest = closes.slowest;
+    furthest = closes.furthest;
+    horizon = closes.horizon;
+    ticksKnown = closes.ticksKnown;
+    this.unlisted = unlisted;
   }
 
   private static long[][] rowsOf(Roster roster, int streams, Closes closes) {
@@ -98,21 +118,45 @@ public final class Cut {
     }
     long reach = time == Time.FOR_EVER ? horizon : Math.max(horizon, time);
     return new Cut(
-        roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d]);
+            roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d])
+        .withUnlistedAs(this);
   }
 
   /** This cut after the office has closed a reference, which brings no tick. */
   public Cut afterOffice(int reference, long time) {
     return new Cut(
-        roster,
-        streams(),
-        horizon,
-        (s, d) -> s == reference ? Math.max(time, through[s][d]) : through[s][d]);
+            roster,
+            streams(),
+            horizon,
+            (s, d) -> s == reference ? Math.max(time, through[s][d]) : through[s][d])
+        .withUnlistedAs(this);
   }
 
   /** The same closes, with ticks only up to an earlier time. */
   public Cut withHorizon(long earlier) {
-    return new Cut(roster, earlier, through.clone());
+    return new Cut(roster, earlier, through.clone()).withUnlistedAs(this);
+  }
+
+  /** The same closes, given that no depot but those of the roster has a fact up to that time. */
+  public Cut withUnlistedThrough(long time) {
+    return withUnlisted(_ -> time);
+  }
+
+  /** The same closes, with what another cut knows of the depots that this one does not list. */
+  public Cut withUnlistedAs(Cut other) {
+    return other.knowsOfUnlisted() && roster.and(other.roster).equals(roster)
+        ? withUnlisted(other::unlistedThrough)
+        : this;
+  }
+
+  private Cut withUnlisted(IntToLongFunction known) {
+    long[] raised = new long[streams()];
+    Arrays.setAll(raised, s -> Math.clamp(known.applyAsLong(s), unlisted[s], furthest[s]));
+    return Arrays.equals(raised, unlisted) ? this : new Cut(this, raised);
+  }
+
+  private boolean knowsOfUnlisted() {
+    return !Arrays.equals(unlisted, slowest);
   }
 
   /** The part of this cut in which no depot is ahead of the slowest. */
@@ -155,6 +199,11 @@ public final class Cut {
     return stream < slowest.length ? slowest[stream] : Time.NEVER;
   }
 
+  /** How far a depot that the roster lacks is known to have no facts. */
+  public long unlistedThrough(int stream) {
+    return stream < unlisted.length ? unlisted[stream] : Time.NEVER;
+  }
+
   /** How far any depot has closed the stream. */
   public long furthest(int stream) {
     return stream < furthest.length ? furthest[stream] : Time.NEVER;
@@ -176,7 +225,9 @@ public final class Cut {
 
   public long through(int stream, String depot) {
     int position = roster.indexOf(depot);
-    return position < 0 || stream >= through.length ? through(stream) : through[stream][position];
+    return position < 0 || stream >= through.length
+        ? unlistedThrough(stream)
+        : through[stream][position];
   }
 
   public long through(int stream, Depots depots) {
@@ -190,20 +241,37 @@ public final class Cut {
     return least;
   }
 
-  /** Whom a need really waits for here: every depot, if it names one that the roster lacks. */
-  public Depots resolve(int stream, Depots depots) {
+  /**
+   * On whom a need that this cut covers rests. Names that the roster lacks give way to every depot
+   * if all have closed so far, and else to {@link Depots#UNLISTED}.
+   */
+  public Depots resolve(int stream, Depots depots, long time) {
     if (roster.isReference(stream)) {
       return Depots.OFFICE;
     }
-    boolean known =
-        depots instanceof Depots.Named(var names)
-            && names.stream().allMatch(name -> roster.indexOf(name) >= 0);
-    return known ? depots : Depots.ALL;
+    if (!(depots instanceof Depots.Named(var names)) || names.stream().allMatch(roster::has)) {
+      return depots;
+    }
+    return through(stream) >= time
+        ? Depots.ALL
+        : Depots.named(
+            names.stream().map(name -> roster.has(name) ? name : Depots.UNLISTED).toList());
   }
 
-  /** The same, by name. */
+  /** Whose closes a need waits for here. Any depot's may help a name that the roster lacks. */
   public List<String> awaited(int stream, Depots depots) {
-    return resolve(stream, depots) instanceof Depots.Named(var names) ? names : roster.names();
+    if (!((roster.isReference(stream) ? Depots.OFFICE : depots)
+        instanceof Depots.Named(var names))) {
+      return roster.names();
+    }
+    if (roster.isReference(stream) || names.stream().allMatch(roster::has)) {
+      return names;
+    }
+    var listed = new Depots.Named(names.stream().filter(roster::has).toList());
+    long others = unlistedThrough(stream);
+    return others > through(stream) && others >= through(stream, listed)
+        ? listed.names()
+        : roster.names();
   }
 
   public boolean covers(Need need) {
@@ -225,7 +293,7 @@ public final class Cut {
     }
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
-      if (slowest[stream] < other.slowest[stream]) {
+      if (slowest[stream] < other.slowest[stream] || unlisted[stream] < other.unlisted[stream]) {
         return false;
       }
       // Mostly every depot is past all those of the other cut, or none has closed the stream.
@@ -266,14 +334,19 @@ public final class Cut {
         rows[stream][depot] = Math.min(left.through[stream][depot], right.through[stream][depot]);
       }
     }
-    return new Cut(both, Math.min(horizon, other.horizon), rows);
+    return new Cut(both, Math.min(horizon, other.horizon), rows)
+        .withUnlisted(stream -> Math.min(unlisted[stream], other.unlisted[stream]));
   }
 
   private Cut withStreamsOf(Cut other) {
     return streams() >= other.streams()
         ? this
         : new Cut(
-            roster, other.streams(), horizon, (s, d) -> s < streams() ? through[s][d] : Time.NEVER);
+                roster,
+                other.streams(),
+                horizon,
+                (s, d) -> s < streams() ? through[s][d] : Time.NEVER)
+            .withUnlistedAs(this);
   }
 
   private boolean isLevel() {
@@ -281,7 +354,9 @@ public final class Cut {
   }
 
   private boolean isAsBefore(int stream) {
-    return stream > 0 && through[stream] == through[stream - 1];
+    return stream > 0
+        && through[stream] == through[stream - 1]
+        && unlisted[stream] == unlisted[stream - 1];
   }
 
   private Cut on(Roster wider) {
@@ -309,7 +384,7 @@ public final class Cut {
 
   /** For a reader that has the roster: each stream as a base time with exceptions (I6). */
   public void writeCloses(Out out) {
-    out.signed(horizon).natural(streams());
+    out.signed(horizon).natural(streams() + (knowsOfUnlisted() ? HAS_UNLISTED : 0));
     for (int stream = 0; stream < streams(); stream++) {
       long[] closes = through[stream];
       out.flag(isAsBefore(stream));
@@ -328,15 +403,20 @@ public final class Cut {
         }
       }
     }
+    if (knowsOfUnlisted()) {
+      Arrays.stream(unlisted).forEach(time -> out.signed(time - horizon));
+    }
   }
 
   public static Cut readCloses(Roster roster, In in) {
     long horizon = in.signed();
     var closes = new ArrayList<long[]>();
-    for (int left = in.index(); left > 0; left--) {
+    int flagged = in.index();
+    for (int left = flagged & ~HAS_UNLISTED; left > 0; left--) {
       closes.add(in.flag() && !closes.isEmpty() ? closes.getLast() : readStream(roster, in));
     }
-    return new Cut(roster, horizon, closes.toArray(long[][]::new));
+    var cut = new Cut(roster, horizon, closes.toArray(long[][]::new));
+    return (flagged & HAS_UNLISTED) == 0 ? cut : cut.withUnlisted(_ -> horizon + in.signed());
   }
 
   private static long[] readStream(Roster roster, In in) {
@@ -371,6 +451,7 @@ public final class Cut {
             && horizon == cut.horizon
             && Arrays.equals(slowest, cut.slowest)
             && Arrays.equals(furthest, cut.furthest)
+            && Arrays.equals(unlisted, cut.unlisted)
             && roster.equals(cut.roster)
             && (isLevel() || Arrays.deepEquals(through, cut.through)));
   }
@@ -395,6 +476,11 @@ public final class Cut {
 
   @Override
   public String toString() {
-    return "Cut" + roster.names() + Arrays.deepToString(through) + " horizon " + horizon;
+    return "Cut"
+        + roster.names()
+        + Arrays.deepToString(through)
+        + " horizon "
+        + horizon
+        + (knowsOfUnlisted() ? " unlisted " + Arrays.toString(unlisted) : "");
   }
 }

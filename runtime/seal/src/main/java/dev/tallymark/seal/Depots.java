@@ -12,6 +12,9 @@ public sealed interface Depots {
   /** Whom a reference waits for. */
   Depots OFFICE = named(List.of("office"));
 
+  /** Stands for all the names that a roster lacked, which may come from facts. No depot has it. */
+  String UNLISTED = "";
+
   record All() implements Depots {}
 
   /** Sorted, and without repeats. */
@@ -19,6 +22,12 @@ public sealed interface Depots {
 
   static Depots named(Collection<String> names) {
     return new Named(List.copyOf(new TreeSet<>(names)));
+  }
+
+  default Depots withoutUnlisted() {
+    return this instanceof Named(var names) && !names.isEmpty() && names.getFirst().equals(UNLISTED)
+        ? new Named(names.subList(1, names.size()))
+        : this;
   }
 
   default boolean includes(Depots other) {

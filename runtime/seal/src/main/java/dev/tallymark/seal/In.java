@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Reads what {@link Out} wrote. It never allocates more than its input could fill. */
@@ -117,6 +120,15 @@ public final class In {
   }
 
   /** Each item must take at least one byte. */
+  /** A list whose items each begin with a name. */
+  public <T> SortedMap<String, T> byName(Function<In, T> read) {
+    var items = new TreeMap<String, T>();
+    for (int left = index(); left > 0; left--) {
+      items.put(text(), read.apply(this));
+    }
+    return Collections.unmodifiableSortedMap(items);
+  }
+
   public <T> List<T> list(Function<In, T> read) {
     int size = index();
     if (size > bytes.length - position) {

@@ -80,6 +80,17 @@ public record Need(List<Part> parts, List<String> writtenOff) {
         : of(Stream.concat(parts.stream(), other.parts.stream()).toList());
   }
 
+  /** The parts that have closes to show. A name that was no depot has none. */
+  public List<Part> closes() {
+    if (parts.stream().allMatch(part -> part.depots.withoutUnlisted().equals(part.depots))) {
+      return parts;
+    }
+    return of(parts.stream()
+            .map(part -> new Part(part.stream, part.through, part.depots.withoutUnlisted()))
+            .toList())
+        .parts;
+  }
+
   /** About how many bytes the names of its depots take. */
   public long nameBytes() {
     long bytes = 0;

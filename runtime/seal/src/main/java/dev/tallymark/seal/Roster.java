@@ -62,6 +62,10 @@ public final class Roster {
     return positions.getOrDefault(depot, -1);
   }
 
+  public boolean has(String depot) {
+    return positions.containsKey(depot);
+  }
+
   public Roster and(Roster other) {
     return equals(other)
         ? this

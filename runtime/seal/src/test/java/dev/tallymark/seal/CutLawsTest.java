@@ -77,7 +77,36 @@ class CutLawsTest {
   void aDepotThatACutHasNotHeardOfIsAsFarAsTheSlowest() {
     Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
     assertThat(cut.through(0, "new")).isEqualTo(5);
-    assertThat(cut.resolve(0, Depots.named(List.of("a", "new")))).isEqualTo(Depots.ALL);
+    assertThat(cut.resolve(0, Depots.named(List.of("a", "new")), 5)).isEqualTo(Depots.ALL);
+  }
+
+  @Test
+  void orAsFarAsNoDepotCanHaveJoinedButNotPastTheFurthest() {
+    Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
+    Depots group = Depots.named(List.of("a", "new"));
+    assertThat(cut.withUnlistedThrough(8).through(0, group)).isEqualTo(8);
+    assertThat(cut.withUnlistedThrough(99).through(0, "new")).isEqualTo(10);
+    assertThat(cut.withUnlistedThrough(99).through(0, Depots.ALL)).isEqualTo(5);
+    assertThat(cut.includes(cut.withUnlistedThrough(8))).isFalse();
+    assertThat(cut.withUnlistedThrough(8).resolve(0, group, 8))
+        .isEqualTo(Depots.named(List.of("a", Depots.UNLISTED)));
+    assertThat(cut.withUnlistedThrough(8).awaited(0, group)).containsExactly("a", "b");
+    assertThat(cut.withUnlistedThrough(10).awaited(0, group)).containsExactly("a");
+  }
+
+  @Property(seed = "1")
+  void suchCutsKeepTheLaws(
+      @ForAll("knowingCuts") Cut a, @ForAll("knowingCuts") Cut b, @ForAll("needs") Need need) {
+    assertThat(!a.meet(b).covers(need) || (a.covers(need) && b.covers(need))).isTrue();
+    assertThat(a.meet(b)).isEqualTo(b.meet(a));
+    assertThat(a.includes(a.meet(b))).isTrue();
+    aCutCoversWhatACutThatItIncludesCovers(a, b, need);
+    cutsAndNeedsSurviveTheWire(a, need);
+  }
+
+  @Provide
+  Arbitrary<Cut> knowingCuts() {
+    return Combinators.combine(cuts(), times()).as((cut, time) -> cut.withUnlistedThrough(time));
   }
 
   @Test

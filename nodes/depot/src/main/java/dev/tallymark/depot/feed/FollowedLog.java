@@ -113,7 +113,7 @@ final class FollowedLog implements CommittedLog {
             prefix.digest(),
             Collections.nCopies(prefix.marks().size(), Mark.NONE),
             Time.NEVER,
-            prefix.joins())
+            prefix.rosterNews())
         : prefix;
   }
 

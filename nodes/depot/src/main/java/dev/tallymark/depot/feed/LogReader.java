@@ -216,7 +216,7 @@ final class LogReader implements Outlink.Cursor {
   private boolean hasPromises(long from, long to) {
     CommittedLog.Prefix before = log.prefix(from);
     CommittedLog.Prefix after = log.prefix(to);
-    return !after.marks().equals(before.marks()) || !after.joins().equals(before.joins());
+    return !after.marks().equals(before.marks()) || !after.rosterNews().equals(before.rosterNews());
   }
 
   /** The largest group is the pack, so that the most is shared and the fewest are exceptions. */

@@ -235,10 +235,10 @@ final class Sealer {
 
   static Reach reach(CommittedLog log, long position) {
     CommittedLog.Prefix prefix = log.prefix(position);
+    List<Entry.Join> joins = prefix.joins();
     List<String> joined =
-        prefix.joins().isEmpty()
-            ? List.of()
-            : prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
-    return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);
+        joins.isEmpty() ? List.of() : joins.stream().map(Entry.Join::depot).distinct().toList();
+    return new Reach(
+        position, prefix.digest(), prefix.marks(), prefix.horizon(), joined, prefix.quorum());
   }
 }

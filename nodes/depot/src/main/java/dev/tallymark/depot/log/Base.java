@@ -111,7 +111,7 @@ public record Base(
     point().write(out.fixed(log));
     out.list(prefix.marks(), Mark::write)
         .signed(prefix.horizon())
-        .list(prefix.joins(), Entries::write)
+        .list(prefix.rosterNews(), Entries::write)
         .signed(newest)
         .signed(through)
         .list(forgotten, (time, o) -> o.signed(time))
@@ -136,7 +136,7 @@ public record Base(
             point.digest(),
             in.list(Mark::read),
             in.signed(),
-            in.list(_ -> Entries.readJoin(in)));
+            in.list(Entries::readRosterNews));
     return new Base(
         log,
         prefix,

@@ -2,6 +2,7 @@ package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.SourceState;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
@@ -27,6 +28,7 @@ public final class Entries {
   private static final int RECEIPT = 53;
   private static final int KEPT = 60;
   private static final int PURGE = 61;
+  private static final int QUORUM = 70;
 
   private static final int WHOLE_FROM_TAG = 1;
 
@@ -44,6 +46,7 @@ public final class Entries {
       case Entry.Receipt receipt -> receipt.write(out.octet(RECEIPT));
       case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
+      case Entry.Quorum(JoinQuorum promised) -> promised.write(out.octet(QUORUM));
       case Entry.SchemaNews news -> news.changes().write(out.octet(SCHEMA_NEWS));
       case Entry.ClockSetting setting -> setting.write(out.octet(CLOCK_SETTING));
       case Entry.Sources(long previousEnd, boolean whole, var state) ->
@@ -94,7 +97,8 @@ public final class Entries {
   }
 
   public static Entry read(In in) {
-    return switch (in.octet()) {
+    int kind = in.octet();
+    return switch (kind) {
       case FACTS -> facts(FACTS, in);
       case SALTED_FACTS -> facts(SALTED_FACTS, in);
       case IDENTIFIED_FACTS -> facts(IDENTIFIED_FACTS, in);
@@ -103,7 +107,7 @@ public final class Entries {
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case SCHEMA_NEWS -> new Entry.SchemaNews(SchemaChanges.read(in));
       case SOURCES -> new Entry.Sources(in.natural(), in.flag(), SourceState.read(in));
-      case JOIN -> join(in);
+      case JOIN, QUORUM -> rosterNews(kind, in);
       case STATE -> state(UNSALTED, in);
       case SALTED_STATE -> state(in.fixed(), in);
       case CARRIED -> new Entry.Carried(facts(in.octet(), in));
@@ -114,8 +118,8 @@ public final class Entries {
     };
   }
 
-  static Entry.Join readJoin(In in) {
-    return join(expect(JOIN, in));
+  static Entry.RosterNews readRosterNews(In in) {
+    return rosterNews(in.octet(), in);
   }
 
   private static void write(int stream, FactBatch rows, Out out) {
@@ -151,15 +155,12 @@ public final class Entries {
         in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes(), salt);
   }
 
-  private static Entry.Join join(In in) {
-    return new Entry.Join(in.text(), in.signed());
-  }
-
-  private static In expect(int kind, In in) {
-    if (in.octet() != kind) {
-      throw new In.Malformed("an entry of the wrong kind");
-    }
-    return in;
+  private static Entry.RosterNews rosterNews(int kind, In in) {
+    return switch (kind) {
+      case JOIN -> new Entry.Join(in.text(), in.signed());
+      case QUORUM -> new Entry.Quorum(JoinQuorum.read(in));
+      default -> throw new In.Malformed("an entry of the wrong kind");
+    };
   }
 
   /** Streams mostly close together, so the time is written once. */
@@ -187,7 +188,7 @@ public final class Entries {
                       + it.tooLate().size());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
-          case Entry.ClockSetting _ -> 0;
+          case Entry.ClockSetting _, Entry.Quorum _ -> 0;
           case Entry.SchemaNews news -> news.changes().source().length();
           case Entry.Sources sources -> sources.state().weight();
           case Entry.State state -> state.piece().length;

@@ -38,7 +38,7 @@ public final class Log {
   private static final long MAX_STAMP_BYTES = 16;
 
   static final byte[] HEAD = Space.LOG.key().octet(0).toBytes();
-  private static final byte[] JOINS = Space.LOG.key().octet(1).toBytes();
+  private static final byte[] ROSTER_NEWS = Space.LOG.key().octet(1).toBytes();
   private static final int ENTRY = 2;
   static final byte[] BASE = Space.LOG.key().octet(4).toBytes();
 
@@ -55,7 +55,7 @@ public final class Log {
   private final SetAsideFacts setAside;
   private final Hasher hasher = new Hasher();
   private final Recent recent = new Recent();
-  private final TreeMap<Long, Entry.Join> joins = new TreeMap<>();
+  private final TreeMap<Long, Entry.RosterNews> rosterNews = new TreeMap<>();
 
   /** The positions of the expiries that this process does not know to be committed. */
   private final TreeSet<Long> expiries = new TreeSet<>();
@@ -97,10 +97,10 @@ public final class Log {
     byte[] expired = disk.get(BASE);
     base = expired == null ? Base.none(name, streams.founding()) : Base.read(new In(expired));
     committed = start();
-    byte[] positions = disk.get(JOINS);
+    byte[] positions = disk.get(ROSTER_NEWS);
     if (positions != null) {
       for (long position : new In(positions).list(In::natural)) {
-        joins.put(position, (Entry.Join) read(position));
+        rosterNews.put(position, (Entry.RosterNews) read(position));
       }
     }
   }
@@ -171,7 +171,7 @@ public final class Log {
 
   /** What a {@link LogFollower} goes by. */
   public LogFollower.Head head() {
-    return new LogFollower.Head(committed, base, new TreeMap<>(joins.headMap(committed)));
+    return new LogFollower.Head(committed, base, new TreeMap<>(rosterNews.headMap(committed)));
   }
 
   /** From any thread. */
@@ -274,10 +274,11 @@ public final class Log {
         point(position).digest(),
         marks(position),
         horizon(position),
-        joins.isEmpty()
-            ? base.prefix().joins()
+        rosterNews.isEmpty()
+            ? base.prefix().rosterNews()
             : Stream.concat(
-                    base.prefix().joins().stream(), joins.headMap(position).values().stream())
+                    base.prefix().rosterNews().stream(),
+                    rosterNews.headMap(position).values().stream())
                 .toList());
   }
 
@@ -337,7 +338,7 @@ public final class Log {
     clockSettings.drop(0, length, batch);
     schema.add(from.schema(), from.prefix().position() - 1, batch);
     index.restart(from.prefix().position(), from.facts(), batch);
-    joins.clear();
+    rosterNews.clear();
     expiries.clear();
     length = from.prefix().position();
     committed = length;
@@ -383,7 +384,7 @@ public final class Log {
     index.forget(expiry.forgotten(), batch);
     receipts.forget(expiry.forgotten(), batch);
     IndexKeys.deleteFilters(batch);
-    joins.headMap(expiry.start()).clear();
+    rosterNews.headMap(expiry.start()).clear();
     rebase(next, batch);
   }
 
@@ -393,7 +394,7 @@ public final class Log {
     }
     base = next;
     recent.clear();
-    putJoins(batch);
+    putRosterNews(batch);
     setAside.expireThrough(next.through(), batch);
     var out = new Out();
     next.write(out);
@@ -415,9 +416,9 @@ public final class Log {
         for (Mark mark : marks) {
           horizon = mark.through() == Time.FOR_EVER ? horizon : Math.max(horizon, mark.through());
         }
-      } else if (entry instanceof Entry.Join join) {
-        joins.put(length, join);
-        putJoins(batch);
+      } else if (entry instanceof Entry.RosterNews told) {
+        rosterNews.put(length, told);
+        putRosterNews(batch);
       } else if (entry instanceof Entry.Facts facts) {
         newest = Math.max(newest, index.count(facts, batch));
       } else if (entry instanceof Entry.Receipt receipt) {
@@ -500,8 +501,8 @@ public final class Log {
       clockSettings.drop(length - 1, length, batch);
       recent.remove(--length);
       expiries.remove(length);
-      if (joins.remove(length) != null) {
-        putJoins(batch);
+      if (rosterNews.remove(length) != null) {
+        putRosterNews(batch);
       }
       write(batch);
     }
@@ -569,8 +570,9 @@ public final class Log {
     return stored;
   }
 
-  private void putJoins(Batch batch) {
-    batch.put(JOINS, new Out().list(joins.keySet(), (at, out) -> out.natural(at)).toBytes());
+  private void putRosterNews(Batch batch) {
+    batch.put(
+        ROSTER_NEWS, new Out().list(rosterNews.keySet(), (at, out) -> out.natural(at)).toBytes());
   }
 
   private void write(Batch batch) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class LogFollower {
   /** The log as of one commit. It is made on the writer's thread, and never changes. */
-  public record Head(long length, Base base, NavigableMap<Long, Entry.Join> joins) {}
+  public record Head(long length, Base base, NavigableMap<Long, Entry.RosterNews> rosterNews) {}
 
   /** The log's start has moved since the follower's head was made. */
   public static final class Overtaken extends RuntimeException {
@@ -135,10 +135,11 @@ public final class LogFollower {
             ? expired.marks()
             : ((Entry.Close) peek(last.closed() - 1)).marks(),
         last.horizon(),
-        head.joins.isEmpty()
-            ? expired.joins()
+        head.rosterNews.isEmpty()
+            ? expired.rosterNews()
             : Stream.concat(
-                    expired.joins().stream(), head.joins.headMap(position).values().stream())
+                    expired.rosterNews().stream(),
+                    head.rosterNews.headMap(position).values().stream())
                 .toList());
   }
 

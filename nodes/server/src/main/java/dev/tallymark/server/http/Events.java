@@ -90,9 +90,13 @@ final class Events {
       json.writeBooleanProperty("catch_up", true);
     }
     json.writeBooleanProperty("final", true).writeObjectPropertyStart("seal").writeName("id");
-    answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
+    List<Need.Part> closes = answer.need().closes();
+    answer
+        .seal()
+        .filter(_ -> !closes.isEmpty())
+        .ifPresentOrElse(json::writeString, json::writeNull);
     json.writeArrayPropertyStart("needs");
-    answer.need().parts().forEach(part -> need(json, schema, part));
+    closes.forEach(part -> need(json, schema, part));
     json.writeEndArray();
     writtenOff(json, answer.need().writtenOff());
     if (scope.since > 0) {

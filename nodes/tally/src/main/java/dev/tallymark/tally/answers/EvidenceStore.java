@@ -95,7 +95,7 @@ final class EvidenceStore {
     // A need has a stream's latest part first, and that one's mark covers the later parts too.
     Schema schema = schemas.get();
     var marks = new LinkedHashMap<List<Object>, Tally.Witness>();
-    for (Need.Part part : seal.need().parts()) {
+    for (Need.Part part : seal.need().closes()) {
       if (part.stream() >= schema.streams().size()) {
         return new Tally.NoSuchSeal();
       }

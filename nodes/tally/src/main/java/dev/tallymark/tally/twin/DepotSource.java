@@ -201,6 +201,9 @@ final class DepotSource implements Inlink.Receiver {
   void fence() {
     if (!fenced) {
       context.rows.fence(depot);
+      // This state may be a copy, or older than the note of closes.
+      coverage().reaches().forEach(reach -> context.furthest.heard(depot, reach));
+      context.furthest.save();
     }
     fenced = true;
     progress.abandon();
@@ -477,7 +480,7 @@ final class DepotSource implements Inlink.Receiver {
     Coverage coverage = coverage();
     heard = true;
     isOpening = false;
-    context.furthest.heard(depot, coverage.usual().point());
+    context.furthest.heard(depot, coverage.usual());
     context.refusals.forget(depot);
     current |= claim.current();
 

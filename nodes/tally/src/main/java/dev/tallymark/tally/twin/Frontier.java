@@ -392,7 +392,7 @@ final class Frontier implements DepotSource.Owner {
   /** The arrangements have been given all their rows of so much of the depot's log. */
   void rowsBackfilled(String depot, ProgramSet arrangements, Reach reach) {
     rows.backfilled(depot, arrangements, reach, host.clock().steadyMillis());
-    furthest.heard(depot, reach.point());
+    furthest.heard(depot, reach);
     covered(Coverage.level(reach), true);
   }
 

@@ -138,14 +138,15 @@ final class Previewer {
     }
     var wished =
         new Cut(
-            real.roster(),
-            real.streams(),
-            real.horizon(),
-            (stream, depot) ->
-                Math.max(
-                    // Shards hear of a new stream at different times.
-                    stream < closes.size() ? closes.get(stream) : Time.NEVER,
-                    real.through(stream, real.roster().names().get(depot))));
+                real.roster(),
+                real.streams(),
+                real.horizon(),
+                (stream, depot) ->
+                    Math.max(
+                        // Shards hear of a new stream at different times.
+                        stream < closes.size() ? closes.get(stream) : Time.NEVER,
+                        real.through(stream, real.roster().names().get(depot))))
+            .withUnlistedAs(real);
     Engine engine = evaluation.engine(question.stage());
     var begun =
         new Job(

@@ -9,8 +9,10 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.exchange.PerProgram;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -103,12 +105,28 @@ final class ProgramCuts {
             rows.restrict(
                 made, ofRows.of(sites, depots.names().stream().map(rows::coverage).toList(), lost));
       }
-      made = context.switchedOff().raise(made);
+      made = withUnlisted(context.switchedOff().raise(made), sites.depots());
       cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made, silentDepots());
       old = false;
       areNew = true;
     }
     return cuts;
+  }
+
+  /** A cut that has been held back may lack a depot that has joined since. */
+  private PerProgram<Cut> withUnlisted(PerProgram<Cut> made, Roster depots) {
+    var open = new ArrayList<Reach>();
+    var gone = new ArrayList<Reach>();
+    for (DepotSource source : sources) {
+      if (!source.isOffice()) {
+        (isWrittenOff(source.depot()) || source.hasLeft() ? gone : open)
+            .add(source.coverage().usual());
+      }
+    }
+    long through = UnlistedDepots.emptyThrough(open, gone);
+    return through == Time.NEVER
+        ? made
+        : made.map(cut -> cut.roster().equals(depots) ? cut.withUnlistedThrough(through) : cut);
   }
 
   /** How many programs the last cuts had in a backfill. */

@@ -4,13 +4,13 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SeenPoints;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -36,6 +36,9 @@ public final class SharedPoints {
   /** Every twin tells of the same points, and only the first need reach the disk. */
   private final Map<String, Long> highest = new HashMap<>();
 
+  /** Twins write the disk from several threads, so one may undo what another has just written. */
+  private final Map<String, HeardCloses> closes = new HashMap<>();
+
   // Steady times.
   private long unbrokenSince;
   private long repeatDue;
@@ -51,7 +54,7 @@ public final class SharedPoints {
 
   private void tellEveryone(boolean asks) {
     Fleet fleet = catalog.current();
-    var all = new SeenPoints(asks, SeenPoints.UNASKED, all());
+    var all = all(asks, SeenPoints.UNASKED);
     fleet.tallies().stream()
         .filter(node -> !node.equals(host.name()))
         .forEach(node -> send(node, all));
@@ -72,9 +75,9 @@ public final class SharedPoints {
     SeenPoints message = SeenPoints.decode(body);
     Fleet fleet = catalog.current();
     if (fleet.tallies().contains(from)) {
-      learn(message.points());
+      learn(message);
       if (message.asks()) {
-        send(from, SeenPoints.telling(message.round(), all()));
+        send(from, all(false, message.round()));
       }
     } else if (message.asks()) {
       fleet.sites().values().stream()
@@ -83,28 +86,45 @@ public final class SharedPoints {
     }
   }
 
-  private void learn(SortedMap<String, LogPoint> points) {
+  private void learn(SeenPoints told) {
     var news = new TreeMap<String, LogPoint>();
-    points.forEach(
-        (depot, point) -> {
-          if (point.position() > highest.getOrDefault(depot, 0L)) {
-            highest.put(depot, point.position());
-            news.put(depot, point);
-          }
-        });
-    FurthestPoints.raise(host.disk(), news);
+    told.points()
+        .forEach(
+            (depot, point) -> {
+              HeardCloses before = closes.getOrDefault(depot, HeardCloses.NONE);
+              HeardCloses after = before.and(told.closes().getOrDefault(depot, HeardCloses.NONE));
+              if (point.position() > highest.getOrDefault(depot, 0L) || !after.equals(before)) {
+                highest.merge(depot, point.position(), Math::max);
+                closes.put(depot, after);
+                news.put(depot, point);
+              }
+            });
+    FurthestPoints.raise(host.disk(), SeenPoints.telling(told.round(), news).with(told.closes()));
   }
 
-  private SortedMap<String, LogPoint> all() {
-    var points = new TreeMap<String, LogPoint>();
+  /** No answer that this node knows of has relied on more of the depot's closes. */
+  public HeardCloses closesOf(String depot) {
+    return furthest(depot).closes();
+  }
+
+  private FurthestPoints.Furthest furthest(String depot) {
+    FurthestPoints.Furthest saved = FurthestPoints.saved(host.disk(), depot);
+    return new FurthestPoints.Furthest(
+        saved.point(), saved.closes().and(closes.getOrDefault(depot, HeardCloses.NONE)));
+  }
+
+  private SeenPoints all(boolean asks, long round) {
+    var all = new SeenPoints(asks, round, new TreeMap<>());
     for (String depot : catalog.current().sites().keySet()) {
-      points.put(depot, FurthestPoints.saved(host.disk(), depot));
+      FurthestPoints.Furthest furthest = furthest(depot);
+      all.points().put(depot, furthest.point());
+      all.closes().put(depot, furthest.closes());
     }
-    return points;
+    return all;
   }
 
   private void tell(String node, Site site, long round) {
-    LogPoint point = FurthestPoints.saved(host.disk(), site.depot());
+    LogPoint point = FurthestPoints.saved(host.disk(), site.depot()).point();
     var told = SeenPoints.telling(round, Map.of(site.depot(), point));
     Optional<Long> watched = reports.committedSince(site.depot(), unbrokenSince());
     send(

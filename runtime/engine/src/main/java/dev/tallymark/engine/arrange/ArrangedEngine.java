@@ -439,10 +439,11 @@ public final class ArrangedEngine implements Engine {
             .orElseThrow();
     List<String> depots = whole.roster().names();
     return new Cut(
-        whole.roster(),
-        whole.streams(),
-        Math.max(level, settled.horizon()),
-        (stream, depot) -> Math.max(level, settled.through(stream, depots.get(depot))));
+            whole.roster(),
+            whole.streams(),
+            Math.max(level, settled.horizon()),
+            (stream, depot) -> Math.max(level, settled.through(stream, depots.get(depot))))
+        .withUnlistedAs(settled);
   }
 
   @Override

@@ -374,7 +374,7 @@ final class SiftedInput extends ArrangedInput {
             .max()
             .orElseThrow();
     return new DueRows(
-        before(leading, delay.millis()),
+        before(Math.max(leading, cut.unlistedThrough(delayStream)), delay.millis()),
         depots.stream().filter(depot -> cut.through(delayStream, depot) > present).toList());
   }
 

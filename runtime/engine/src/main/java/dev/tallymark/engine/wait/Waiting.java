@@ -271,7 +271,7 @@ public final class Waiting {
             gates.through(gate, cut) >= time, "a candidate is decided under a covering cut");
         stamp = Math.max(stamp, time);
         if (gate.stream != Gate.TICKS) {
-          needed.add(new Need.Part(gate.stream, time, cut.resolve(gate.stream, gate.depots)));
+          needed.add(new Need.Part(gate.stream, time, cut.resolve(gate.stream, gate.depots, time)));
         }
       }
     }

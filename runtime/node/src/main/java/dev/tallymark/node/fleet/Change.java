@@ -207,12 +207,18 @@ public sealed interface Change {
 
   /**
    * The news of the depot is committed in another's log. Refused if it was admitted before, or if
-   * that other depot is written off.
+   * that other depot is written off, or if too few have vouched.
    *
    * @param endedStreams the sponsor had closed these for ever, so the newcomer must begin so too
+   * @param quorum what the sponsor had promised by then. It may raise the time of the join
    */
-  record Admit(String depot, long joinedAt, String sponsor, List<Integer> endedStreams)
+  record Admit(
+      String depot, long joinedAt, String sponsor, List<Integer> endedStreams, JoinQuorum quorum)
       implements Change {
+    public Admit(String depot, long joinedAt, String sponsor, List<Integer> endedStreams) {
+      this(depot, joinedAt, sponsor, endedStreams, JoinQuorum.NONE);
+    }
+
     public Admit(String depot, long joinedAt, String sponsor) {
       this(depot, joinedAt, sponsor, List.of());
     }
@@ -222,6 +228,13 @@ public sealed interface Change {
       this(depot, joinedAt, "");
     }
   }
+
+  /** The news of the depot is committed in the sponsor's log, above no close later than that. */
+  record Vouch(String depot, String sponsor, long at) implements Change {}
+
+  /** A tally node says, for a depot that is to join, what it has heard of the lost sites. */
+  record VouchForLostSites(String depot, String node, Vouchers.OfLostSites heard)
+      implements Change {}
 
   /** The site's log lacks a point that a tally node has seen. An earlier report stands. */
   record ReportOldCopy(String depot, LogPoint lacks) implements Change {}

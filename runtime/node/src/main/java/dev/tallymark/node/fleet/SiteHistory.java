@@ -10,40 +10,48 @@ import java.util.Optional;
  *
  * @param restoredBefore its log was last restored in an earlier epoch than this. 0 if it never was
  * @param addedIn the version of the catalog that added it. 0 for a founder, or if formats 8 did
+ * @param vouchers until it has joined. They are stored under a tag of their own
  */
 public record SiteHistory(
     Optional<JoinOffer> offer,
     Optional<EndedFacts> ended,
     long restoredBefore,
     long addedIn,
-    Optional<PairOrigin> pairOrigin) {
+    Optional<PairOrigin> pairOrigin,
+    Vouchers vouchers) {
   static final SiteHistory NONE = beginningIn(0);
 
   static SiteHistory beginningIn(long version) {
-    return new SiteHistory(Optional.empty(), Optional.empty(), 0, version, Optional.empty());
+    return new SiteHistory(
+        Optional.empty(), Optional.empty(), 0, version, Optional.empty(), Vouchers.NONE);
   }
 
   SiteHistory withPairOrigin(Optional<PairOrigin> origin) {
-    return new SiteHistory(offer, ended, restoredBefore, addedIn, origin);
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, origin, vouchers);
   }
 
   SiteHistory with(JoinOffer made) {
-    return new SiteHistory(Optional.of(made), ended, restoredBefore, addedIn, pairOrigin);
+    return new SiteHistory(Optional.of(made), ended, restoredBefore, addedIn, pairOrigin, vouchers);
+  }
+
+  SiteHistory with(Vouchers all) {
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, pairOrigin, all);
   }
 
   SiteHistory withoutOffer() {
-    return new SiteHistory(Optional.empty(), ended, restoredBefore, addedIn, pairOrigin);
+    return new SiteHistory(Optional.empty(), ended, restoredBefore, addedIn, pairOrigin, vouchers);
   }
 
   /** Reports may come in any order, and the first about some streams is the most exact. */
   SiteHistory with(EndedFacts told) {
     return knowsEndOf(told.streams())
         ? this
-        : new SiteHistory(offer, Optional.of(told), restoredBefore, addedIn, pairOrigin);
+        : new SiteHistory(offer, Optional.of(told), restoredBefore, addedIn, pairOrigin, vouchers);
   }
 
   SiteHistory restoredIn(long epoch) {
-    return new SiteHistory(offer, ended, Math.max(restoredBefore, epoch + 1), addedIn, pairOrigin);
+    return new SiteHistory(
+        offer, ended, Math.max(restoredBefore, epoch + 1), addedIn, pairOrigin, vouchers);
   }
 
   public boolean knowsEndOf(List<Integer> streams) {
@@ -66,6 +74,7 @@ public record SiteHistory(
         in.natural(),
         // Formats 8 end here.
         in.hasMore() ? in.natural() : 0,
-        in.hasMore() ? Optional.of(PairOrigin.read(in)) : Optional.empty());
+        in.hasMore() ? Optional.of(PairOrigin.read(in)) : Optional.empty(),
+        Vouchers.NONE);
   }
 }

@@ -51,6 +51,7 @@ public record SiteStatus(
   private static final int TAIL_TAG = 29;
   private static final int HISTORY_TAG = 37;
   private static final int OFFICE_TAG = 41;
+  private static final int VOUCHERS_TAG = 47;
 
   /** That of a new office. */
   public static final SiteStatus OFFICE =
@@ -195,6 +196,10 @@ public record SiteStatus(
             HISTORY_TAG,
             Optional.of(history).filter(it -> !it.equals(SiteHistory.NONE)),
             SiteHistory::write)
+        .putIfPresent(
+            VOUCHERS_TAG,
+            Optional.of(history.vouchers()).filter(it -> !it.equals(Vouchers.NONE)),
+            Vouchers::write)
         .putIfPresent(OFFICE_TAG, Optional.of(isOffice).filter(it -> it), (it, o) -> o.flag(it))
         .write(out);
   }
@@ -210,7 +215,10 @@ public record SiteStatus(
         fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN),
         fields.get(PAUSE_TAG, SitePause::read),
         fields.get(TAIL_TAG, LogTail::read).orElse(LogTail.NONE),
-        fields.get(HISTORY_TAG, SiteHistory::read).orElse(SiteHistory.NONE),
+        fields
+            .get(HISTORY_TAG, SiteHistory::read)
+            .orElse(SiteHistory.NONE)
+            .with(fields.get(VOUCHERS_TAG, Vouchers::read).orElse(Vouchers.NONE)),
         fields.get(OFFICE_TAG, In::flag).orElse(false));
   }
 }

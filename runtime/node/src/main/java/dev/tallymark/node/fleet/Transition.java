@@ -106,7 +106,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.DrawDisclosures draw -> Blinding.draw(fleet, draw);
       case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
       case Change.NoteInferences(InferenceAccount more) -> Blinding.note(fleet, more);
-      case Change.Admit admit -> admit(fleet, admit);
+      case Change.Admit admit -> Admissions.admit(fleet, admit);
+      case Change.Vouch vouch -> Admissions.vouch(fleet, vouch);
+      case Change.VouchForLostSites vouch -> Admissions.vouch(fleet, vouch);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
@@ -361,30 +363,6 @@ public record Transition(Fleet fleet, Outcome outcome) {
             (add.isOffice() ? SiteStatus.OFFICE : SiteStatus.ORDINARY)
                 .with(SiteHistory.beginningIn(fleet.version() + 1))),
         with(fleet.tokens(), add.tokenHash(), grant));
-  }
-
-  private static Transition admit(Fleet fleet, Change.Admit admit) {
-    Site site = fleet.sites().get(admit.depot());
-    var at = OptionalLong.of(admit.joinedAt());
-    if (site == null || site.joinedAt().isPresent()) {
-      return unchanged(fleet, site != null && site.joinedAt().equals(at));
-    }
-    // Twins may have passed that time by now, with no news of the newcomer from the lost site (I7).
-    if (fleet.sites().get(admit.sponsor()) instanceof Site sponsor && sponsor.isWrittenOff()) {
-      return unchanged(fleet, false);
-    }
-    SiteStatus status = site.status().with(SiteCloses.unreported(admit.endedStreams()));
-    if (site.standingOffer(fleet).orElse(null)
-        instanceof JoinOffer(String carrier, long through, List<Integer> endedThere)) {
-      List<Integer> byBoth = admit.endedStreams().stream().filter(endedThere::contains).toList();
-      List<Integer> bySponsorAlone =
-          admit.endedStreams().stream().filter(stream -> !byBoth.contains(stream)).toList();
-      var taken = new JoinOffer(carrier, through, bySponsorAlone);
-      status = status.with(SiteCloses.unreported(byBoth)).with(status.history().with(taken));
-    } else {
-      status = status.with(status.history().withoutOffer());
-    }
-    return withSite(fleet, site.with(site.log(), at).with(status), fleet.tokens());
   }
 
   private static Transition extendSchema(Fleet fleet, SchemaChanges next) {

@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -18,24 +19,31 @@ import java.util.TreeMap;
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
  * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
  *     has run without a break since, so it was told what others saw later.
+ * @param closes among tally nodes, what those parts of the logs have closed
  */
 public record SeenPoints(
     boolean asks,
     long round,
     SortedMap<String, LogPoint> points,
     List<String> tallies,
-    Optional<Long> watchedFrom) {
+    Optional<Long> watchedFrom,
+    SortedMap<String, HeardCloses> closes) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
   private static final int WATCHED_TAG = 0;
+  private static final int CLOSES_TAG = 7;
 
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of(), Optional.empty());
+    this(asks, round, points, List.of(), Optional.empty(), new TreeMap<>());
+  }
+
+  public SeenPoints with(SortedMap<String, HeardCloses> heard) {
+    return new SeenPoints(asks, round, points, tallies, watchedFrom, heard);
   }
 
   public SeenPoints toSite(List<String> nodes, Optional<Long> watched) {
-    return new SeenPoints(asks, round, points, nodes, watched);
+    return new SeenPoints(asks, round, points, nodes, watched, closes);
   }
 
   public static SeenPoints question(long round) {
@@ -59,6 +67,10 @@ public record SeenPoints(
             .list(tallies, (node, out) -> out.text(node));
     new TaggedFields()
         .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
+        .putIfPresent(
+            CLOSES_TAG,
+            Optional.of(closes.entrySet()).filter(all -> !all.isEmpty()),
+            (all, field) -> field.list(all, (one, o) -> one.getValue().write(o.text(one.getKey()))))
         .write(bytes);
     return bytes.toBytes();
   }
@@ -69,6 +81,9 @@ public record SeenPoints(
     for (int left = in.index(); left > 0; left--) {
       seen.points.put(in.text(), LogPoint.read(in));
     }
-    return seen.toSite(in.list(In::text), TaggedFields.read(in).get(WATCHED_TAG, In::natural));
+    List<String> tallies = in.list(In::text);
+    TaggedFields fields = TaggedFields.read(in);
+    return seen.toSite(tallies, fields.get(WATCHED_TAG, In::natural))
+        .with(fields.get(CLOSES_TAG, field -> field.byName(HeardCloses::read)).orElse(seen.closes));
   }
 }

@@ -1,0 +1,48 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.fleet.JoinQuorum;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How far a depot of which a twin has no news is known to have no facts (I7).
+ *
+ * <p>Each sponsor wrote that news after all that the twin has of its log, and the newcomer joined
+ * above the closes of a whole {@link JoinQuorum}. So this is the earliest time that any quorum
+ * could still offer. It rests on the depots' logs alone, whatever the catalog may lose.
+ */
+final class UnlistedDepots {
+  private UnlistedDepots() {}
+
+  /** {@code gone} are those that have left or are written off, and so can admit nobody unheard. */
+  static long emptyThrough(List<Reach> open, List<Reach> gone) {
+    if (Stream.concat(open.stream(), gone.stream()).noneMatch(UnlistedDepots::hasPromised)) {
+      return Time.NEVER;
+    }
+    long[] ofOpen = open.stream().mapToLong(Reach::horizon).sorted().toArray();
+    // The tally nodes may have no note of the closes of a site that was lost before formats 10.
+    long[] ofAll =
+        Stream.concat(open.stream(), gone.stream())
+            .mapToLong(depot -> hasPromised(depot) ? depot.horizon() : Time.NEVER)
+            .sorted()
+            .toArray();
+    long earliest = Time.FOR_EVER;
+    for (Reach sponsor : open) {
+      JoinQuorum quorum = sponsor.quorum();
+      long vouched = Math.min(nth(ofOpen, quorum.sponsors()), nth(ofAll, quorum.depots()));
+      earliest = Math.min(earliest, Math.max(sponsor.horizon(), vouched));
+    }
+    return Math.min(earliest, ofAll[ofAll.length - 1]);
+  }
+
+  private static boolean hasPromised(Reach depot) {
+    return depot.quorum().sponsors() > 1;
+  }
+
+  /** A quorum of more depots than these would have one whose own join was no earlier. */
+  private static long nth(long[] sorted, int n) {
+    return n <= sorted.length ? sorted[n - 1] : Time.FOR_EVER;
+  }
+}
