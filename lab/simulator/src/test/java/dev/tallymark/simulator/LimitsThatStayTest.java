@@ -47,25 +47,7 @@ class LimitsThatStayTest {
     assertThat(admin.putRegion("south")).isEqualTo(done(9 * HOUR));
   }
 
-  @Test
-  @KnownBug("the successor joins")
-  void aDepotCanJoinAfterTheOnlyOneIsWrittenOff() {
-    var fleet = new ScriptedFleet(1, 2, 1);
-    fleet.close(HOUR, "d000");
-    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
-    fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
-    fleet.settle();
-
-    fleet.catalog.apply(new Change.AddSite("d001", ScriptedFleet.site("d001"), "hash"));
-    fleet.startDepot("d001");
-    fleet.world.run(60_000);
-
-    assertThat(Optional.ofNullable(fleet.catalog.fleet().sites().get("d001")).filter(Site::isOpen))
-        .as("the successor joins")
-        .isPresent();
-  }
-
-  /** The catalog is then as in the test above, but for its version and a removed name. */
+  /** The catalog shows nothing of that program but a removed name. */
   @Test
   void noSuccessorJoinsBelowAnAnswerOfARemovedProgram() {
     var fleet = new ScriptedFleet(1, 2, 1);

@@ -166,6 +166,7 @@ final class Forms {
         precondition.ifPresent(it -> it.write(out));
         writeChange(asked, out);
       }
+      case Change.AdmitSuccessor c -> out.octet(243).text(c.depot());
       case Change.Vouch c -> out.octet(240).text(c.depot()).text(c.sponsor()).signed(c.at());
       case Change.VouchForLostSites c ->
           c.heard().write(out.octet(241).text(c.depot()).text(c.node()));
@@ -261,6 +262,7 @@ final class Forms {
       case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
+      case 243 -> new Change.AdmitSuccessor(in.text());
       case 240 -> new Change.Vouch(in.text(), in.text(), in.signed());
       case 241 -> new Change.VouchForLostSites(in.text(), in.text(), Vouchers.OfLostSites.read(in));
       case 242 ->

@@ -81,6 +81,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportRestore _,
           Change.ReportEndedFacts _,
           Change.OfferJoin _,
+          Change.AdmitSuccessor _,
           Change.Vouch _,
           Change.VouchForLostSites _,
           Change.Admit _ ->

@@ -17,6 +17,8 @@ import java.util.function.LongPredicate;
 /**
  * Speaks for the sites that are written off, when a depot is to join. Answers may have relied on
  * their closes to know that it had not, and only the tally nodes can still say how far (I7).
+ *
+ * <p>If the last open depot is among them, the word of all tally nodes admits its successor.
  */
 final class LostSitesVoucher {
   private static final long REPEAT_MILLIS = 500;
@@ -54,25 +56,49 @@ final class LostSitesVoucher {
     // Until then a twin may still hear a site that was only cut off.
     if (lost.newest().orElse(null) instanceof WriteOff last
         && twinsHaveFollowed.test(last.round())) {
-      var closes =
-          new Vouchers.OfLostSites(
-              lost.sites().size(),
-              lost.depots().stream()
-                  .map(heard::closesOf)
-                  .reduce(HeardCloses.NONE, HeardCloses::and));
       for (Site newcomer : newcomers(fleet)) {
-        catalog.propose(new Change.VouchForLostSites(newcomer.depot(), node, closes), _ -> {});
+        var closes = new Vouchers.OfLostSites(lost.sites().size(), lostCloses(newcomer, fleet));
+        catalog.propose(
+            vouchersOf(newcomer).haveHeardFrom(node, fleet)
+                ? new Change.AdmitSuccessor(newcomer.depot())
+                : new Change.VouchForLostSites(newcomer.depot(), node, closes),
+            _ -> {});
       }
     }
     vouchSoon();
   }
 
-  /** Those that may lack this node's word. */
+  /** A depot that the catalog has lost is covered too, since it may have been the successor. */
+  private HeardCloses lostCloses(Site newcomer, Fleet fleet) {
+    HeardCloses all = HeardCloses.NONE;
+    for (String depot : heard.depots()) {
+      Site site = fleet.sites().get(depot);
+      HeardCloses closes = heard.closesOf(depot);
+      if (site == null || site.joinedAt().isEmpty() || site.awaitsSuccessor()) {
+        all = depot.equals(newcomer.depot()) ? all : all.and(closes);
+      } else if (site.isWrittenOff()) {
+        // Another depot was open after it, and had to end a stream too.
+        all = all.and(HeardCloses.of(closes.horizon(), List.of()));
+      }
+    }
+    return all;
+  }
+
+  /** Those for which this node has something to propose. */
   private List<Site> newcomers(Fleet fleet) {
+    WrittenOffSites lost = WrittenOffSites.of(fleet);
+    boolean needsSuccessor = lost.awaitingSuccessor().isPresent();
     return fleet.sites().values().stream()
-        .filter(site -> !site.status().history().vouchers().depots().isEmpty())
-        .filter(site -> !site.status().history().vouchers().haveHeardFrom(node, fleet))
-        .filter(_ -> !WrittenOffSites.of(fleet).sites().isEmpty())
+        .filter(site -> site.joinedAt().isEmpty() && !lost.sites().isEmpty())
+        .filter(
+            site ->
+                vouchersOf(site).haveHeardFrom(node, fleet)
+                    ? needsSuccessor && vouchersOf(site).ofLostSites(fleet).isPresent()
+                    : needsSuccessor || !vouchersOf(site).depots().isEmpty())
         .toList();
+  }
+
+  private static Vouchers vouchersOf(Site newcomer) {
+    return newcomer.status().history().vouchers();
   }
 }

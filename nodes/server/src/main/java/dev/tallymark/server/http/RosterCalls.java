@@ -61,10 +61,10 @@ final class RosterCalls {
     }
     if (!change.isOffice()
         && !listed.containsKey(change.depot())
-        && listed.values().stream().noneMatch(Site::isOpen)) {
+        && listed.values().stream().noneMatch(site -> site.isOpen() || site.awaitsSuccessor())) {
       throw new Problem(
           409,
-          "No depot can join, since every other has left or is written off. Answers are final for all time, and a new fact could refute them. Found a new fleet.");
+          "No depot can join, since the last one has closed for ever. Answers are final for all time, and a new fact could refute them. Found a new fleet.");
     }
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),

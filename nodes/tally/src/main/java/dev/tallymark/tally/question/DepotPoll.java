@@ -130,6 +130,7 @@ final class DepotPoll<Q, R> {
   private final Topic topic;
   private final Protocol<Q, R> protocol;
   private final Alarm start;
+  private final PolledCloses closes;
   private final List<Asker<Q, R>> queued = new ArrayList<>();
   private final Map<Long, Round<Q, R>> rounds = new LinkedHashMap<>();
   private final Map<String, String> depotOfOwner = new HashMap<>();
@@ -142,6 +143,7 @@ final class DepotPoll<Q, R> {
     this.host = host;
     this.genesis = genesis;
     this.catalog = catalog;
+    closes = new PolledCloses(host.network());
     start = new Alarm(host.clock(), this::start);
     host.network().listen(topic, this::receive);
   }
@@ -215,11 +217,12 @@ final class DepotPoll<Q, R> {
   private void receive(String from, byte[] body) {
     R reply = protocol.decode(body);
     LogEnd end = protocol.endOf(reply);
-    if (depotOfOwner.get(from) instanceof String depot) {
+    if (depotOfOwner.get(from) instanceof String depot && !isWrittenOff(depot)) {
       silentBefore.remove(depot);
       if (rounds.get(end.round()) instanceof Round<Q, R> round
           && round.missing.remove(depot) != null) {
         round.replies.put(depot, reply);
+        closes.heard(depot, end);
         if (round.missing.isEmpty()) {
           finish(end.round(), round);
         } else {
@@ -227,6 +230,10 @@ final class DepotPoll<Q, R> {
         }
       }
     }
+  }
+
+  private boolean isWrittenOff(String depot) {
+    return catalog.current().sites().get(depot) instanceof Site site && site.isWrittenOff();
   }
 
   private void finish(long name, Round<Q, R> round) {
@@ -260,6 +267,7 @@ final class DepotPoll<Q, R> {
   }
 
   private DepotLogs logsOf(Round<Q, R> round, Asker<Q, R> asker) {
+    closes.tell(round.fleet.tallies());
     var sites = new HashMap<String, Site>();
     round.sites.stream()
         .filter(site -> protocol.asksOffice(asker.request) || !site.isOffice())
@@ -270,7 +278,7 @@ final class DepotPoll<Q, R> {
     ends.keySet().removeIf(site -> !sites.containsKey(site) || !asker.asks(site));
     ends.forEach((depot, end) -> lengths.put(depot, end.position()));
     Schema schema = genesis.schema();
-    Cut closes =
+    Cut cut =
         SiteRoster.of(sites.values(), schema)
             .cutByName(
                 schema.streams().size(),
@@ -278,7 +286,7 @@ final class DepotPoll<Q, R> {
                 site -> stream -> closeOf(ends, requireNonNull(sites.get(site)), stream));
     List<String> silent =
         round.missing.keySet().stream().filter(sites::containsKey).filter(asker::asks).toList();
-    return new DepotLogs(closes, lengths, silent, ends);
+    return new DepotLogs(cut, lengths, silent, ends);
   }
 
   private static long closeOf(Map<String, LogEnd> ends, Site site, int stream) {
@@ -286,7 +294,7 @@ final class DepotPoll<Q, R> {
       // A newcomer may reply before its first closes are committed.
       return Math.max(end.closeOf(stream), site.firstClose(stream));
     }
-    return site.isWrittenOff() ? Time.FOR_EVER : Time.NEVER;
+    return site.isWrittenOff() && !site.awaitsSuccessor() ? Time.FOR_EVER : Time.NEVER;
   }
 
   private long now() {

@@ -1,6 +1,8 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
@@ -8,10 +10,14 @@ import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SeenPoints;
+import dev.tallymark.seal.In;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps the {@link FurthestPoints} of all twins at every tally node. Answers outlive the twins that
@@ -100,6 +106,17 @@ public final class SharedPoints {
               }
             });
     FurthestPoints.raise(host.disk(), SeenPoints.telling(told.round(), news).with(told.closes()));
+  }
+
+  /** All that this node has heard of, whether or not the catalog still lists them. */
+  public SortedSet<String> depots() {
+    var all = new TreeSet<>(closes.keySet());
+    byte[] prefix = Space.FURTHEST.key().toBytes();
+    for (Disk.Item item :
+        host.disk().scan(prefix, Space.after(prefix), Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      all.add(new In(Arrays.copyOfRange(item.key(), prefix.length, item.key().length)).text());
+    }
+    return all;
   }
 
   /** No answer that this node knows of has relied on more of the depot's closes. */

@@ -87,8 +87,10 @@ final class WriteOffFence {
       state = state.won();
       closed = lost;
       parts.suspendThoseThatForgot(lost);
-      frontier.cuts().closeForEver(lost.depots());
+      frontier.cuts().closeForEver(lost.closing());
       parts.exchangeIn(OptionalLong.of(state.round()));
+    } else if (settled && !lost.closing().stream().allMatch(frontier.cuts()::isWrittenOff)) {
+      frontier.cuts().closeForEver(lost.closing()); // A successor has joined.
     }
   }
 

@@ -124,8 +124,10 @@ public final class SiteReports {
   private Optional<SiteTrouble> troubleAt(Site site) {
     if (site.status().writeOff().orElse(null) instanceof WriteOff writeOff) {
       String detail =
-          "Its write-off has begun. It waits until both twins of every shard have saved, or a silent one is replaced.";
-      return writeOff.holds()
+          writeOff.holds()
+              ? "It was the last open depot. Answers wait until a successor has joined, which needs every tally node. Add one."
+              : "Its write-off has begun. It waits until both twins of every shard have saved, or a silent one is replaced.";
+      return writeOff.holds() && !writeOff.awaitsSuccessor()
           ? Optional.empty()
           : Optional.of(new SiteTrouble(site.depot(), SiteTrouble.Cause.WRITING_OFF, detail));
     }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** The changes by which a new depot joins, above every time that an answer has relied on (I7). */
@@ -54,13 +55,50 @@ final class Admissions {
     } else {
       status = status.with(status.history().withoutOffer());
     }
-    return joined(fleet, site.with(status), Math.max(admit.joinedAt(), vouched.getAsLong()));
+    long at = Math.max(admit.joinedAt(), vouched.getAsLong());
+    return Transition.withSite(fleet, admitted(site.with(status), at), fleet.tokens());
   }
 
-  private static Transition joined(Fleet fleet, Site site, long at) {
+  static Transition admit(Fleet fleet, Change.AdmitSuccessor admit) {
+    Site site = fleet.sites().get(admit.depot());
+    if (site == null
+        || site.joinedAt().isPresent()
+        || !(WrittenOffSites.of(fleet).awaitingSuccessor().orElse(null) instanceof Site last)
+        || !(site.status().history().vouchers().ofLostSites(fleet).orElse(null)
+            instanceof HeardCloses heard)
+        || heard.hasLeft()
+        || isForgotten(last, heard)) {
+      return Transition.unchanged(fleet, site != null && site.joinedAt().isPresent());
+    }
+    long at = Time.NEVER;
+    for (Site gone : fleet.depots()) {
+      if (gone.joinedAt().isPresent()) {
+        if (!(lastClose(gone, Optional.of(heard)).orElse(null) instanceof Long close)) {
+          return Transition.unchanged(fleet, false);
+        }
+        at = Math.max(at, close);
+      }
+    }
+    SiteCloses ends =
+        SiteCloses.unreported(heard.endedStreams())
+            .and(SiteCloses.unreported(last.status().closes().endedStreams()));
+    SiteStatus status = site.status().with(ends).with(site.status().history().withoutOffer());
+    var sites = new TreeMap<>(fleet.sites());
+    sites.put(site.depot(), admitted(site.with(status), at));
+    sites.put(
+        last.depot(), last.with(last.status().with(WrittenOffSites.writeOffOf(last).succeeded())));
+    return Transition.withSites(fleet, Collections.unmodifiableSortedMap(sites), fleet.tokens());
+  }
+
+  /** Whether the closes that subscribers were told of went with all the tally nodes' disks. */
+  private static boolean isForgotten(Site lost, HeardCloses heard) {
+    return WrittenOffSites.writeOffOf(lost).unknownPast().stream()
+        .anyMatch(past -> past.followsLostDisks() && heard.horizon() <= past.joinedAt());
+  }
+
+  private static Site admitted(Site site, long at) {
     SiteStatus status = site.status().with(site.status().history().with(Vouchers.NONE));
-    return Transition.withSite(
-        fleet, site.with(site.log(), OptionalLong.of(at)).with(status), fleet.tokens());
+    return site.with(site.log(), OptionalLong.of(at)).with(status);
   }
 
   /** The earliest time that is above the closes of a whole quorum, if there is one. */

@@ -236,6 +236,12 @@ public sealed interface Change {
   record VouchForLostSites(String depot, String node, Vouchers.OfLostSites heard)
       implements Change {}
 
+  /**
+   * The last open depot is written off, so this one joins with no sponsor. Refused until every
+   * tally node has vouched.
+   */
+  record AdmitSuccessor(String depot) implements Change {}
+
   /** The site's log lacks a point that a tally node has seen. An earlier report stands. */
   record ReportOldCopy(String depot, LogPoint lacks) implements Change {}
 

@@ -59,6 +59,11 @@ public record Site(
     return status.writeOff().isPresent();
   }
 
+  /** Whether it is written off, but does not count as closed until another depot has joined. */
+  public boolean awaitsSuccessor() {
+    return status.writeOff().filter(WriteOff::awaitsSuccessor).isPresent();
+  }
+
   /** Whether the catalog knows that it has closed every stream for ever. */
   public boolean hasLeft() {
     return status.closes().through() == Time.FOR_EVER

@@ -114,7 +114,8 @@ final class SiteChanges {
             false,
             new TreeMap<>(),
             new TreeMap<>(),
-            change.unknownPast());
+            change.unknownPast(),
+            site.isOpen() && fleet.sites().values().stream().filter(Site::isOpen).count() == 1);
     return with(fleet, site, site.status().with(begun));
   }
 

@@ -107,6 +107,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
       case Change.NoteInferences(InferenceAccount more) -> Blinding.note(fleet, more);
       case Change.Admit admit -> Admissions.admit(fleet, admit);
+      case Change.AdmitSuccessor admit -> Admissions.admit(fleet, admit);
       case Change.Vouch vouch -> Admissions.vouch(fleet, vouch);
       case Change.VouchForLostSites vouch -> Admissions.vouch(fleet, vouch);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);

@@ -52,7 +52,7 @@ public record Vouchers(SortedMap<String, Long> depots, SortedMap<String, OfLostS
   }
 
   /** Any tally node may have given an answer that no other has, so this needs them all. */
-  Optional<HeardCloses> ofLostSites(Fleet fleet) {
+  public Optional<HeardCloses> ofLostSites(Fleet fleet) {
     return fleet.tallies().stream().allMatch(node -> haveHeardFrom(node, fleet))
         ? tallies.values().stream().map(OfLostSites::closes).reduce(HeardCloses::and)
         : Optional.empty();

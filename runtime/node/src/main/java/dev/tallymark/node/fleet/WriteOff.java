@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
  * @param survived what the twins still have of its log. It falls if a shard loses both of them.
  * @param survivedAtFirst the same when it came to hold
  * @param unknownPast counts in its place, if the twins had nothing of the site by then
+ * @param awaitsSuccessor it was the last open depot, and none has joined since. Until one has, it
+ *     counts as silent: answers that are final for all time would bar any successor (I7)
  */
 public record WriteOff(
     String reason,
@@ -30,10 +32,12 @@ public record WriteOff(
     boolean holds,
     Map<Lane, SurvivingCloses> survived,
     Map<Lane, SurvivingCloses> survivedAtFirst,
-    Optional<UnknownPast> unknownPast) {
+    Optional<UnknownPast> unknownPast,
+    boolean awaitsSuccessor) {
   private static final int HOLDS = 1;
   private static final int HAS_FALLEN = 2;
   private static final int HAS_UNKNOWN_PAST = 4;
+  private static final int AWAITS_SUCCESSOR = 8;
 
   /** {@code token} is the random name of the chosen checkpoint, and of all that descend from it. */
   public record Choice(Lane lane, int shard, long token) {}
@@ -108,14 +112,21 @@ public record WriteOff(
   }
 
   WriteOff inRound(long newRound, List<Choice> made) {
-    return new WriteOff(reason, by, newRound, made, holds, survived, survivedAtFirst, unknownPast);
+    return new WriteOff(
+        reason, by, newRound, made, holds, survived, survivedAtFirst, unknownPast, awaitsSuccessor);
+  }
+
+  WriteOff succeeded() {
+    return new WriteOff(
+        reason, by, round, choices, holds, survived, survivedAtFirst, unknownPast, false);
   }
 
   /** Until it holds, the twins can still lose all that they had of the site without a trace. */
   WriteOff notingLostDisks(Fleet fleet) {
     Optional<UnknownPast> past =
         holds ? unknownPast : unknownPast.map(it -> it.asOf(fleet, lastProgram()));
-    return new WriteOff(reason, by, round, choices, holds, survived, survivedAtFirst, past);
+    return new WriteOff(
+        reason, by, round, choices, holds, survived, survivedAtFirst, past, awaitsSuccessor);
   }
 
   WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
@@ -129,7 +140,8 @@ public record WriteOff(
         holds || ended,
         least,
         holds ? survivedAtFirst : least,
-        unknownPast);
+        unknownPast,
+        awaitsSuccessor);
   }
 
   void write(Out out) {
@@ -140,7 +152,8 @@ public record WriteOff(
     out.octet(
         (holds ? HOLDS : 0)
             | (hasFallen ? HAS_FALLEN : 0)
-            | (unknownPast.isPresent() ? HAS_UNKNOWN_PAST : 0));
+            | (unknownPast.isPresent() ? HAS_UNKNOWN_PAST : 0)
+            | (awaitsSuccessor ? AWAITS_SUCCESSOR : 0));
     writeByLane(survived, out);
     if (hasFallen) {
       writeByLane(survivedAtFirst, out);
@@ -158,7 +171,16 @@ public record WriteOff(
     Map<Lane, SurvivingCloses> atFirst = (flags & HAS_FALLEN) == 0 ? survived : readByLane(in);
     Optional<UnknownPast> past =
         (flags & HAS_UNKNOWN_PAST) == 0 ? Optional.empty() : Optional.of(UnknownPast.read(in));
-    return new WriteOff(reason, by, round, choices, (flags & HOLDS) != 0, survived, atFirst, past);
+    return new WriteOff(
+        reason,
+        by,
+        round,
+        choices,
+        (flags & HOLDS) != 0,
+        survived,
+        atFirst,
+        past,
+        (flags & AWAITS_SUCCESSOR) != 0);
   }
 
   private static void writeByLane(Map<Lane, SurvivingCloses> closes, Out out) {

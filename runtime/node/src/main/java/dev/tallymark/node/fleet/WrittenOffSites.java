@@ -20,6 +20,15 @@ public record WrittenOffSites(List<Site> sites, int shards) {
     return sites.stream().map(Site::depot).toList();
   }
 
+  /** Those that count as closed for ever, once their round has ended. */
+  public List<String> closing() {
+    return sites.stream().filter(site -> !site.awaitsSuccessor()).map(Site::depot).toList();
+  }
+
+  public Optional<Site> awaitingSuccessor() {
+    return sites.stream().filter(Site::awaitsSuccessor).findFirst();
+  }
+
   /** The one that has the fleet's newest round. */
   public Optional<WriteOff> newest() {
     return sites.stream()
