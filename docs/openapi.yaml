@@ -882,7 +882,7 @@ paths:
           description: 'It was there already.'
           headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {type: object, required: [depot], properties: {depot: {type: string}}}}}
-        '409': {$ref: '#/components/responses/Problem', description: 'A name or the token is taken, or no depot is open.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A name or the token is taken, or the last depot has closed for ever.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tallies:

@@ -117,7 +117,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A site that is an old copy stops](an-old-copy-is-recorded-in-the-catalog.md): the catalog records a point that its log lacks; tally nodes settle a dispute of clocks.
 - [A close ahead is saved by the fleet](a-close-ahead-is-saved-by-the-fleet.md): so that restarted twins and new programs do without a depot that is off.
 - [A write-off chooses a checkpoint](a-write-off-chooses-a-checkpoint.md): by a random token, since a position does not name a state.
-- [Waits for a silent depot stay until a join has several sponsors](waits-for-a-silent-depot-stay-until-a-join-has-several-sponsors.md): designs, not built, for N41 and for a successor to the last depot.
+- [A join needs a quorum of sponsors](a-join-needs-a-quorum-of-sponsors.md): so answers pass silent depots though one is planned, and a successor can follow the last.
+- [Waits for a silent depot stay until a join has several sponsors](waits-for-a-silent-depot-stay-until-a-join-has-several-sponsors.md): replaced, but for a design for a silent depot and no room.
 - [`held` runs a copy of the engine](held-runs-a-copy-of-the-engine.md): under the closes that are missing, so it is exact for any rule.
 
 ## Long life on the tally nodes

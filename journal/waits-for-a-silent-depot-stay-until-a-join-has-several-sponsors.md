@@ -1,3 +1,5 @@
+Replaced by [A join needs a quorum of sponsors](a-join-needs-a-quorum-of-sponsors.md), but for the section on a silent depot and no room.
+
 # Waits for a silent depot stay until a join has several sponsors
 
 Three waits of [N41](bugs/n41-a-planned-depot-makes-its-group-wait.md) are open, and [no depot can join after the last](bugs/k28-k29-limits-that-stay.md).

@@ -260,6 +260,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A program that reads no stream made no progress](n39-a-program-of-tables-made-no-progress.md)
 - [A bounded `min` waited for its whole bound](n40-a-bounded-min-waited-for-its-bound.md)
 - [A depot that has not joined makes its group wait for all](n41-a-planned-depot-makes-its-group-wait.md)
+- [N44: no depot could join after the last was written off](n44-no-depot-could-join-after-the-last.md)
 - [N43: a site stayed fenced while the catalog could not commit](n43-a-site-stayed-fenced.md)
 - [N44: a move with a dead twin never ended](n44-a-move-with-a-dead-twin-never-ended.md)
 - [N44: a site waited after a move before its first start](n44-a-site-waited-after-a-move-before-its-first-start.md)

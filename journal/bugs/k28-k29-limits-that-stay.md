@@ -4,7 +4,7 @@
 
 - **A reader of all history keeps a table from changing, once facts have expired.** Its answers under the new table are a function of all facts. Two histories that differ only in expired facts can leave the same state under the old table, as when that table joined none of them,
   and have different answers under the new one. So no fleet can give those answers. A table replaces every reader or changes nothing, and to end an analyst's program in silence is no better. The 422 names the program, and the admin may delete it.
-- **No depot can join once every other is closed for ever or written off.** Subscribers have then been told a `progress` through all time, which says that no further answer will come. Any fact of a newcomer could give one, or refute one that was final.
+- **No depot can join once every other is closed for ever or written off.** ([A write-off no longer does that.](n44-no-depot-could-join-after-the-last.md)) Subscribers have then been told a `progress` through all time, which says that no further answer will come. Any fact of a newcomer could give one, or refute one that was final.
   A successor must be admitted while some depot is open.
   Nor can a fleet tell that nobody was told. A program gives that `progress` as soon as the last depot has gone, perhaps at a node that has since lost its disk. A removed program or an ended question may have relied on the closes for ever up to any time, and leaves no mark, so no time is known above which the newcomer could join (G3).
   That leaves a fleet in which nothing has ever run, as in the test, and founding it again loses no answer.

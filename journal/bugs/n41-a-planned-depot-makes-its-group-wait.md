@@ -6,7 +6,7 @@
 
 **Cause.** An answer must know that the planned depot has not joined below its time. Any one depot may admit it, just above its own closes (I7), so only the closes of all prove that. It is the same gap as that of [an excluded depot](b7-two-waits-that-a-rule-does-not-need.md).
 
-**Not fixed.** We built a fix and took it out, since it traded a wait for a wrong final answer. [A design that rests on no catalog](../waits-for-a-silent-depot-stay-until-a-join-has-several-sponsors.md) is worked out, and not built.
+**Fixed** at the second attempt, by [a quorum of sponsors](../a-join-needs-a-quorum-of-sponsors.md), which rests on no catalog. The first traded a wait for a wrong final answer, and the rest of this entry is about that.
 
 ## The fix that went
 

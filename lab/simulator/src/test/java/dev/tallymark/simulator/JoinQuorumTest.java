@@ -42,15 +42,28 @@ class JoinQuorumTest {
 
     for (String node : List.of("t0", "t1")) {
       assertThat(fleet.answers(node, program)).containsExactly(List.of(HOUR));
-      Tally.Answer answer =
-          fleet.events(node, program, Optional.empty()).stream()
-              .filter(Tally.Answer.class::isInstance)
-              .map(Tally.Answer.class::cast)
-              .findFirst()
-              .orElseThrow();
-      var evidence = (Tally.Marks) fleet.tally(node).node().evidence(answer.seal().orElseThrow());
-      assertThat(evidence.marks()).map(Tally.Witness::depot).containsExactly("d000");
+      assertThat(witnesses(node, program)).containsExactly("d000");
     }
+  }
+
+  @Test
+  void soDoesTheTotalOfAWindow() {
+    Deployment program =
+        fleet.deploy(
+            "hourly",
+            """
+            .decl north(depot: symbol, region: symbol)
+            north("d000", "north"). north("d099", "north").
+            .decl seen(parcel: symbol, region: symbol, hour: time)
+            seen(p, g, w) :- scan{parcel: p, depot: d, at: t}, north(d, g), w = bucket(t, 1h).
+            .decl hourly(region: symbol, parcels: number) .output hourly
+            hourly(g, n) :- seen(_, g, w), n = count : { seen(_, g, w) }.
+            """);
+    fleet.scan("p", "d000", HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("north", 1L));
+    assertThat(witnesses("t0", program)).containsExactly("d000");
   }
 
   @Test
@@ -114,6 +127,23 @@ class JoinQuorumTest {
     }
 
     assertThat(join()).hasValue(30 * HOUR);
+  }
+
+  /** The promise of d003 is of five depots, so it and four that have left are a quorum. */
+  @Test
+  void aDepotThatKnowsOnlyASmallerFleetMayCountOnThoseThatHaveGone() {
+    fleet = new ScriptedFleet(4, 2, 1);
+    for (String depot : List.of("d004", "d005")) {
+      fleet.catalog.apply(new Change.AddSite(depot, site(depot), "hash of " + depot));
+      fleet.startDepot(depot);
+      fleet.world.run(20_000);
+    }
+    Deployment program = lostParcel();
+    cutOffFromTheCatalog("d003");
+    fleet.close(Time.FOR_EVER, "d001", "d002", "d004", "d005");
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", program)).isEmpty();
   }
 
   @Test
@@ -224,6 +254,18 @@ class JoinQuorumTest {
     assertThat(joinedAt().orElseThrow())
         .isGreaterThanOrEqualTo(Math.max(reliedOn, latestDeadline(program)))
         .isLessThan(40 * HOUR);
+  }
+
+  /** The depots in the evidence of the first answer. */
+  private List<String> witnesses(String node, Deployment program) {
+    Tally.Answer answer =
+        fleet.events(node, program, Optional.empty()).stream()
+            .filter(Tally.Answer.class::isInstance)
+            .map(Tally.Answer.class::cast)
+            .findFirst()
+            .orElseThrow();
+    var evidence = (Tally.Marks) fleet.tally(node).node().evidence(answer.seal().orElseThrow());
+    return evidence.marks().stream().map(Tally.Witness::depot).toList();
   }
 
   private long latestDeadline(Deployment program) {

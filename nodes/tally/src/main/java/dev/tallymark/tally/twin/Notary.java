@@ -260,8 +260,10 @@ final class Notary {
               () -> abandoned.add(answer));
       return true;
     }
-    need.parts().forEach(this::show);
-    answers.add(labeled(answer));
+    Need resolved =
+        need.parts().isEmpty() ? need : frontier.cuts().of(answer.program()).resolve(need);
+    resolved.parts().forEach(this::show);
+    answers.add(labeled(answer, resolved));
     return true;
   }
 
@@ -273,10 +275,10 @@ final class Notary {
         .isPresent();
   }
 
-  private Item.Derived labeled(Item.Derived answer) {
+  private Item.Derived labeled(Item.Derived answer, Need resolved) {
     Tuple tuple = answer.tuple();
-    Need need = fence.label(answer.program(), tuple.need());
-    return need.writtenOff().isEmpty()
+    Need need = fence.label(answer.program(), resolved);
+    return need.equals(tuple.need())
         ? answer
         : new Item.Derived(
             answer.program(),
