@@ -273,7 +273,7 @@ class LookupsTest {
     assertThat(fleet.catalog.fleet().sites().values()).anyMatch(site -> site.joinedAt().isEmpty());
 
     Ask ask = fleet.start(LOST, Optional.empty(), OptionalLong.empty());
-    fleet.catalog.setCutOff("d000-a", false);
+    List.of("d000-a", "d001-a").forEach(sponsor -> fleet.catalog.setCutOff(sponsor, false));
     fleet.world.run(10_000);
     members.forEach(node -> fleet.catalog.setCutOff(node, false));
     fleet.startDepot("d003");
