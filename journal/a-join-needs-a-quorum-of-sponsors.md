@@ -35,7 +35,7 @@ The news holds up every answer that needs all depots. So nobody writes it while 
 A cut that is level is the same object as before.
 
 **What went wrong on the way.** We first meant to take J from the founders, which needs no new entry. A fleet that begins as a pilot of one depot would then never have gained.
-The totals of windows carry their plan's names and never pass `Waiting`, so the notary resolves needs too. Else their evidence would wait for a depot that does not exist.
+The totals of windows carry their plan's names and never pass `Waiting`, so they must resolve those too. Else their evidence would wait for a depot that does not exist.
 
 **What stays open.** If the catalog loses so many sites that no promised quorum is left, they must be added again in their old order, since each goes by the promise before its own news.
 A question about a planned depot still asks every depot. The seal shows the closes of the group, and not those that vouched for the planned name.

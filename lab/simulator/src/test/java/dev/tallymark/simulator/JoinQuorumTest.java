@@ -48,6 +48,7 @@ class JoinQuorumTest {
 
   @Test
   void soDoesTheTotalOfAWindow() {
+    fleet = new ScriptedFleet(3, 2, 3);
     Deployment program =
         fleet.deploy(
             "hourly",

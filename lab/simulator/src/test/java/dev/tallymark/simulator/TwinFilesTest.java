@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.TwinStore;
@@ -225,6 +226,10 @@ class TwinFilesTest {
     fleet.settle();
     mend.run();
     fleet.world.run(60_000);
+    fleet.catalog.apply(new Change.AddSite("d001", ScriptedFleet.site("d001"), "a hash"));
+    fleet.startDepot("d001");
+    fleet.settle();
+    fleet.close(Time.FOR_EVER, "d001");
 
     assertThat(fleet.answers("t0", missing)).hasSameSizeAs(lost);
   }

@@ -258,19 +258,6 @@ public final class Cut {
             names.stream().map(name -> roster.has(name) ? name : Depots.UNLISTED).toList());
   }
 
-  /** The same for each part. The totals of a window name their depots as the plan does. */
-  public Need resolve(Need need) {
-    var parts = new ArrayList<Need.Part>(need.parts().size());
-    for (Need.Part part : need.parts()) {
-      parts.add(
-          new Need.Part(
-              part.stream(),
-              part.through(),
-              resolve(part.stream(), part.depots(), part.through())));
-    }
-    return parts.equals(need.parts()) ? need : new Need(Need.of(parts).parts(), need.writtenOff());
-  }
-
   /** Whose closes a need waits for here. Any depot's may help a name that the roster lacks. */
   public List<String> awaited(int stream, Depots depots) {
     if (!((roster.isReference(stream) ? Depots.OFFICE : depots)

@@ -260,10 +260,8 @@ final class Notary {
               () -> abandoned.add(answer));
       return true;
     }
-    Need resolved =
-        need.parts().isEmpty() ? need : frontier.cuts().of(answer.program()).resolve(need);
-    resolved.parts().forEach(this::show);
-    answers.add(labeled(answer, resolved));
+    need.parts().forEach(this::show);
+    answers.add(labeled(answer));
     return true;
   }
 
@@ -275,10 +273,10 @@ final class Notary {
         .isPresent();
   }
 
-  private Item.Derived labeled(Item.Derived answer, Need resolved) {
+  private Item.Derived labeled(Item.Derived answer) {
     Tuple tuple = answer.tuple();
-    Need need = fence.label(answer.program(), resolved);
-    return need.equals(tuple.need())
+    Need need = fence.label(answer.program(), tuple.need());
+    return need.writtenOff().isEmpty()
         ? answer
         : new Item.Derived(
             answer.program(),

@@ -1,5 +1,7 @@
 package dev.tallymark.engine.arrange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.Windows;
@@ -195,7 +197,8 @@ final class CountedInput extends ArrangedInput {
     WindowTotals.Total total = totals.takeTotal();
     var values = new Out().raw(table().row(total.position()));
     Values.writeNumber(values.raw(total.labels().array()), total.count());
-    var need = new Need(List.of(new Need.Part(stream, total.end(), total.owners())));
+    Depots owners = requireNonNull(aim).resolve(stream, total.owners(), total.end());
+    var need = new Need(List.of(new Need.Part(stream, total.end(), owners)));
     var _ =
         survivors.take(
             count.counted().relation().name(), new Tuple(values.toBytes(), total.end(), need));
