@@ -106,6 +106,7 @@ public final class PlanText {
   private static String of(Wait.Owners owners) {
     return switch (owners) {
       case Wait.Every _ -> "all";
+      case Wait.AllBut(var excluded) -> "all but " + String.join(", ", excluded);
       case Wait.One(var depot) -> Printer.print(depot);
       case Wait.Group(var depot, var body) ->
           "{" + Printer.print(depot) + ": " + Printer.print(body) + "}";

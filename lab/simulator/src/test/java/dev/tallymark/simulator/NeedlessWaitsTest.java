@@ -32,15 +32,26 @@ class NeedlessWaitsTest {
   private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1);
 
   @Test
-  @KnownBug("while d001 is silent")
   void aDepotThatARuleExcludesIsNotAwaited() {
-    Deployment program = fleet.deploy("unseen", UNSEEN_ELSEWHERE);
+    Deployment program = deployWithItsPlan();
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", program))
         .as("while d001 is silent")
         .containsExactly(List.of("lost"));
+  }
+
+  /** As a real deploy does. The depots of a fleet of two learn from it that one is excluded. */
+  private Deployment deployWithItsPlan() {
+    var source = new Source("unseen", UNSEEN_ELSEWHERE);
+    fleet.catalog.apply(
+        new Change.AddProgram("unseen", UNSEEN_ELSEWHERE, 0, true)
+            .with(
+                CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, source, StartPoint.BEGINNING)
+                    .orElseThrow()));
+    fleet.settle();
+    return requireNonNull(fleet.catalog.fleet().programs().get("unseen"));
   }
 
   @Test
@@ -140,23 +151,25 @@ class NeedlessWaitsTest {
         .containsExactly(List.of("lost"));
   }
 
-  /** Why an excluded depot is awaited: no other depot need ever hear of the newcomer. */
+  /** Else no other depot need ever hear of the newcomer. */
   @Test
-  void anExcludedDepotMayLetANewcomerJoinBelowTheClosesOfAllOthers() {
-    Deployment program = fleet.deploy("unseen", UNSEEN_ELSEWHERE);
-    fleet.scan("found", "d000", 1, "arrive");
+  void anExcludedDepotLetsNoNewcomerJoinBelowTheAnswersThatPassedIt() {
+    Deployment program = deployWithItsPlan();
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.close(HOUR, "d001");
     fleet.close(30 * HOUR, "d000");
-    assertThat(fleet.answers("t0", program)).isEmpty();
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
 
     site("d000").forEach(member -> fleet.catalog.setCutOff(member, true));
     fleet.catalog.apply(new Change.AddSite("d002", site("d002"), "a hash"));
     fleet.startDepot("d002");
-    fleet.scan("found", "d002", 2 * HOUR, "arrive");
-    fleet.close(30 * HOUR, "d001", "d002");
+    fleet.world.run(30_000);
+    assertThat(requireNonNull(fleet.catalog.fleet().sites().get("d002")).joinedAt()).isEmpty();
 
-    assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
+    site("d000").forEach(member -> fleet.catalog.setCutOff(member, false));
+    fleet.world.run(30_000);
+    assertThat(requireNonNull(fleet.catalog.fleet().sites().get("d002")).joinedAt())
+        .hasValue(30 * HOUR);
   }
 
   @Test

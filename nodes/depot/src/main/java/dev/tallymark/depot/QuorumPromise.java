@@ -7,7 +7,9 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.JoinQuorum;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.StoredPlan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +42,7 @@ final class QuorumPromise {
   void renew() {
     Fleet fleet = catalog.current();
     JoinQuorum promised = log.prefix(log.length()).quorum();
-    JoinQuorum next = promised.next(fleet, () -> isADepotPlanned(fleet));
+    JoinQuorum next = promised.next(fleet, () -> isADepotPlanned(fleet) || isADepotExcluded(fleet));
     if (next.equals(promised) || isPutOff) {
       return;
     }
@@ -55,6 +57,13 @@ final class QuorumPromise {
           isPutOff = false;
           renew();
         });
+  }
+
+  private static boolean isADepotExcluded(Fleet fleet) {
+    return fleet.programs().values().stream()
+        .filter(program -> !QuestionName.isQuestion(program.name()))
+        .anyMatch(
+            program -> program.options().plan().filter(StoredPlan::excludesDepots).isPresent());
   }
 
   private boolean isADepotPlanned(Fleet fleet) {

@@ -230,8 +230,8 @@ public final class Cut {
         : through[stream][position];
   }
 
-  public long through(int stream, Depots depots) {
-    if (!(depots instanceof Depots.Named(var names))) {
+  public long through(int stream, Depots asked) {
+    if (!(spelledOut(stream, asked) instanceof Depots.Named(var names))) {
       return through(stream);
     }
     long least = Time.FOR_EVER;
@@ -241,11 +241,28 @@ public final class Cut {
     return least;
   }
 
+  /** While the slowest speaks for the depots that may join, to exclude one gains nothing. */
+  private Depots spelledOut(int stream, Depots depots) {
+    if (!(depots instanceof Depots.AllBut(var excluded))) {
+      return depots;
+    }
+    if (unlistedThrough(stream) == through(stream)) {
+      return Depots.ALL;
+    }
+    var names = new ArrayList<>(List.of(Depots.UNLISTED));
+    roster.names().stream().filter(name -> !excluded.contains(name)).forEach(names::add);
+    return new Depots.Named(names);
+  }
+
   /**
    * On whom a need that this cut covers rests. Names that the roster lacks give way to every depot
    * if all have closed so far, and else to {@link Depots#UNLISTED}.
    */
-  public Depots resolve(int stream, Depots depots, long time) {
+  public Depots resolve(int stream, Depots asked, long time) {
+    Depots depots =
+        asked instanceof Depots.AllBut && through(stream) >= time
+            ? Depots.ALL
+            : spelledOut(stream, asked);
     if (roster.isReference(stream)) {
       return Depots.OFFICE;
     }
@@ -260,7 +277,7 @@ public final class Cut {
 
   /** Whose closes a need waits for here. Any depot's may help a name that the roster lacks. */
   public List<String> awaited(int stream, Depots depots) {
-    if (!((roster.isReference(stream) ? Depots.OFFICE : depots)
+    if (!((roster.isReference(stream) ? Depots.OFFICE : spelledOut(stream, depots))
         instanceof Depots.Named(var names))) {
       return roster.names();
     }

@@ -17,6 +17,9 @@ public sealed interface Depots {
 
   record All() implements Depots {}
 
+  /** Those that have yet to join too. A need has it only {@linkplain Cut#resolve resolved}. */
+  record AllBut(List<String> excluded) implements Depots {}
+
   /** Sorted, and without repeats. */
   record Named(List<String> names) implements Depots {}
 
@@ -33,6 +36,12 @@ public sealed interface Depots {
   default boolean includes(Depots other) {
     return switch (this) {
       case All _ -> true;
+      case AllBut(var excluded) ->
+          switch (other) {
+            case All _ -> false;
+            case AllBut(var others) -> others.containsAll(excluded);
+            case Named(var names) -> Collections.disjoint(names, excluded);
+          };
       case Named(var names) ->
           other instanceof Named(var others)
               && others.stream().allMatch(name -> Collections.binarySearch(names, name) >= 0);

@@ -82,7 +82,8 @@ public record ArrangedRead(
    * No candidate can be decided before the owners have closed the stream this far past its clock.
    *
    * @param candidates the table that the rows become
-   * @param owners every depot, or one that a constant names. With {@code depotColumn} it is unused.
+   * @param owners every depot, all but some, or one that a constant names. With {@code depotColumn}
+   *     it is unused.
    * @param depotColumn present if each row names the depot that it waits for, in this column
    */
   public record Delay(

@@ -416,7 +416,10 @@ public final class ArrangedReads {
   /** Empty for a group of depots, which may have no member, and then its wait is met at once. */
   private Optional<Delay> delay(
       String candidates, Atom row, Wait.Close wait, long millis, Substitution names) {
-    Depots owners = Depots.ALL;
+    Depots owners =
+        wait.owners() instanceof Wait.AllBut(var excluded)
+            ? new Depots.AllBut(excluded)
+            : Depots.ALL;
     OptionalInt column = OptionalInt.empty();
     if (wait.owners() instanceof Wait.One(Term named)) {
       Term depot = names.apply(named);

@@ -21,6 +21,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public record WindowedCount(
    * @param inputs present if the evaluator is needed: rows that agree in these have the same labels
    *     and depots
    * @param depot present if a total waits only for the depot that this names
+   * @param others whom it waits for if neither that nor the evaluator names any
    */
   public record Question(
       List<Variable> row,
@@ -63,7 +65,8 @@ public record WindowedCount(
       List<Term> identity,
       Term weight,
       Optional<List<Term>> inputs,
-      Optional<Term> depot) {
+      Optional<Term> depot,
+      Depots others) {
     /** The group, the identity and the weight. */
     public List<Term> values() {
       return Stream.of(group, identity, List.of(weight)).flatMap(List::stream).toList();
@@ -178,7 +181,10 @@ public record WindowedCount(
               Optional.of(List.copyOf(terms.inputs)).filter(_ -> terms.needsEngine),
               need.owners() instanceof Wait.One(Term depot)
                   ? Optional.of(defined.apply(depot))
-                  : Optional.empty());
+                  : Optional.empty(),
+              need.owners() instanceof Wait.AllBut(var excluded)
+                  ? new Depots.AllBut(excluded)
+                  : Depots.ALL);
       List<Variable> added = Stream.concat(labels.stream(), Stream.of(total.result())).toList();
       Table counted = counted(added);
       var body = new ArrayList<>(rule.body());
@@ -268,7 +274,9 @@ public record WindowedCount(
   }
 
   public boolean waitsForEveryDepot() {
-    return question.depot.isEmpty() && evaluator.sends().size() == 1;
+    return question.depot.isEmpty()
+        && question.others.equals(Depots.ALL)
+        && evaluator.sends().size() == 1;
   }
 
   /** The stage as an engine runs it when the operator does this count. */

@@ -17,7 +17,7 @@ enum Coordination {
       case Wait.Ticks _ -> NONE;
       case Wait.Close(_, Wait.One _, _) -> DEPOT;
       case Wait.Close(_, Wait.Group _, _) -> GROUP;
-      case Wait.Close(_, Wait.Every _, _) -> FLEET;
+      case Wait.Close(_, Wait.Every _, _), Wait.Close(_, Wait.AllBut _, _) -> FLEET;
     };
   }
 

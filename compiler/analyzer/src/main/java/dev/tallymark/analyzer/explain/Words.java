@@ -31,6 +31,8 @@ final class Words {
     return switch (wait) {
       case Wait.Ticks _ -> "any depot";
       case Wait.Close(_, Wait.Every _, _) -> "every depot";
+      case Wait.Close(_, Wait.AllBut(var excluded), _) ->
+          "every depot but " + String.join(" and ", excluded);
       case Wait.Close(_, Wait.One(Term.Symbol(String site)), _)
           when site.equals(Reference.OFFICE) ->
           "the office";

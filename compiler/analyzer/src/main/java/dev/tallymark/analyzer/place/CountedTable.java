@@ -245,6 +245,9 @@ record CountedTable(
     List<Wait.Close> waits = waitsOf(total, part);
     List<Term> arguments = countedBy(total).arguments();
     List<Term> given = total.candidate().arguments();
+    if (waits.size() == 1 && waits.getFirst().owners() instanceof Wait.AllBut others) {
+      return Optional.of(others);
+    }
     if (waits.size() != 1
         || !(waits.getFirst().owners() instanceof Wait.Group(Variable depot, List<Literal> body))
         || !Variables.deep(body).stream()
@@ -353,6 +356,9 @@ record CountedTable(
         column -> isPassedOn.test(found.arguments().get(column), counted.get(column));
     if (waitsForEveryDepot(total, part) || !isSame.test(window)) {
       return isSame.test(window);
+    }
+    if (awaitedBy(part, whole).orElseThrow() instanceof Wait.AllBut) {
+      return true;
     }
     if (awaitedBy(part, whole).orElseThrow() instanceof Wait.Group group) {
       return Variables.deep(group.body()).stream()

@@ -96,6 +96,15 @@ final class NeedLiterals {
   private Term owner(Wait.Owners owners, Set<Variable> given, List<Literal> body) {
     return switch (owners) {
       case Wait.Every _ -> names.fresh("depot", Type.SYMBOL);
+      case Wait.AllBut(var excluded) -> {
+        Variable depot = names.fresh("depot", Type.SYMBOL);
+        for (String name : excluded) {
+          body.add(
+              new Literal.Comparison(
+                  Literal.Operator.NOT_EQUAL, depot, new Term.Symbol(name), Span.NOWHERE));
+        }
+        yield depot;
+      }
       case Wait.One one -> one.depot();
       case Wait.Group group -> {
         var own = new HashMap<Variable, Variable>();

@@ -27,10 +27,13 @@ public sealed interface Wait {
   /** Every tick up to that time is known: some finite close has reached it, or none can follow. */
   record Ticks(List<Term> through) implements Wait {}
 
-  /** Which depots. A name that the roster lacks stands for every depot. */
+  /** Which depots. A name that the roster lacks is that of a depot which may yet join. */
   sealed interface Owners {}
 
   record Every() implements Owners {}
+
+  /** Every depot but these, which are sorted. It includes all that are still to join. */
+  record AllBut(List<String> excluded) implements Owners {}
 
   /** The depot that a variable or a constant names. */
   record One(Term depot) implements Owners {}

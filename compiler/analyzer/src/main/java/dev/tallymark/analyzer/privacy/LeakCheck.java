@@ -131,7 +131,7 @@ public final class LeakCheck {
       found.addAll(Variables.ofTerms(wait.through()));
       if (wait instanceof Wait.Close close) {
         switch (close.owners()) {
-          case Wait.Every _ -> {}
+          case Wait.Every _, Wait.AllBut _ -> {}
           case Wait.One one -> found.addAll(Variables.of(one.depot()));
           case Wait.Group group -> found.addAll(Variables.deep(group.body()));
         }

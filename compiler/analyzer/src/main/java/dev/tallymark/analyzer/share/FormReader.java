@@ -162,6 +162,7 @@ final class FormReader {
         switch (kind) {
           case 1 -> new Wait.Every();
           case 2 -> new Wait.One(term());
+          case 4 -> new Wait.AllBut(List.copyOf(in.list(In::text)));
           default -> new Wait.Group((Variable) term(), body());
         };
     return new Wait.Close(in.text(), owners, through);

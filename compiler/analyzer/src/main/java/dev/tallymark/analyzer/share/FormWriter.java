@@ -204,6 +204,7 @@ final class FormWriter {
     }
     switch (close.owners()) {
       case Wait.Every _ -> out.octet(1);
+      case Wait.AllBut(var excluded) -> out.octet(4).list(excluded, (name, o) -> o.text(name));
       case Wait.One one -> {
         out.octet(2);
         term(one.depot());

@@ -118,7 +118,7 @@ final class Events {
         .writeNumberProperty("through", part.through())
         .writeName("depots");
     switch (part.depots()) {
-      case Depots.All _ -> json.writeString("all");
+      case Depots.All _, Depots.AllBut _ -> json.writeString("all");
       case Depots.Named(var names) ->
           json.writeArray(names.toArray(String[]::new), 0, names.size());
     }

@@ -16,6 +16,7 @@ import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -257,6 +258,9 @@ final class TickLimit {
             || cut.roster().isReference(plan.schema().streamNumber(close.stream())))) {
       return List.of(depot);
     }
+    if (close.owners() instanceof Wait.AllBut(var excluded)) {
+      return cut.awaited(plan.schema().streamNumber(close.stream()), new Depots.AllBut(excluded));
+    }
     return variesByRow(close) ? List.of() : cut.roster().names();
   }
 
@@ -276,6 +280,7 @@ final class TickLimit {
 
   private static boolean variesByRow(Wait.Close close) {
     return !(close.owners() instanceof Wait.Every
+        || close.owners() instanceof Wait.AllBut
         || close.owners() instanceof Wait.One(Term.Symbol _));
   }
 
@@ -330,6 +335,7 @@ final class TickLimit {
     int stream = plan.schema().streamNumber(close.stream());
     return switch (close.owners()) {
       case Wait.Every _ -> cut.through(stream);
+      case Wait.AllBut(var excluded) -> cut.through(stream, new Depots.AllBut(excluded));
       case Wait.One(Term.Symbol(String depot)) -> cut.through(stream, depot);
       case Wait.One _, Wait.Group _ -> forSomeRow ? cut.furthest(stream) : cut.through(stream);
     };

@@ -143,6 +143,9 @@ final class AwaitedCloses {
     if (wait.owners() instanceof Wait.Every) {
       return everyDepot;
     }
+    if (wait.owners() instanceof Wait.AllBut(var excluded)) {
+      return closes.awaited(stream, new Depots.AllBut(excluded));
+    }
     List<Term> named =
         wait.owners() instanceof Wait.One(Term depot)
             ? List.of(Substitution.of(key).apply(depot))

@@ -57,7 +57,8 @@ final class RowMembers {
       List<BatchExpression> values,
       int groupValues,
       Optional<List<BatchExpression>> inputs,
-      Optional<BatchExpression> depot) {
+      Optional<BatchExpression> depot,
+      Depots others) {
     static Compiled of(WindowedCount.Question question, ArrangedTable table) {
       Function<Term, BatchExpression> compile = term -> table.compile(term, question.row());
       return new Compiled(
@@ -66,7 +67,8 @@ final class RowMembers {
           question.values().stream().map(compile).toList(),
           question.group().size(),
           question.inputs().map(inputs -> inputs.stream().map(compile).toList()),
-          question.depot().map(compile));
+          question.depot().map(compile),
+          question.others());
     }
 
     /**
@@ -82,9 +84,8 @@ final class RowMembers {
     }
   }
 
-  private static final List<Outcome> UNLABELLED =
-      List.of(new Outcome(0, ByteBuffer.allocate(0), Depots.ALL));
-
+  private final Depots others;
+  private final List<Outcome> unlabelled;
   private final LongFunction<byte[]> rows;
   private final Engine.Setup setup;
   private final String source;
@@ -99,6 +100,8 @@ final class RowMembers {
   private @Nullable Consumer<Verdict> asked;
 
   RowMembers(Engine.Setup ofProgram, ArrangedTable table, ArrangedRead read, Compiled question) {
+    others = question.others;
+    unlabelled = List.of(new Outcome(0, ByteBuffer.allocate(0), others));
     rows = table.rowReader();
     setup =
         new Engine.Setup(
@@ -183,7 +186,7 @@ final class RowMembers {
         words[value] = wordOf(value, segment, row, window);
       }
       if (inputs == null) {
-        return UNLABELLED;
+        return unlabelled;
       }
       for (int input = 0; input < inputs.length; input++) {
         long word = wordOf(values.length + input, segment, row, window);
@@ -245,7 +248,7 @@ final class RowMembers {
                     one ->
                         window.outcome(
                             one.getKey(),
-                            one.getValue().isEmpty() ? Depots.ALL : Depots.named(one.getValue())))
+                            one.getValue().isEmpty() ? others : Depots.named(one.getValue())))
                 .toList(),
             members.isEmpty()
                 ? List.of()

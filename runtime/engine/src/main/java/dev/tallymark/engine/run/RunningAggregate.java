@@ -104,7 +104,7 @@ final class RunningAggregate implements Holder {
     }
     Set<Variable> naming =
         switch (owners) {
-          case Wait.Every _ -> Set.of();
+          case Wait.Every _, Wait.AllBut _ -> Set.of();
           case Wait.One(var depot) -> Variables.of(depot);
           case Wait.Group(_, var body) -> Variables.of(body);
         };

@@ -34,7 +34,9 @@ final class Part {
   private final Check[] computeTimes;
   private final int[] times;
 
-  // Null for every depot. Otherwise its result depends on the inputs alone.
+  private final Depots unsearched;
+
+  // Null if the wait is for those. Otherwise its result depends on the inputs alone.
   private final @Nullable DepotSearch depots;
   // Null if the inputs are columns of the row.
   private final @Nullable GroupKey key;
@@ -57,10 +59,12 @@ final class Part {
             ? context.schema().streamNumber(close.stream())
             : Gate.TICKS;
     Wait.Owners owners = wait instanceof Wait.Close close ? close.owners() : new Wait.Every();
+    unsearched =
+        owners instanceof Wait.AllBut(var excluded) ? new Depots.AllBut(excluded) : Depots.ALL;
     List<Literal> body = owners instanceof Wait.Group group ? group.body() : List.of();
     List<Term> depot =
         switch (owners) {
-          case Wait.Every _ -> List.of();
+          case Wait.Every _, Wait.AllBut _ -> List.of();
           case Wait.One one -> List.of(one.depot());
           case Wait.Group group -> List.of(group.depot());
         };
@@ -109,7 +113,7 @@ final class Part {
   /** Null if the wait names no depot. */
   @Nullable Gate gate() {
     if (depots == null) {
-      return every != null ? every : (every = gates.of(stream, Depots.ALL));
+      return every != null ? every : (every = gates.of(stream, unsearched));
     }
     long[] registers = scope.registers();
     if (key != null) {

@@ -27,13 +27,13 @@ public record JoinQuorum(int sponsors, int depots) {
    * The next promise, which mostly is this one.
    *
    * <p>With two open depots, either an answer or a join must wait for one that is silent. The join
-   * does so only once a depot {@code isPlanned}, since no answer gains by it before.
+   * does so only once some answers {@code wouldGain} by that.
    */
-  public JoinQuorum next(Fleet fleet, BooleanSupplier isPlanned) {
+  public JoinQuorum next(Fleet fleet, BooleanSupplier wouldGain) {
     int joined = (int) fleet.depots().stream().filter(site -> site.joinedAt().isPresent()).count();
     int open = (int) fleet.sites().values().stream().filter(Site::isOpen).count();
     int wanted =
-        open == 2 && sponsors == 1 && isPlanned.getAsBoolean()
+        open == 2 && sponsors == 1 && wouldGain.getAsBoolean()
             ? 2
             : Math.min(MOST_SPONSORS, (open + 1) / 2);
     boolean countsOnTheGone = sponsors > 1 && depots - (joined - open) < sponsors;

@@ -2,6 +2,8 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
@@ -11,6 +13,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredPlan {
   /** The flags are stored above the schema's revision. Formats 7 to 9 used the top three. */
-  private static final int REVISION_BITS = (1 << 26) - 1;
+  private static final int REVISION_BITS = (1 << 25) - 1;
 
+  private static final int EXCLUDES_DEPOTS = 1 << 25;
   private static final int AWAITS_BOUNDS = 1 << 26;
   private static final int HAS_PRESENT_STAMPS = 1 << 27;
 
@@ -49,8 +53,20 @@ public final class StoredPlan {
    */
   static StoredPlan ofThisBuild(byte[] encoded, Plan plan) {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
-    int flags = HAS_PRESENT_STAMPS | (plan.awaitsBounds() ? AWAITS_BOUNDS : 0);
+    int flags =
+        HAS_PRESENT_STAMPS
+            | (plan.awaitsBounds() ? AWAITS_BOUNDS : 0)
+            | (excludesDepots(plan) ? EXCLUDES_DEPOTS : 0);
     return new StoredPlan(digestOf(encoded), plan.schema().revision(), flags, marked);
+  }
+
+  private static boolean excludesDepots(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.strata().stream())
+        .flatMap(List::stream)
+        .flatMap(
+            step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty())
+        .anyMatch(wait -> wait instanceof Wait.Close(_, Wait.AllBut _, _));
   }
 
   /** For the founding schema. */
@@ -92,6 +108,11 @@ public final class StoredPlan {
   /** Known from the digest alone too, which is all that a salvaged catalog has. */
   boolean awaitsBounds() {
     return (flags & AWAITS_BOUNDS) != 0;
+  }
+
+  /** Whether it waits for all depots but some. The depots know that too. */
+  public boolean excludesDepots() {
+    return (flags & EXCLUDES_DEPOTS) != 0;
   }
 
   /** False for a plan of formats 1 to 9, whose planner may have stamped some rows later. */
