@@ -40,6 +40,18 @@ The totals of windows carry their plan's names and never pass `Waiting`, so they
 **What stays open.** If the catalog loses so many sites that no promised quorum is left, they must be added again in their old order, since each goes by the promise before its own news.
 A question about a planned depot still asks every depot. The seal shows the closes of the group, and not those that vouched for the planned name.
 
+## An excluded depot
+
+`d != "d001"` now gives a wait for *all but* the constants that the owner differs from. A cut meets it when the other depots and the unlisted ones have closed. No time changes, so no stamp does.
+The need that leaves an engine names the depots, so the notary, the evidence and the clients have nothing new to know.
+
+[We had feared](bugs/b7-two-waits-that-a-rule-does-not-need.md) the passes that take a wait which names no depot to be for all. But they already knew groups, which also end before the slowest depot.
+Only two fell through to "all" for anything that was no group: the delay of stored candidates, and the counter of windows. Both now carry the exclusion, so such programs keep their quick plans.
+A fleet of two learns of the exclusion from a flag beside the plan's digest, and promises a quorum as it does for a planned depot. Only a constant is excluded: `d != e` with an outer `e` still waits for all.
+
+`ExcludedDepotTest` runs fifteen rules beside a silent depot, on one shard and on three. Ten must answer and five must wait, and all must end with the rows of a fleet whose excluded depot closed first.
+It found that the counter's need went out unresolved, and so held the totals back on several shards.
+
 ## A successor to the last depot
 
 The unbuilt design refused the last write-off until a successor was listed. It is simpler to let it go ahead, and only not close the site: with no open depot, nothing could be final anyway but answers "for all time".
@@ -52,6 +64,10 @@ Three things had to be in that bound, and each has its test and mutant:
 - Streams that the site had ended, which the successor must end too.
 
 If every tally disk is lost with the site, nothing bounds its closes, and no successor is admitted. If they all go back to older disks unnoticed, the bound goes back with them, as a write-off's labels already do.
+
+## Not built
+
+[A silent depot and no room](waits-for-a-silent-depot-stay-until-a-join-has-several-sponsors.md#a-silent-depot-and-no-room) has nothing to do with joins, and its design stands. A bounded `min` for each tick still waits for its bound.
 
 ## Checks
 

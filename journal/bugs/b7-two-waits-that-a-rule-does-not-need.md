@@ -28,6 +28,8 @@ No plan of the examples or of the benchmark's shapes changes. A program that is 
 
 ## `d != "d001"` waits for d001
 
+Since [fixed](../a-join-needs-a-quorum-of-sponsors.md#an-excluded-depot). What follows is the earlier reasoning.
+
 "Every other depot" includes those that are still to join, and any one depot may let a newcomer join just above its own closes (I7).
 Let all the others have closed a window while d001 is silent. Nothing in their logs tells this history from one in which d001 has admitted a newcomer whose fact refutes the answer. The test plays that second history.
 So an answer from their closes alone would break B4.

@@ -94,6 +94,17 @@ class CutLawsTest {
     assertThat(cut.withUnlistedThrough(10).awaited(0, group)).containsExactly("a");
   }
 
+  @Test
+  void anExcludedDepotIsPassedOnlyAsFarAsNoOtherCanHaveJoined() {
+    Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
+    Depots others = new Depots.AllBut(List.of("b"));
+    assertThat(cut.through(0, others)).isEqualTo(5);
+    assertThat(cut.withUnlistedThrough(8).through(0, others)).isEqualTo(8);
+    assertThat(cut.withUnlistedThrough(8).resolve(0, others, 5)).isEqualTo(Depots.ALL);
+    assertThat(cut.withUnlistedThrough(8).resolve(0, others, 8))
+        .isEqualTo(Depots.named(List.of("a", Depots.UNLISTED)));
+  }
+
   @Property(seed = "1")
   void suchCutsKeepTheLaws(
       @ForAll("knowingCuts") Cut a, @ForAll("knowingCuts") Cut b, @ForAll("needs") Need need) {
