@@ -7,6 +7,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -31,7 +32,9 @@ class RosterTest {
     assertThat(rig.append(newcomer, scan("P1", 101))).isEqualTo(Rig.acked(1));
     assertThat(rig.history(NEW).marks()).containsOnly(new Mark(100, 0));
     rig.world.run(10_000);
-    assertThat(rig.history("d001").entries()).isEmpty();
+    assertThat(rig.history("d002").entries())
+        .as("the depot beyond the quorum")
+        .containsExactly(new Entry.Quorum(new JoinQuorum(2, 3)));
   }
 
   @Test
@@ -131,10 +134,11 @@ class RosterTest {
 
   @Test
   void aDepotThatIsDownOrHasLeftIsPassedOver() {
-    var rig = new Rig(1, 3, 0, false).serving();
+    var rig = new Rig(1, 4, 0, false).serving();
     rig.a.crash();
     rig.close(rig.machine("d001-a"), Time.FOR_EVER);
     rig.close(rig.machine("d002-a"), 70);
+    rig.close(rig.machine("d003-a"), 60);
     add(rig);
     rig.serving(List.of(rig.machine(NEW + "-a")));
     assertThat(rig.listed(NEW).joinedAt()).hasValue(70);
