@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * B7: a rule that excludes d002 does not wait for it. Each is held against the same rule in a fleet
@@ -51,9 +49,17 @@ class ExcludedDepotTest {
           "out(p, w) :- at(p, e, w), e != \"d002\", !at(p, _, w + 1h).",
           "out(p, w) :- seen(p, w), !{ scan{parcel: p, depot: d, at: u}, !{ d != \"d002\" }, bucket(u, 1h) = w }.");
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void itsAnswersComeWhileThatIsSilentAndStayRight(int shards) {
+  @Test
+  void itsAnswersComeWhileThatIsSilentAndStayRight() {
+    holdAgainstALevelFleet(1);
+  }
+
+  @Test
+  void soTheyDoOnSeveralShards() {
+    holdAgainstALevelFleet(3);
+  }
+
+  private static void holdAgainstALevelFleet(int shards) {
     var level = new ScriptedFleet(3, 2, 1);
     List<Deployment> patient = deployAll(level);
     scanAt(level, "d000", "d001", "d002");

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** B7 and I7: the north is d000 and a planned depot, and its answers pass silent depots. */
 class JoinQuorumTest {
@@ -97,6 +96,20 @@ class JoinQuorumTest {
     assertThat(joinedAt()).hasValue(30 * HOUR);
   }
 
+  /** Here d000 has closed least, and completes the quorum. */
+  @Test
+  void theNewcomerJoinsAboveTheLatestOfItsSponsors() {
+    fleet.close(HOUR, "d000");
+    fleet.close(30 * HOUR, "d001", "d002");
+    cutOffFromTheCatalog("d000", "d002");
+    assertThat(join()).isEmpty();
+
+    cutOffFromTheCatalog("d001");
+    site("d000").forEach(node -> fleet.catalog.setCutOff(node, false));
+    fleet.world.run(30_000);
+    assertThat(joinedAt()).hasValue(30 * HOUR);
+  }
+
   @Test
   void aFleetThatHasGrownPassesMore() {
     fleet = new ScriptedFleet(1, 2, 1);
@@ -113,19 +126,20 @@ class JoinQuorumTest {
     assertThat(fleet.answers("t0", program)).containsExactly(List.of(HOUR));
   }
 
-  /** The one that is left could never find a second sponsor. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNewcomerJoinsAboveTheClosesOfDepotsThatHaveGone(boolean areLost) {
+  @Test
+  void aNewcomerJoinsAboveTheClosesOfDepotsThatHaveLeft() {
     answerWithoutD002();
-    for (String depot : List.of("d000", "d001")) {
-      if (areLost) {
-        writeOff(depot);
-      } else {
-        fleet.close(Time.FOR_EVER, depot);
-        fleet.settle();
-      }
-    }
+    fleet.close(Time.FOR_EVER, "d000", "d001");
+    fleet.settle();
+
+    assertThat(join()).hasValue(30 * HOUR);
+  }
+
+  /** The one that is left could never find a second sponsor. */
+  @Test
+  void aNewcomerJoinsAboveTheClosesOfDepotsThatAreLost() {
+    answerWithoutD002();
+    List.of("d000", "d001").forEach(this::writeOff);
 
     assertThat(join()).hasValue(30 * HOUR);
   }
