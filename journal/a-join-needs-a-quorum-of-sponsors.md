@@ -74,3 +74,4 @@ If every tally disk is lost with the site, nothing bounds its closes, and no suc
 All are model-written. `lab/models/join.pml` holds with two and three depots (776,201 states for three), and fails without any one of eight rules. It does not model a successor, whose bound is the same note.
 `JoinQuorumTest` and `SuccessorTest` play the cases, and the former draws random fleets whose depots go and whose catalog forgets.
 In every seed of the simulator, `Seals` counts from the depots' own records whether those that an answer passed could have admitted anybody, and holds each later join against that answer.
+That check caught the mutant that passes a whole quorum, but only after 515 s of seeds on a busy machine. So the mutant names a played test, and the seeds should draw planned depots more often.
