@@ -30,7 +30,7 @@ Such a body still pays for that atom at each reading, which is a few times for e
 
 **A threshold** met each full group again for each member that came out of order, as all do when a key's rows are loaded again. Now a full group's own row leaves its table.
 
-**An atom that only names the groups,** such as `late(w, _, _)`, joined each of its rows with the whole group. `RepeatedJoins` skips a row if an earlier one with the same used columns is still in its table. A projection in the planner would do the same, but cost every such plan a table.
+**An atom that only names the groups,** such as `late(w, _, _)`, joined each of its rows with the whole group. `RepeatedJoins` skips a row if an earlier one with the same used columns is still in its table. A projection in the planner would do the same, but cost every such plan a table. It looks at a rule only after its first costly row: doing so at the start used up the budget of a rule with thirty thresholds.
 
 ## What still grows by pairs
 

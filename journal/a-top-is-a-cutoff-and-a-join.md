@@ -10,6 +10,17 @@
 
 **What we missed.** With groups that a derived relation names, the first version was quadratic too, and so had `max` been all along: [`RepeatedJoins`](a-sliding-window-adds-up-blocks-of-time.md#the-two-other-kinds).
 
+**Measured** on 40,000 scans of one day at two depots, with blinded parcels, on eight cores that other work kept busy. Each run gave ten rows, and those of `eval` equalled a Python model's.
+
+| the ten scans with most slack | seconds |
+| --- | --- |
+| `POST /v1/ask`, five times on a new fleet | 3.42, 1.28, 0.90, 0.85, 0.85 |
+| from `PUT` of the program to its tenth answer, after those | 0.54, 0.44, 0.45 |
+| `tallymark eval` | 1.85, 1.71, 1.56, 1.75 |
+| the same for a rule that selects no row, in turn with it | 1.19, 1.06, 1.12, 1.28 |
+
+So the first questions and `eval` took over a second there, most of it to start and warm up the JVM. We have no figures from a quiet machine.
+
 **Cost.** A group's rows all go to one shard, and wait there as candidates. Each shard could first send only its own best ten. That is not built.
 
 After a change, a group keeps the first version's top, as it does a total. `why` shows the cutoff as the aggregate's value.

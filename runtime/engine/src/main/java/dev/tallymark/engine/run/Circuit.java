@@ -222,7 +222,7 @@ final class Circuit implements QueryBuilder.Sources {
     if (!onChange(
         head,
         join.body(),
-        at -> triggers.apply(at).skipping(RepeatedJoins.of(join, at, this, machine)))) {
+        at -> triggers.apply(at).skipping(new RepeatedJoins(join, at, this, machine)))) {
       seed(head, join.body(), join.head().arguments(), table(head)::derive);
     }
     if (!refutations.isEmpty() && findsOnlyNewCandidates(join)) {

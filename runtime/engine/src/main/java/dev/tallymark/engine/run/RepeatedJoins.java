@@ -10,6 +10,8 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +28,16 @@ final class RepeatedJoins {
   private static final int FUEL_WORTH_NOTING = 32;
   private static final int SLOTS = 4_096;
 
+  private final Step.Join join;
+  private final Atom atom;
+  private final QueryBuilder.Sources sources;
   private final Machine machine;
   private final Store store;
-  private final int[] used;
+
+  /** They are found after the first costly row, since a long rule would be slow to start. */
+  private int[] used = {};
+
+  private boolean hasLooked;
 
   /**
    * By the hash of its used columns, a row whose join was costly. Its number may have passed on.
@@ -37,36 +46,13 @@ final class RepeatedJoins {
 
   private long spentBefore;
 
-  private RepeatedJoins(Machine machine, Store store, int[] used) {
+  /** For the atom at a position of the join. */
+  RepeatedJoins(Step.Join join, int at, QueryBuilder.Sources sources, Machine machine) {
+    this.join = join;
+    this.sources = sources;
     this.machine = machine;
-    this.store = store;
-    this.used = used;
-  }
-
-  /** For the atom at a position of the join. Null if no row of it can be spared. */
-  static @Nullable RepeatedJoins of(
-      Step.Join join, int at, QueryBuilder.Sources sources, Machine machine) {
-    List<String> relations =
-        join.body().stream()
-            .flatMap(one -> one instanceof Atom atom ? Stream.of(atom.relation()) : Stream.empty())
-            .toList();
-    if (relations.size() < 2
-        || relations.stream().anyMatch(one -> sources.inPlace(one).isPresent())) {
-      return null;
-    }
-    List<String> uses =
-        Stream.concat(Stream.of(join.head()), join.body().stream()).flatMap(Variables::of).toList();
-    var atom = (Atom) join.body().get(at);
-    int[] used =
-        IntStream.range(0, atom.arguments().size())
-            .filter(
-                column ->
-                    !(atom.arguments().get(column) instanceof Term.Variable variable)
-                        || uses.indexOf(variable.name()) < uses.lastIndexOf(variable.name()))
-            .toArray();
-    return used.length < atom.arguments().size()
-        ? new RepeatedJoins(machine, sources.store(atom.relation()), used)
-        : null;
+    atom = (Atom) join.body().get(at);
+    store = sources.store(atom.relation());
   }
 
   boolean isRepeat(int row) {
@@ -84,13 +70,40 @@ final class RepeatedJoins {
   }
 
   void noteJoined(int row) {
-    if (machine.spent() - spentBefore >= FUEL_WORTH_NOTING) {
-      if (joined == null) {
+    if (machine.spent() - spentBefore < FUEL_WORTH_NOTING) {
+      return;
+    }
+    if (!hasLooked) {
+      hasLooked = true;
+      used = usedColumns();
+      if (used.length < atom.arguments().size() && joinsOwnTables()) {
         joined = new int[SLOTS];
         machine.countCache((long) Integer.BYTES * SLOTS);
       }
+    }
+    if (joined != null) {
       joined[slotOf(row)] = row;
     }
+  }
+
+  private boolean joinsOwnTables() {
+    List<Atom> atoms =
+        join.body().stream().filter(Atom.class::isInstance).map(Atom.class::cast).toList();
+    return atoms.size() > 1
+        && atoms.stream().allMatch(one -> sources.inPlace(one.relation()).isEmpty());
+  }
+
+  private int[] usedColumns() {
+    Map<String, Long> uses =
+        Stream.concat(Stream.of(join.head()), join.body().stream())
+            .flatMap(Variables::of)
+            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+    return IntStream.range(0, atom.arguments().size())
+        .filter(
+            column ->
+                !(atom.arguments().get(column) instanceof Term.Variable variable)
+                    || uses.getOrDefault(variable.name(), 0L) > 1)
+        .toArray();
   }
 
   private int slotOf(int row) {

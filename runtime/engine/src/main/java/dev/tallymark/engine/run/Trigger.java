@@ -17,7 +17,7 @@ final class Trigger {
     this.action = action;
   }
 
-  Trigger skipping(@Nullable RepeatedJoins these) {
+  Trigger skipping(RepeatedJoins these) {
     repeats = these;
     return this;
   }
