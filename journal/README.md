@@ -257,6 +257,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A change of programs amends each depot's flow, and reopens none](a-deploy-amends-the-flows.md)
 - [A family of programs shares the sift of its loosest member, and constants are found by an index](a-family-shares-the-sift-of-its-loosest-member.md)
 - [A much nearer depot discloses, and the six syncs in a row stay for now](a-much-nearer-depot-discloses.md)
+- [The office's pair discloses](the-offices-pair-discloses.md)
+- [Answers are stored in blocks, indexed later, and encoded once](answers-are-stored-in-blocks-and-encoded-once.md)
 - [A site that no disk remembers counts as expired until its write-off](a-site-that-no-disk-remembers-counts-as-expired-until-its-write-off.md)
 - [A twin keeps one engine for each program, and runs them on all cores in short phases](a-twin-runs-its-programs-in-phases.md)
 - [A twin's files are its checkpoint and its copy](a-twins-files-are-its-checkpoint-and-its-copy.md)

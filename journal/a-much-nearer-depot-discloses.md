@@ -1,3 +1,5 @@
+Replaced by [the office's pair discloses](the-offices-pair-discloses.md), as to who is asked. The survey is still as it is told here.
+
 # A much nearer depot discloses, and the six syncs in a row stay for now
 
 **Problem.** With 20 to 40 ms between depots and tally nodes, the median alert came 108 ms after its close was due, against a floor of 42.
