@@ -80,6 +80,6 @@ The figures are the simulator's worst waits during a backfill at 256 kbit/s.
 - **The transport's liveness** already counts from the last byte, and **failover** goes by reports that pass the queue. Neither was changed.
 
 ## What is left
-- With 16 shards on 256 kbit/s, the live seals of a new lane take a fifth of the line, and their packets more. In the simulator a backfill then takes 1.7 to 2.3 times what its rows need. One seal for all twins of a node would mend that.
+- With 16 shards on 256 kbit/s, the live seals of a new lane take a fifth of the line, and their packets more. In the simulator a backfill then takes 1.7 to 2.3 times what its rows need. [Bundles](the-seals-and-acknowledgements-of-a-node-share-a-message.md) have since mended that, and the timing of a longer line.
 - The way down has no scheduler.
 - Delays that vary by far more than 50 ms, or TCP's stalls after losses, look like a queue and keep the window small. We have not measured that on real lines.

@@ -3,6 +3,7 @@ package dev.tallymark.fakes;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.line.LineEnd;
+import dev.tallymark.node.line.LineMessage;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -129,24 +129,36 @@ public final class FakeNetwork {
     messages++;
     bytes += message.body().length;
     world.note(Arrays.hashCode(message.body()) * 31L + message.to().hashCode());
-    Optional<Envelope> completed = pieces.overhear(message);
-    completed.ifPresent(whole -> taps.forEach(tap -> tap.accept(whole)));
+    List<Envelope> completed = pieces.overhear(message);
+    completed.forEach(whole -> taps.forEach(tap -> tap.accept(whole)));
     if (message.from().equals(message.to())) {
       arrive(0, message);
       return;
     }
-    if (isCut(message)
-        || completed.filter(whole -> whole.topic() != message.topic() && isCut(whole)).isPresent()
-        || fires(weather.drop(), Fault.DROPPED)) {
+    if (completed.size() == 1
+        && completed.getFirst().topic() != message.topic()
+        && isCut(completed.getFirst())) {
+      return;
+    }
+    // Each message of a bundle meets cuts and weather by itself, which is the worse case.
+    List<Envelope> passing =
+        LineMessage.Bundle.open(message).stream()
+            .filter(one -> !isCut(one) && !fires(weather.drop(), Fault.DROPPED))
+            .toList();
+    if (passing.isEmpty()) {
       return;
     }
     lastSent.put(new Link(message.from(), message.to()), world.now());
     for (FakeLine line : lines) {
       if (line.carries(message)) {
-        line.send(message, () -> passThroughWeather(message));
+        line.send(message, () -> passing.forEach(this::passThroughWeather));
         return;
       }
     }
+    passing.forEach(this::passThroughDelays);
+  }
+
+  private void passThroughDelays(Envelope message) {
     long extra = delays.stream().mapToLong(delay -> delay.applyAsLong(message)).sum();
     if (extra > 0) {
       world.after(extra, () -> passThroughWeather(message));

@@ -178,11 +178,9 @@ public final class Machine<T> {
     if (incarnation != null) {
       incarnation.run(
           () ->
-              incarnation
-                  .lineEnd
-                  .receive(message, world.network()::send)
+              incarnation.lineEnd.receive(message, world.network()::send).stream()
                   .filter(whole -> message.topic() != Topic.LINE || !world.network().isCut(whole))
-                  .ifPresent(
+                  .forEach(
                       whole -> incarnation.receive(whole.from(), whole.topic(), whole.body())));
     }
   }

@@ -46,7 +46,8 @@ final class BusyThreads {
         host.disk(),
         threads,
         host.watchdog(),
-        host.trace());
+        host.trace(),
+        host.names());
   }
 
   private final class BusyClock implements Clock {

@@ -113,6 +113,16 @@ final class LineFleet {
     return worstWait;
   }
 
+  /** It only closes. */
+  void idle(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      long end = fleet.world.now() + 1_000;
+      closed += 1_000;
+      fleet.close(closed, DEPOT);
+      fleet.world.run(end - fleet.world.now());
+    }
+  }
+
   private void notePass(Envelope message) {
     var in = new In(message.body());
     if (message.topic() == Topic.FLOW

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A site's line is full, and the critical alert must hardly notice (N48, N49). */
 class ThinLineTest {
   @ParameterizedTest
-  @CsvSource({"256, 2, 40000", "256, 8, 30000", "2000, 2, 200000", "2000, 16, 100000"})
+  @CsvSource({"256, 2, 40000", "256, 16, 30000", "2000, 2, 200000", "2000, 16, 100000"})
   void aBackfillTakesWhatItsBytesNeedAndTheAlertGoesOn(int kilobits, int shards, int scans) {
     var site = new LineFleet(2, shards, scans);
     var spec = new FakeLine.Spec(kilobits, 250, 30);
@@ -34,6 +34,23 @@ class ThinLineTest {
     assertThat(site.rows.sent()).isLessThan(site.rows.needed() * 101 / 100);
     assertThat((long) seconds).isLessThan(3 * site.rows.needed() / spareBytesASecond / 2);
     assertThat(worst).isLessThanOrEqualTo(calm + 300);
+  }
+
+  @Test
+  void anIdleSiteSendsLittleMoreWithManyShards() {
+    long few = idleBytesASecond(4);
+    long many = idleBytesASecond(16);
+    assertThat(many).isLessThan(3_000).isLessThan(few * 3 / 2);
+  }
+
+  private static long idleBytesASecond(int shards) {
+    var site = new LineFleet(4, shards, 0);
+    var _ = site.deployFromNow("normal", Lane.NORMAL);
+    var _ = site.deployFromNow("background", Lane.BACKGROUND);
+    site.idle(20);
+    long before = site.line.bytesUp();
+    site.idle(30);
+    return (site.line.bytesUp() - before) / 30;
   }
 
   @Test

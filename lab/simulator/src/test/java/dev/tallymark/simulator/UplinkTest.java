@@ -115,6 +115,18 @@ class UplinkTest {
   }
 
   @Test
+  void aLineThatHasBecomeLongerSinceItWasJustTimedIsSoonFilled() {
+    line.change(new FakeLine.Spec(100_000, 250, 1));
+    channel("t0", CRITICAL).send(new byte[1]);
+    world.run(500);
+    line.change(new FakeLine.Spec(100_000, 250, 40));
+    fill("t0", 2_000);
+
+    // A second more than a line that was always so long.
+    assertThat(world.runUntil(() -> atT0.size() == 2_001, 7_500)).isTrue();
+  }
+
+  @Test
   void aWindowFromAFasterLineIsNotKept() {
     line.change(LineFleet.FAST);
     fill("t1", 500);

@@ -2,6 +2,7 @@ package dev.tallymark.server;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.line.LineMessage;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.server.host.MappedScratch;
 import io.vertx.core.Future;
@@ -37,7 +38,9 @@ final class Meter {
   synchronized void sent(Envelope envelope, int frameBytes) {
     messages++;
     bytes += frameBytes;
-    seals += LinkText.isSeal(envelope.topic(), envelope.body()) ? 1 : 0;
+    for (Envelope one : LineMessage.Bundle.open(envelope)) {
+      seals += LinkText.isSeal(one.topic(), one.body()) ? 1 : 0;
+    }
     bytesOffSite += atDepot && envelope.topic() != Topic.PAIR ? frameBytes : 0;
   }
 

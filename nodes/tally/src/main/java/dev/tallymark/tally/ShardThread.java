@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
@@ -71,6 +72,7 @@ final class ShardThread {
    */
   ShardThread(
       Host node,
+      ReplyBundles replies,
       LaneShard shard,
       Genesis genesis,
       Function<Deployment, Planned> plans,
@@ -84,8 +86,10 @@ final class ShardThread {
     Host thread =
         node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     host =
-        thread.withClock(
-            new DamageGuard(thread.clock(), thrown -> requireNonNull(slot).metDamage(thrown)));
+        replies
+            .forTwin(thread)
+            .withClock(
+                new DamageGuard(thread.clock(), thrown -> requireNonNull(slot).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     build =

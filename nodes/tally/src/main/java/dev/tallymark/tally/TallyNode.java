@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.ledger.LedgerCopies;
+import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
@@ -155,6 +156,7 @@ public final class TallyNode implements Tally {
             this::stopEverywhere,
             sites::timeOfDay);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
+    var replies = new ReplyBundles(host.threads().start("replies"));
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
       for (Lane lane : Lane.BY_PRIORITY) {
@@ -164,6 +166,7 @@ public final class TallyNode implements Tally {
             place,
             new ShardThread(
                 host,
+                replies,
                 place,
                 genesis,
                 this::planOf,

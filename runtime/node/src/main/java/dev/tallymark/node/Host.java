@@ -2,6 +2,7 @@ package dev.tallymark.node;
 
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random differs with each start, so a name drawn from it is fresh even on an old disk. On a
  *     real host it is unpredictable, and too slow to draw from for each fact
+ * @param names gives the halves of its flows' names
  */
 public record Host(
     String name,
@@ -20,7 +22,8 @@ public record Host(
     Disk disk,
     Threads threads,
     Watchdog watchdog,
-    CloseTrace trace) {
+    CloseTrace trace,
+    LongSupplier names) {
 
   public Host(
       String name,
@@ -29,7 +32,16 @@ public record Host(
       Network network,
       Disk disk,
       Threads threads) {
-    this(name, clock, random, network, disk, threads, Watchdog.NONE, CloseTrace.NONE);
+    this(
+        name,
+        clock,
+        random,
+        network,
+        disk,
+        threads,
+        Watchdog.NONE,
+        CloseTrace.NONE,
+        random::nextLong);
   }
 
   /** The cores that this state machine may borrow. */
@@ -45,15 +57,20 @@ public record Host(
   /** The same host, and the same further threads, under that watchdog. */
   public Host watchedBy(Watchdog watching) {
     Threads watched = (purpose, lane) -> threads.start(purpose, lane).watchedBy(watching);
-    return new Host(name, clock, random, network, disk, watched.with(workers()), watching, trace);
+    return new Host(
+        name, clock, random, network, disk, watched.with(workers()), watching, trace, names);
   }
 
   public Host withClock(Clock other) {
-    return new Host(name, other, random, network, disk, threads, watchdog, trace);
+    return new Host(name, other, random, network, disk, threads, watchdog, trace, names);
   }
 
   public Host withNetwork(Network other) {
-    return new Host(name, clock, random, other, disk, threads, watchdog, trace);
+    return new Host(name, clock, random, other, disk, threads, watchdog, trace, names);
+  }
+
+  public Host withNames(LongSupplier other) {
+    return new Host(name, clock, random, network, disk, threads, watchdog, trace, other);
   }
 
   /** The same host, whose listeners get no message from a node that fails the test just then. */
@@ -82,6 +99,7 @@ public record Host(
   /** The same host, and the same further threads, noting the steps of closes there. */
   public Host tracedBy(CloseTrace tracing) {
     Threads traced = (purpose, lane) -> threads.start(purpose, lane).tracedBy(tracing);
-    return new Host(name, clock, random, network, disk, traced.with(workers()), watchdog, tracing);
+    return new Host(
+        name, clock, random, network, disk, traced.with(workers()), watchdog, tracing, names);
   }
 }

@@ -46,6 +46,11 @@ public interface Line {
 
   Channel channel(String to, Topic topic, Precedence precedence);
 
+  /** Runs a few quick sends, which may then leave as one message for each node. */
+  default void together(Runnable sends) {
+    sends.run();
+  }
+
   /** For a network that has room for everything, as between tally nodes. */
   static Line direct(Network network) {
     return (to, topic, _) -> body -> network.send(to, topic, body);

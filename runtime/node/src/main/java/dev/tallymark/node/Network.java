@@ -10,6 +10,9 @@ public interface Network {
   /** The largest body that can be sent. */
   int MAX_BODY_BYTES = 40 << 20;
 
+  /** The longest for {@link #replySoon}. By then the answers to a close have left. */
+  long REPLY_DELAY_MILLIS = 80;
+
   @FunctionalInterface
   interface Listener {
     void receive(String from, byte[] body);
@@ -24,6 +27,11 @@ public interface Network {
 
   /** Never blocks, and never calls a listener before it returns. A node may send to itself. */
   void send(String to, Topic topic, byte[] body);
+
+  /** Sends on {@link Topic#FLOW_REPLY} what nobody waits for. It may be held to go with others. */
+  default void replySoon(String to, byte[] body) {
+    send(to, Topic.FLOW_REPLY, body);
+  }
 
   /** One listener for each topic. A message that it finds malformed is dropped. */
   void listen(Topic topic, Listener listener);

@@ -52,6 +52,9 @@ public enum Topic {
   SEEN,
   /** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
   PARTS,
-  /** From a depot's node, marks and the pieces of long messages. To it, the receipts. */
+  /**
+   * From a depot's node, marks and the pieces of long messages. To it, the receipts. Both ways,
+   * bundles of short messages.
+   */
   LINE
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.proxy;
 
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.line.LineMessage;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.proxy.Stats.Counter;
 import dev.tallymark.server.Budget;
@@ -88,8 +89,10 @@ final class Relay {
   private void observe(Envelope envelope, int bytes, Faults now) {
     stats.count(Counter.MESSAGES);
     stats.add(Counter.BYTES, bytes);
-    if (LinkText.isSeal(envelope.topic(), envelope.body())) {
-      stats.count(Counter.SEALS);
+    for (Envelope one : LineMessage.Bundle.open(envelope)) {
+      if (LinkText.isSeal(one.topic(), one.body())) {
+        stats.count(Counter.SEALS);
+      }
     }
     if (sites.of(envelope.from()).equals(sites.of(envelope.to()))) {
       return;

@@ -58,10 +58,9 @@ final class Tap {
   /** Written through at once, so the line is there before the message has any effect. */
   void record(Envelope envelope) {
     write(envelope);
-    pieces
-        .overhear(envelope)
+    pieces.overhear(envelope).stream()
         .filter(whole -> whole.topic() != envelope.topic())
-        .ifPresent(this::write);
+        .forEach(this::write);
   }
 
   private void write(Envelope envelope) {

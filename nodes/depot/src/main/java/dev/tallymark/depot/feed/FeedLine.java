@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The site's line, as one feed uses it. It sends the messages of a short task together, at its end.
- * The seals of a close would otherwise each wake the thread that has the sockets.
+ * So the seals of a close share one message for each node, and one wake-up of the sockets' thread.
  */
 final class FeedLine implements Line {
   private final Line line;
@@ -27,8 +27,10 @@ final class FeedLine implements Line {
       return task.getAsBoolean();
     } finally {
       gathering = false;
-      gathered.forEach(Runnable::run);
-      gathered.clear();
+      if (!gathered.isEmpty()) {
+        line.together(() -> gathered.forEach(Runnable::run));
+        gathered.clear();
+      }
     }
   }
 

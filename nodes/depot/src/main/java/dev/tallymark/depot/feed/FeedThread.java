@@ -6,6 +6,7 @@ import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.LogFollower;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.FreshNames;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Fleet;
@@ -174,16 +175,7 @@ final class FeedThread implements Readers {
     Run(long term, LogFollower.Head head, Fleet fleet) {
       this.term = term;
       followed = new FollowedLog(new LogFollower(host.disk(), log, head), contradicted);
-      var own =
-          new Host(
-              host.name(),
-              this,
-              host.random(),
-              host.network(),
-              host.disk(),
-              host.threads(),
-              host.watchdog(),
-              host.trace());
+      Host own = host.withClock(this).withNames(new FreshNames(host.random()));
       feed = new Feed(own, historyThreads, setup, fleet, followed);
     }
 

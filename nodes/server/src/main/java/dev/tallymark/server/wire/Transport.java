@@ -27,6 +27,9 @@ public final class Transport {
 
   private static final double UNDELIVERED_SHARE_OF_HEAP = 0.1;
 
+  /** What a message that waits takes on the heap, beside its body. */
+  private static final int ENVELOPE_BYTES = 128;
+
   private final Loop home;
   private final List<Switchboard> boards;
   private final String name;
@@ -129,21 +132,21 @@ public final class Transport {
 
     @Override
     public void received(Connection connection, byte[] frame) {
-      Envelope.decode(frame)
-          .filter(envelope -> envelope.to().equals(name))
-          .filter(envelope -> connection.peer().equals(proxied ? PROXY : envelope.from()))
-          .flatMap(this::offTheLine)
-          .ifPresent(
-              envelope ->
-                  pass(connection, envelope, Math.max(frame.length, envelope.body().length)));
+      if (Envelope.decode(frame).orElse(null) instanceof Envelope arrived
+          && arrived.to().equals(name)
+          && connection.peer().equals(proxied ? PROXY : arrived.from())) {
+        for (Envelope envelope : offTheLine(arrived)) {
+          pass(connection, envelope, ENVELOPE_BYTES + envelope.body().length);
+        }
+      }
     }
 
-    private Optional<Envelope> offTheLine(Envelope arrived) {
+    private List<Envelope> offTheLine(Envelope arrived) {
       try {
         return lineEnd.receive(
             arrived, receipt -> send(receipt.to(), receipt.topic(), receipt.body()));
       } catch (In.Malformed _) {
-        return Optional.empty();
+        return List.of();
       }
     }
 

@@ -74,6 +74,11 @@ final class ChannelQueue {
     return lost.isEmpty() ? messages.element().body.length - offset : lost.element().bytes().length;
   }
 
+  /** Whether the next message is whole, and has at most so many bytes. */
+  boolean hasWhole(long mostBytes) {
+    return isBetweenMessages() && !isEmpty() && nextBytes() <= mostBytes;
+  }
+
   byte[] takeWhole() {
     return messages.remove().body;
   }

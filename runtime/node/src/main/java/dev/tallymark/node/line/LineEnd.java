@@ -15,9 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * The far end of the sites' lines, where messages arrive. It answers marks, and joins pieces. That
- * comes before any state machine, so a receipt tells of the line and not of a busy thread. Any
- * thread may use it.
+ * The far end of the sites' lines, where messages arrive. It answers marks, joins pieces and opens
+ * bundles. That comes before any state machine, so a receipt tells of the line and not of a busy
+ * thread. Any thread may use it.
  */
 public final class LineEnd {
   /** Twice what a sender has under way to one node. The others are left from losses. */
@@ -64,30 +64,41 @@ public final class LineEnd {
       new ConcurrentHashMap<>();
 
   /**
-   * Returns the message to deliver, if there is one yet. All but a mark is its own.
+   * Returns the messages to deliver, in their order. All but a mark and a bundle is its own.
    *
    * @param back is given the receipt for a mark
    */
-  public Optional<Envelope> receive(Envelope arrived, Consumer<Envelope> back) {
-    if (arrived.topic() != Topic.LINE
-        || !(LineMessage.decode(arrived.body()) instanceof LineMessage.Mark mark)) {
-      return Optional.of(arrived);
+  public List<Envelope> receive(Envelope arrived, Consumer<Envelope> back) {
+    if (arrived.topic() != Topic.LINE) {
+      return List.of(arrived);
     }
-    byte[] receipt = new LineMessage.Receipt(mark.serial()).encode();
-    back.accept(new Envelope(arrived.to(), arrived.from(), Topic.LINE, receipt));
-    return mark.piece().flatMap(piece -> join(arrived.from(), arrived.to(), piece));
+    return switch (LineMessage.decode(arrived.body())) {
+      case LineMessage.Receipt _ -> List.of(arrived);
+      case LineMessage.Bundle bundle -> bundle.messages(arrived.from(), arrived.to());
+      case LineMessage.Mark(long serial, var piece) -> {
+        byte[] receipt = new LineMessage.Receipt(serial).encode();
+        back.accept(new Envelope(arrived.to(), arrived.from(), Topic.LINE, receipt));
+        yield piece
+            .flatMap(one -> join(arrived.from(), arrived.to(), one))
+            .map(List::of)
+            .orElse(List.of());
+      }
+    };
   }
 
-  /** For those who only look on. A piece stands for the message that it completes, if any. */
-  public Optional<Envelope> overhear(Envelope seen) {
+  /**
+   * For those who only look on. A bundle stands for its messages, and a piece for the one that it
+   * completes, if any.
+   */
+  public List<Envelope> overhear(Envelope seen) {
     try {
       return seen.topic() == Topic.LINE
               && LineMessage.decode(seen.body()) instanceof LineMessage.Mark mark
-              && mark.piece().isPresent()
-          ? join(seen.from(), seen.to(), mark.piece().get())
-          : Optional.of(seen);
+              && mark.piece().isEmpty()
+          ? List.of(seen)
+          : receive(seen, _ -> {});
     } catch (In.Malformed _) {
-      return Optional.of(seen);
+      return List.of(seen);
     }
   }
 

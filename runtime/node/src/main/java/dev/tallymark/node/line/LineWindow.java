@@ -41,6 +41,12 @@ final class LineWindow {
     return bytes;
   }
 
+  /** What passed for a queue was the line's own length, so the window may double again. */
+  void forgetQueue() {
+    fullUntil = Long.MIN_VALUE;
+    Arrays.fill(queues, 0);
+  }
+
   boolean isLeast() {
     return bytes == limits.leastWindowBytes();
   }

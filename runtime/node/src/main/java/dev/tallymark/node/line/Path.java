@@ -39,12 +39,17 @@ final class Path {
   private long progressAt;
   private long askedAt;
   private long timingDue;
+
+  /** Until then, long round trips are no reason to hold the lanes for a timing. */
+  private long doubtDue;
+
   private long receiptAt = Long.MIN_VALUE;
   private long queueMillis;
 
   /** {@code firstSerial} is random, so that no receipt for an earlier life of the node counts. */
   Path(LineLimits limits, long firstSerial, long now) {
     timingDue = now;
+    doubtDue = now;
     this.limits = limits;
     this.firstSerial = firstSerial;
     serial = firstSerial;
@@ -113,16 +118,21 @@ final class Path {
     return serial;
   }
 
-  /** Whether to send a mark ahead, now that the line is empty. */
-  boolean beginsTiming(long now) {
-    boolean isDue = now >= timingDue && !awaitsReceipt();
+  /**
+   * Whether to send a mark ahead, now that the line is empty.
+   *
+   * @param wasDrained whether it was emptied for the purpose
+   */
+  boolean beginsTiming(long now, boolean wasDrained) {
+    boolean isDue = (now >= timingDue || (wasDrained && now >= doubtDue)) && !awaitsReceipt();
     timingDue = isDue ? now + limits.timingMillis() : timingDue;
+    doubtDue = isDue && wasDrained ? timingDue : doubtDue;
     return isDue;
   }
 
-  /** Whether its round trips are long, and there has been no chance to time it. */
+  /** Whether its round trips are long, and no timing has since shown that a queue is the cause. */
   boolean needsTiming(long now) {
-    return now >= timingDue && queueMillis > limits.queueMillis() && !isSilent(now);
+    return now >= doubtDue && queueMillis > limits.queueMillis() && !isSilent(now);
   }
 
   /** The serial of a further mark, if the last or its receipt may have been lost. */
@@ -161,7 +171,10 @@ final class Path {
     long roundTrip = now - mark.sentAt;
     if (mark.bytes == 0) {
       // One long timing may be a pause. A second shows that the line itself has become longer.
-      timingDue = roundTrip - limits.queueMillis() > lastTiming ? now : timingDue;
+      if (roundTrip - limits.queueMillis() > lastTiming) {
+        timingDue = now;
+        doubtDue = now;
+      }
       baseMillis = lastTiming;
       lastTiming = roundTrip;
     }
@@ -171,7 +184,7 @@ final class Path {
     return new Sample(bytes, mark.aheadBytes, mark.sentAt, baseMillis, queueMillis);
   }
 
-  private long knownBaseMillis() {
+  long knownBaseMillis() {
     return baseMillis == UNKNOWN ? 0 : baseMillis;
   }
 }

@@ -1,5 +1,8 @@
 package dev.tallymark.node.line;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.FullLine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Line;
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduler of a site's line. What has been handed to a socket can be neither passed nor taken
  * back, so it hands over only a {@link LineWindow} of bytes, and the rest waits here in the order
- * of {@link Precedence}. Long messages leave in pieces. Marks follow the bytes, and their receipts
- * from each node's {@link LineEnd} make room.
+ * of {@link Precedence}. Long messages leave in pieces, and short ones for one node in a bundle.
+ * Marks follow the bytes, and their receipts from each node's {@link LineEnd} make room.
  *
  * <p>It only delays and drops, as any network may. The lanes' threads share it under its lock, so
  * that a message for which there is room leaves on its sender's thread.
@@ -49,6 +52,7 @@ public final class Uplink implements Line {
 
   private long lastName;
   private boolean isBlocked;
+  private boolean isGathering;
   private long drainingSince = Long.MAX_VALUE;
   private long lookDue = Long.MAX_VALUE;
 
@@ -68,6 +72,17 @@ public final class Uplink implements Line {
     return new Queued(to, topic, precedence, path);
   }
 
+  @Override
+  public synchronized void together(Runnable sends) {
+    isGathering = true;
+    try {
+      sends.run();
+    } finally {
+      isGathering = false;
+    }
+    sendWhatFits();
+  }
+
   public synchronized Optional<FullLine> fullness() {
     return meter.fullness(now());
   }
@@ -76,9 +91,13 @@ public final class Uplink implements Line {
     if (LineMessage.decode(body) instanceof LineMessage.Receipt(long serial)
         && paths.get(from) instanceof Path path) {
       long now = now();
+      long base = path.knownBaseMillis();
       path.receipt(serial, now)
           .filter(sample -> sample.bytes() > 0)
           .ifPresent(sample -> window.receipted(sample, othersMillis(path, sample), now));
+      if (path.knownBaseMillis() > base + limits.queueMillis()) {
+        window.forgetQueue();
+      }
       // Even the least window has a queue, or else the line is longer. An empty line will tell.
       if (window.isLeast() && path.needsTiming(now)) {
         drainingSince = Math.min(drainingSince, now);
@@ -185,10 +204,11 @@ public final class Uplink implements Line {
   }
 
   private void timeEmptyLine(long now) {
+    boolean wasDrained = drainingSince != Long.MAX_VALUE;
     drainingSince = Long.MAX_VALUE;
     paths.forEach(
         (node, path) -> {
-          if (path.beginsTiming(now)) {
+          if (path.beginsTiming(now, wasDrained)) {
             sendMark(node, path.mark(0, now, () -> {}), Optional.empty());
           }
         });
@@ -280,7 +300,9 @@ public final class Uplink implements Line {
       synchronized (Uplink.this) {
         adding.run();
         awaitTurn();
-        sendWhatFits();
+        if (!isGathering) {
+          sendWhatFits();
+        }
       }
     }
 
@@ -307,8 +329,7 @@ public final class Uplink implements Line {
         timeEmptyLine(now);
       }
       if (bytes == rest && queue.isBetweenMessages()) {
-        count(bytes, now);
-        host.network().send(to, topic, queue.takeWhole());
+        sendWhole(Math.min(room, 2 * piece), now);
       } else {
         LineMessage.Piece part = queue.takePiece(bytes, ++lastName);
         count(part.bytes().length, now);
@@ -319,6 +340,30 @@ public final class Uplink implements Line {
         turns.computeIfAbsent(precedence, _ -> new LinkedHashSet<>()).addLast(this);
       }
       return true;
+    }
+
+    /** Short messages of its level for the same node go with it, up to so many bytes in all. */
+    private void sendWhole(long mostBytes, long now) {
+      var bodies = new ArrayList<byte[]>();
+      bodies.add(queue.takeWhole());
+      var senders = new ArrayList<Queued>();
+      long left = mostBytes - bodies.getFirst().length;
+      if (bodies.getFirst().length <= limits.pieceBytes()) {
+        for (Queued other : requireNonNull(turns.get(precedence))) {
+          other.queue.dropRepliesDueBefore(now);
+          while (other.path.equals(path)
+              && other.topic == topic
+              && other.queue.hasWhole(Math.min(left, limits.pieceBytes()))) {
+            bodies.add(other.queue.takeWhole());
+            left -= bodies.getLast().length;
+            senders.add(other);
+          }
+        }
+      }
+      Envelope message = LineMessage.Bundle.of(host.name(), to, topic, bodies);
+      count(message.body().length, now);
+      senders.forEach(other -> other.sentThrough = sentThrough);
+      host.network().send(to, message.topic(), message.body());
     }
 
     private void count(int bytes, long now) {

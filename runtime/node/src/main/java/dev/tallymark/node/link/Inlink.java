@@ -2,6 +2,7 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
@@ -46,9 +47,6 @@ public final class Inlink implements Link {
   private static final long LAST_RETRY_MILLIS = 1_000;
   private static final long FIRST_AMENDMENT_RETRY_MILLIS = 250;
 
-  /** Long enough for the answers to a close to have left. */
-  private static final long ACK_DELAY_MILLIS = 80;
-
   private final Host host;
   private final Route route;
   private final Receiver receiver;
@@ -62,6 +60,7 @@ public final class Inlink implements Link {
   private long heardAt;
   private long openedAt;
   private long amendedAt;
+  private long delayedUntil = Long.MIN_VALUE;
 
   /** The last node whose greeting was answered with this opening, and when. */
   private String greeter = "";
@@ -73,7 +72,7 @@ public final class Inlink implements Link {
     this.host = host;
     this.route = route;
     this.receiver = receiver;
-    opening = new Reply.Open(host.random().nextLong(), receiver.have());
+    opening = new Reply.Open(host.names().getAsLong(), receiver.have());
     heardAt = host.clock().steadyMillis();
     openedAt = heardAt;
     alarm = new Alarm(host.clock(), this::ask);
@@ -86,7 +85,7 @@ public final class Inlink implements Link {
     flow = null;
     amendment = null;
     greeter = "";
-    opening = new Reply.Open(host.random().nextLong(), receiver.have());
+    opening = new Reply.Open(host.names().getAsLong(), receiver.have());
     retryMillis = FIRST_RETRY_MILLIS;
     alarm.within(0);
   }
@@ -174,7 +173,9 @@ public final class Inlink implements Link {
   private void receive(String from, Forward.InFlow message) {
     if (flow == null && message.flow().receiverHalf() == opening.receiverHalf()) {
       speaker = from;
-      flow = new Inflow(message.flow(), receiver, reply -> say(from, reply), this::delayAck);
+      flow =
+          new Inflow(
+              message.flow(), receiver, reply -> say(from, reply), reply -> saySoon(from, reply));
     }
     if (flow == null) {
       return;
@@ -211,19 +212,6 @@ public final class Inlink implements Link {
     rank = Math.max(rank, theirRank);
   }
 
-  private boolean delayAck() {
-    if (receiver.delaysAcks()) {
-      host.clock().after(ACK_DELAY_MILLIS, this::acknowledgeIfOwed);
-    }
-    return receiver.delaysAcks();
-  }
-
-  private void acknowledgeIfOwed() {
-    if (flow != null) {
-      flow.acknowledgeIfOwed();
-    }
-  }
-
   private void ask() {
     if (amendment != null) {
       say(speaker, amendment);
@@ -248,9 +236,27 @@ public final class Inlink implements Link {
     }
   }
 
+  /**
+   * Of seals in quick succession every second is answered at once, so a busy sender never waits.
+   */
+  private void saySoon(String to, Reply reply) {
+    long now = host.clock().steadyMillis();
+    boolean mayWait = receiver.delaysAcks() && now > delayedUntil;
+    delayedUntil = mayWait ? now + Network.REPLY_DELAY_MILLIS : Long.MIN_VALUE;
+    if (mayWait) {
+      host.network().replySoon(to, encode(reply));
+    } else {
+      say(to, reply);
+    }
+  }
+
   private void say(String to, Reply reply) {
+    host.network().send(to, Topic.FLOW_REPLY, encode(reply));
+  }
+
+  private byte[] encode(Reply reply) {
     Out out = route.start();
     reply.write(out);
-    host.network().send(to, Topic.FLOW_REPLY, out.toBytes());
+    return out.toBytes();
   }
 }

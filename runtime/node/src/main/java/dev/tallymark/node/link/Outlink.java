@@ -193,7 +193,7 @@ public final class Outlink implements Link {
       say(new Forward.Expired(open.receiverHalf(), expired, sender.keptFrom()));
       return;
     }
-    var name = new FlowName(open.receiverHalf(), host.random().nextLong());
+    var name = new FlowName(open.receiverHalf(), host.names().getAsLong());
     sender
         .open(open.have())
         .ifPresent(

@@ -4,8 +4,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
 /**
- * Names one flow: one sender incarnation to one receiver incarnation (I3). Each side draws its half
- * at random, so neither a restart, an old disk nor a repeated opening can bring a name back.
+ * Names one flow: one sender incarnation to one receiver incarnation (I3). Each side's half is
+ * fresh and random, so neither a restart, an old disk nor a repeated opening can bring a name back.
  */
 public record FlowName(long receiverHalf, long senderHalf) {
   void write(Out out) {

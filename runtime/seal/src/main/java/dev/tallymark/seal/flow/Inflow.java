@@ -2,7 +2,6 @@ package dev.tallymark.seal.flow;
 
 import dev.tallymark.seal.Invariant;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -40,7 +39,7 @@ public final class Inflow {
   private final FlowName name;
   private final Receiver receiver;
   private final Consumer<Reply> wire;
-  private final BooleanSupplier delay;
+  private final Consumer<Reply> slowWire;
   private final Held held = new Held();
   private final TreeMap<Long, Forward.Seal> waiting = new TreeMap<>();
   private long knownSent;
@@ -48,17 +47,13 @@ public final class Inflow {
   private long lastProbe;
   private long acknowledged;
   private long bytesSinceAck;
-  private boolean owesAck;
 
   /** Up to this serial every seal is acknowledged at once. */
   private long promptThrough = 1;
 
-  /**
-   * {@code delay} is asked whether a routine acknowledgement may wait. If it says so, it must call
-   * {@link #acknowledgeIfOwed} soon.
-   */
-  public Inflow(FlowName name, Receiver receiver, Consumer<Reply> wire, BooleanSupplier delay) {
-    this.delay = delay;
+  /** {@code slowWire} takes the routine acknowledgements, for which the sender does not wait. */
+  public Inflow(FlowName name, Receiver receiver, Consumer<Reply> wire, Consumer<Reply> slowWire) {
+    this.slowWire = slowWire;
     this.name = name;
     this.receiver = receiver;
     this.wire = wire;
@@ -102,11 +97,7 @@ public final class Inflow {
       waiting.put(seal.serial(), seal);
       applySeals();
     }
-    // As in TCP, every second one is acknowledged at once, so a busy sender never waits.
-    owesAck = isNext && !owesAck && isRoutine() && delay.getAsBoolean();
-    if (!owesAck) {
-      acknowledge();
-    }
+    acknowledge(isNext && isRoutine() ? slowWire : wire);
   }
 
   public void receive(Forward.Probe probe) {
@@ -115,14 +106,11 @@ public final class Inflow {
     acknowledge();
   }
 
-  public void acknowledgeIfOwed() {
-    if (owesAck) {
-      acknowledge();
-    }
+  public void acknowledge() {
+    acknowledge(wire);
   }
 
-  public void acknowledge() {
-    owesAck = false;
+  private void acknowledge(Consumer<Reply> way) {
     acknowledged = held.prefix();
     bytesSinceAck = 0;
     var ack =
@@ -139,7 +127,7 @@ public final class Inflow {
     } else if (!ack.credit() || ack.terms().length > 0) {
       promptThrough = Math.max(promptThrough, serialInEffect + 1);
     }
-    wire.accept(ack);
+    way.accept(ack);
   }
 
   /** Whether the sender is waiting for nothing, and would only learn that all has arrived. */

@@ -64,26 +64,25 @@ class FlowLawsTest {
   void onlyTheAcknowledgementOfARoutineSealIsDelayed() {
     var receiver = new StormyFlow(new Random(0));
     var acks = new ArrayList<Reply>();
-    var in = new Inflow(NAME, receiver, acks::add, () -> true);
+    var slow = new ArrayList<Reply>();
+    var in = new Inflow(NAME, receiver, acks::add, slow::add);
     LongConsumer seal = serial -> in.receive(new Forward.Seal(NAME, serial, 0, number(0)));
     seal.accept(1);
     seal.accept(2);
     assertThat(acks).as("the first seal of a flow").hasSize(1);
-    in.acknowledgeIfOwed();
-    in.acknowledgeIfOwed();
-    assertThat(acks).hasSize(2);
     seal.accept(2);
-    assertThat(acks).as("a repeat").hasSize(3);
+    assertThat(acks).as("a repeat").hasSize(2);
     seal.accept(3);
     seal.accept(4);
-    assertThat(acks).as("every second seal").hasSize(4);
+    assertThat(slow).hasSize(3);
     receiver.full = true;
     seal.accept(5);
     receiver.full = false;
     seal.accept(6);
-    assertThat(acks).as("the loss and the return of credit").hasSize(6);
+    assertThat(acks).as("the loss and the return of credit").hasSize(4);
     in.receive(new Forward.Seal(NAME, 7, 1, number(1)));
-    assertThat(acks).as("a gap").hasSize(7);
+    assertThat(acks).as("a gap").hasSize(5);
+    assertThat(slow).hasSize(3);
   }
 
   private static Forward.Data data(int number) {
@@ -105,7 +104,7 @@ class FlowLawsTest {
             NAME,
             this,
             reply -> wire.add(() -> deliver(reply)),
-            () -> wire.add(this::acknowledgeLate));
+            reply -> wire.add(() -> wire.add(() -> deliver(reply))));
     int sent;
     long sealedThrough;
     long now;
@@ -130,10 +129,6 @@ class FlowLawsTest {
       if (now >= out.due()) {
         out.repeat(now);
       }
-    }
-
-    void acknowledgeLate() {
-      in.acknowledgeIfOwed();
     }
 
     void seal() {
