@@ -10,6 +10,10 @@ import java.util.Set;
 /** What a twin asks of the depots in its acknowledgements, and which of them wait for better. */
 final class Terms {
   private final Set<Inlink> restrained = new LinkedHashSet<>();
+
+  /** Those whose last acknowledgement had no terms. */
+  private final Set<Inlink> free = new LinkedHashSet<>();
+
   private Pace pace = Pace.FREE;
   private byte[] encoded = Pace.FREE.encode();
 
@@ -31,6 +35,9 @@ final class Terms {
       pace = newer;
       encoded = pace.encode();
       List.copyOf(restrained).forEach(Inlink::resume);
+      List<Inlink> wereFree = List.copyOf(free);
+      free.clear();
+      wereFree.forEach(Inlink::correctHeldAck);
     }
   }
 
@@ -39,6 +46,7 @@ final class Terms {
       restrained.add(link);
     } else {
       restrained.remove(link);
+      free.add(link);
     }
     return encoded;
   }

@@ -43,9 +43,13 @@ public sealed interface LineMessage {
 
     /** The messages that an envelope stands for: itself, unless it is a bundle. */
     public static List<Envelope> open(Envelope message) {
-      return message.topic() == Topic.LINE && decode(message.body()) instanceof Bundle bundle
-          ? bundle.messages(message.from(), message.to())
-          : List.of(message);
+      try {
+        return message.topic() == Topic.LINE && decode(message.body()) instanceof Bundle bundle
+            ? bundle.messages(message.from(), message.to())
+            : List.of(message);
+      } catch (In.Malformed _) {
+        return List.of(message);
+      }
     }
 
     List<Envelope> messages(String from, String to) {

@@ -149,6 +149,14 @@ public final class Inlink implements Link {
     }
   }
 
+  /** The terms have changed, so an acknowledgement that has yet to leave is out of date. */
+  public void correctHeldAck() {
+    if (host.clock().steadyMillis() <= delayedUntil) {
+      delayedUntil = Long.MIN_VALUE;
+      resume();
+    }
+  }
+
   /** For health and for replacing twins only: no timeout ever stands in for a close (I2). */
   public long silentMillis() {
     return host.clock().steadyMillis() - heardAt;
