@@ -14,10 +14,12 @@ import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
+import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -51,9 +53,13 @@ final class ShardThread {
 
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
 
+  /** Tuples that are not rows of an arrangement wait for no poll, so this is all their delay. */
+  private static final long LONGEST_MAIL_MILLIS = 20;
+
   private final Host host;
   private final LaneShard shard;
   private final Alarm following;
+  private final DepotMail mail;
   private final Function<Fleet, TwinSlot> build;
 
   private volatile @Nullable TwinSlot slot;
@@ -92,6 +98,7 @@ final class ShardThread {
                 new DamageGuard(thread.clock(), thrown -> requireNonNull(slot).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
+    mail = new DepotMail(host.clock(), this::takeMail);
     build =
         first ->
             new TwinSlot(
@@ -145,20 +152,31 @@ final class ShardThread {
 
   /** Hands the twin a message, if there is a twin. The flows' windows bound what can queue up. */
   void hand(Consumer<Twin> message) {
-    handBerth(place -> place.twin().ifPresent(message));
+    handToSlot(place -> place.twin().ifPresent(message));
   }
 
-  void handBerth(Consumer<TwinSlot> message) {
-    host.clock()
-        .after(
-            0,
-            () -> {
-              try {
-                Optional.ofNullable(slot).ifPresent(message);
-              } catch (In.Malformed e) {
-                LOG.warn("{} dropped a malformed message", shard, e);
-              }
-            });
+  void handToSlot(Consumer<TwinSlot> message) {
+    host.clock().after(0, () -> take(message));
+  }
+
+  void handFromDepot(DepotMail.Letter letter) {
+    mail.add(letter);
+  }
+
+  private void takeMail(List<DepotMail.Letter> letters) {
+    for (DepotMail.Letter one : letters) {
+      take(
+          place ->
+              place.twin().ifPresent(twin -> twin.receive(one.route(), one.from(), one.message())));
+    }
+  }
+
+  private void take(Consumer<TwinSlot> message) {
+    try {
+      Optional.ofNullable(slot).ifPresent(message);
+    } catch (In.Malformed e) {
+      LOG.warn("{} dropped a malformed message", shard, e);
+    }
   }
 
   /** Whether its twin counts as one of the shard's two copies. */
@@ -194,6 +212,8 @@ final class ShardThread {
     }
     slot.follow(own);
     followedVersion = own.version();
+    mail.spaceBy(
+        Math.min(ArrangementUpkeep.pollMillis(own.programs().size()), LONGEST_MAIL_MILLIS));
     suspendedEverywhere.removeIf(own::hasRemoved);
     newest = null;
     long now = host.clock().steadyMillis();

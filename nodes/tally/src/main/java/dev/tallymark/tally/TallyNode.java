@@ -643,6 +643,8 @@ public final class TallyNode implements Tally {
     if (route.to() == Route.ANSWERS) {
       isolation.heardFromShard(route.from());
       answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
+    } else if (route.from() == Route.DEPOT) {
+      threadOf(route.receiver()).handFromDepot(new DepotMail.Letter(route, from, Forward.read(in)));
     } else {
       threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
     }
@@ -685,7 +687,7 @@ public final class TallyNode implements Tally {
       requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
     } else {
       Note note = Note.read(in);
-      threadOf(part).handBerth(slot -> slot.receive(from, note));
+      threadOf(part).handToSlot(slot -> slot.receive(from, note));
     }
   }
 

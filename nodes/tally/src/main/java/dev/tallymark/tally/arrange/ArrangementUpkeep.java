@@ -71,9 +71,12 @@ public final class ArrangementUpkeep {
   /** Shows the readers all rows so far: see {@link Arrangements#poll}. */
   public void poll(int programs) {
     arrangements.poll();
-    pollDue =
-        clock.steadyMillis()
-            + Math.min(POLL_MILLIS + programs / PROGRAMS_PER_POLL_MILLI, LONGEST_POLL_MILLIS);
+    pollDue = clock.steadyMillis() + pollMillis(programs);
+  }
+
+  /** The least time between two polls that no cut asks for. */
+  public static long pollMillis(int programs) {
+    return Math.min(POLL_MILLIS + programs / PROGRAMS_PER_POLL_MILLI, LONGEST_POLL_MILLIS);
   }
 
   private void drop() {
