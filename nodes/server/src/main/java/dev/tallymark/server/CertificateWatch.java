@@ -39,7 +39,7 @@ final class CertificateWatch {
   }
 
   void start() {
-    loop.after(LOOK_MILLIS, this::look);
+    loop.afterAbout(LOOK_MILLIS, this::look);
   }
 
   private void look() {

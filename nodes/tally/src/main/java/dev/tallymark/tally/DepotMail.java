@@ -50,7 +50,9 @@ final class DepotMail {
     }
     if (wanted < due) {
       timer.dismiss();
-      long time = wanted; due = time; timer = clock.timer(time - now, () -> deliver(time));
+      long time = wanted;
+      due = time;
+      timer = clock.timer(time - now, () -> deliver(time));
     }
   }
 

@@ -219,7 +219,7 @@ final class Feed {
     }
   }
 
-  void receive(String from, Route route, Reply reply) {
+  void receive(String from, Route route, Reply reply, long cameAt) {
     var twin = new TwinName(route.to(), from);
     if (!(links.get(twin) instanceof Outlink link)) {
       return;
@@ -227,7 +227,7 @@ final class Feed {
     if (route.isBackfill()) {
       backfills.receive(twin, route.cohort(), reply);
     } else {
-      link.receive(reply);
+      link.receive(reply, cameAt);
     }
     if (reply instanceof Reply.Durable && tenants != null) {
       tenants.report();

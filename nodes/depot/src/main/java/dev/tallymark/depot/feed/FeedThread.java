@@ -17,6 +17,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,16 @@ final class FeedThread implements Readers {
   /** What the feed goes by. {@code term} changes whenever its state must be made anew. */
   private record News(long term, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {}
 
+  private record Arrival(String from, Route route, Reply reply, long cameAt) {
+    void handTo(Feed feed) {
+      try {
+        feed.receive(from, route, reply, cameAt);
+      } catch (In.Malformed e) {
+        LOG.warn("dropped a malformed message from {}", from, e);
+      }
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(FeedThread.class);
 
   private final Clock node;
@@ -43,6 +55,9 @@ final class FeedThread implements Readers {
 
   /** The news that the lane's thread has yet to take. A busy lane skips to the newest. */
   private final AtomicReference<@Nullable News> unread = new AtomicReference<>();
+
+  /** The routine replies, which the lane's thread takes before whatever it does next. */
+  private final Queue<Arrival> replies = new ConcurrentLinkedQueue<>();
 
   // Touched on the first thread only.
   private boolean running;
@@ -82,14 +97,15 @@ final class FeedThread implements Readers {
   }
 
   void receive(String from, Route route, Reply reply) {
-    hand(
-        feed -> {
-          try {
-            feed.receive(from, route, reply);
-          } catch (In.Malformed e) {
-            LOG.warn("dropped a malformed message from {}", from, e);
-          }
-        });
+    var arrival = new Arrival(from, route, reply, node.steadyMillis());
+    hand(arrival::handTo);
+  }
+
+  /** It wakes no thread. The flow's timer does, before it would repeat anything. */
+  void receiveRoutine(String from, Route route, Reply.Ack ack) {
+    if (running && leading) {
+      replies.add(new Arrival(from, route, ack, node.steadyMillis()));
+    }
   }
 
   @Override
@@ -182,6 +198,9 @@ final class FeedThread implements Readers {
     void enter(Runnable task) {
       try {
         if (!ended) {
+          while (replies.poll() instanceof Arrival one) {
+            one.handTo(feed);
+          }
           task.run();
         }
       } catch (LogFollower.Overtaken _) {
@@ -193,6 +212,7 @@ final class FeedThread implements Readers {
     void end() {
       ended = true;
       feed.stop();
+      replies.clear();
       run = null;
     }
 

@@ -21,6 +21,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -254,7 +255,11 @@ public final class LaneFeeds {
       }
       catchUp(route.lane()); // the twin may have seen more of the log in another lane
     }
-    of(route.lane()).receive(from, route, reply);
+    if (reply instanceof Reply.Ack ack && Inlink.wasRoutine(in) && !route.isBackfill()) {
+      of(route.lane()).receiveRoutine(from, route, ack);
+    } else {
+      of(route.lane()).receive(from, route, reply);
+    }
   }
 
   private FeedThread of(Lane lane) {

@@ -4,6 +4,7 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Invariant;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -34,6 +35,7 @@ final class CatchUp {
   private long step;
   private boolean finished;
   private boolean isInDoubt;
+  private Clock.Timer doubt = Clock.Timer.NONE;
 
   CatchUp(Session session, Point target, LongConsumer blocked, Runnable done) {
     this.blocked = blocked;
@@ -57,6 +59,7 @@ final class CatchUp {
 
   void proceed() {
     step++;
+    doubt.dismiss();
     finished = log.passesThrough(target);
     if (target.position() < log.start()) {
       blockAt(target.position());
@@ -124,14 +127,15 @@ final class CatchUp {
   }
 
   private void doubtLater(long askingStep, long patience) {
-    session.after(
-        patience,
-        () -> {
-          if (step == askingStep) {
-            isInDoubt = true;
-            session.send(new Message.Fetch(session.name, position, position));
-            doubtLater(askingStep, Math.min(2 * patience, MAX_RESEND_MILLIS));
-          }
-        });
+    doubt =
+        session.timer(
+            patience,
+            () -> {
+              if (step == askingStep) {
+                isInDoubt = true;
+                session.send(new Message.Fetch(session.name, position, position));
+                doubtLater(askingStep, Math.min(2 * patience, MAX_RESEND_MILLIS));
+              }
+            });
   }
 }

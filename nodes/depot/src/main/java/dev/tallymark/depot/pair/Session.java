@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.node.Clock;
+
 /**
  * One side of a conversation between two running processes, under a name that is never used again.
  * A node is in at most one, and once that has ended nothing that it set going has any effect.
@@ -41,6 +43,10 @@ abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
 
   final void after(long millis, Runnable task) {
     self.host.clock().after(millis, unlessEnded(task));
+  }
+
+  final Clock.Timer timer(long millis, Runnable task) {
+    return self.host.clock().timer(millis, unlessEnded(task));
   }
 
   final void afterSync(Runnable task) {

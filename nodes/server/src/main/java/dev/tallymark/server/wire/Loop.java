@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Loop implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
 
+  private static final long SECOND = 1_000;
+
   private final ContextInternal context;
 
   public Loop(Vertx vertx) {
@@ -87,6 +89,15 @@ public final class Loop implements Executor {
    */
   public void after(long millis, Runnable task) {
     timer(millis, task);
+  }
+
+  /**
+   * The same, within half a second either way. A periodic task then shares the wake-up that a node
+   * has half-way between two closes. Delays of under a second are kept exactly.
+   */
+  public void afterAbout(long millis, Runnable task) {
+    long due = System.currentTimeMillis() + millis;
+    after(millis < SECOND ? millis : millis + SECOND / 2 - Math.floorMod(due, SECOND), task);
   }
 
   /** The same as {@link #after}, for a task that may be dismissed. */

@@ -54,7 +54,7 @@ public final class Switchboard {
             .setTcpKeepAlive(true);
     credentials.tls().ifPresent(tls -> tls.secureForPeers(options));
     client = loop.vertx().createNetClient(options);
-    loop.after(tickMillis, this::tick);
+    loop.afterAbout(tickMillis, this::tick);
   }
 
   /** On its loop. Loops that listen at one address share its callers. */
@@ -157,7 +157,7 @@ public final class Switchboard {
   }
 
   private void tick() {
-    loop.after(tickMillis, this::tick);
+    loop.afterAbout(tickMillis, this::tick);
     List.copyOf(connections).forEach(Connection::tick);
   }
 }

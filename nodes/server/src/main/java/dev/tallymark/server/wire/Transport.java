@@ -4,6 +4,7 @@ import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.line.LineEnd;
+import dev.tallymark.node.line.LineMessage;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.Budget;
@@ -97,7 +98,7 @@ public final class Transport {
     Invariant.check(body.length <= Network.MAX_BODY_BYTES, "a message fits a frame");
     var envelope = new Envelope(name, to, topic, body);
     if (to.equals(name)) {
-      home.after(0, () -> receiver.accept(envelope));
+      home.after(0, () -> LineMessage.Bundle.open(envelope).forEach(receiver));
     } else {
       byte[] frame = envelope.encode();
       meter.accept(envelope, Frames.HEADER_BYTES + frame.length);

@@ -509,11 +509,6 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   @Override
-  public boolean delaysAcks() {
-    return true;
-  }
-
-  @Override
   public boolean hasRoom() {
     return context.receiver.hasRoom(depot);
   }

@@ -4,6 +4,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Inflow;
@@ -21,11 +22,6 @@ public final class Inlink implements Link {
 
     /** The nodes that might speak for the sender, the likeliest first. */
     List<String> speakers();
-
-    /** True where hundreds of senders seal at one instant, and an answer waits for them all. */
-    default boolean delaysAcks() {
-      return false;
-    }
 
     /** What the state on its disk has, for a sender that wants to let go of its log (I8). */
     default byte[] saved() {
@@ -47,6 +43,11 @@ public final class Inlink implements Link {
   private static final long LAST_RETRY_MILLIS = 1_000;
   private static final long FIRST_AMENDMENT_RETRY_MILLIS = 250;
 
+  /** About an eighth of a flow's window, in bytes or in messages. */
+  private static final long MOST_WEIGHT_DELAYED = 64 << 10;
+
+  private static final long WEIGHT_A_MESSAGE = 8 << 10;
+
   private final Host host;
   private final Route route;
   private final Receiver receiver;
@@ -61,6 +62,7 @@ public final class Inlink implements Link {
   private long openedAt;
   private long amendedAt;
   private long delayedUntil = Long.MIN_VALUE;
+  private long weightSinceDelayed;
 
   /** The last node whose greeting was answered with this opening, and when. */
   private String greeter = "";
@@ -196,7 +198,10 @@ public final class Inlink implements Link {
       return;
     }
     switch (message) {
-      case Forward.Data data -> flow.receive(data);
+      case Forward.Data data -> {
+        weightSinceDelayed += WEIGHT_A_MESSAGE + data.body().length;
+        flow.receive(data);
+      }
       case Forward.Seal seal -> flow.receive(seal);
       case Forward.Probe probe -> flow.receive(probe);
       case Forward.Gone _ -> reopen();
@@ -244,27 +249,33 @@ public final class Inlink implements Link {
     }
   }
 
-  /**
-   * Of seals in quick succession every second is answered at once, so a busy sender never waits.
-   */
+  /** A flow that brings much within the delay is answered at once, so its sender never waits. */
   private void saySoon(String to, Reply reply) {
     long now = host.clock().steadyMillis();
-    boolean mayWait = receiver.delaysAcks() && now > delayedUntil;
-    delayedUntil = mayWait ? now + Network.REPLY_DELAY_MILLIS : Long.MIN_VALUE;
-    if (mayWait) {
-      host.network().replySoon(to, encode(reply));
-    } else {
+    if (now > delayedUntil) {
+      weightSinceDelayed = 0;
+    }
+    if (weightSinceDelayed > MOST_WEIGHT_DELAYED) {
+      delayedUntil = Long.MIN_VALUE;
       say(to, reply);
+    } else {
+      delayedUntil = now + Network.REPLY_DELAY_MILLIS;
+      host.network().replySoon(to, write(reply).flag(true).toBytes());
     }
   }
 
-  private void say(String to, Reply reply) {
-    host.network().send(to, Topic.FLOW_REPLY, encode(reply));
+  /** Whether the reply that has just been read is one for which the sender does not wait. */
+  public static boolean wasRoutine(In rest) {
+    return rest.hasMore() && rest.flag();
   }
 
-  private byte[] encode(Reply reply) {
+  private void say(String to, Reply reply) {
+    host.network().send(to, Topic.FLOW_REPLY, write(reply).toBytes());
+  }
+
+  private Out write(Reply reply) {
     Out out = route.start();
     reply.write(out);
-    return out.toBytes();
+    return out;
   }
 }

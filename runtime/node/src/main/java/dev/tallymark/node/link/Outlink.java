@@ -99,6 +99,11 @@ public final class Outlink implements Link {
   }
 
   public void receive(Reply reply) {
+    receive(reply, now());
+  }
+
+  /** For a reply that has lain unread since it came. */
+  public void receive(Reply reply, long cameAt) {
     Serving before = serving;
     boolean hadRoom = before != null && before.flow.hasRoomToSpare();
     byte[] terms = before == null ? new byte[0] : before.flow.terms();
@@ -111,7 +116,7 @@ public final class Outlink implements Link {
       case Reply.Durable durable -> saved = isRecent(durable.question()) ? durable.saved() : saved;
       case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) -> {
         isAnswered = true;
-        serving.flow.receive(ack, now());
+        serving.flow.receive(ack, cameAt, now());
       }
       case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
     }

@@ -118,6 +118,11 @@ public final class Outflow {
   }
 
   public void receive(Reply.Ack ack, long now) {
+    receive(ack, now, now);
+  }
+
+  /** For one that has lain unread since it came, which is no part of the round trip. */
+  public void receive(Reply.Ack ack, long cameAt, long now) {
     Invariant.check(ack.flow().equals(name), "an acknowledgement counts only in its own flow");
     Invariant.check(
         ack.held() <= count && ack.serial() <= serial, "only what was sent is acknowledged");
@@ -131,7 +136,7 @@ public final class Outflow {
     terms = ack.terms();
     if (unacknowledgedSeal != null && ack.serial() == serial) {
       unacknowledgedSeal = null;
-      roundTrip = (3 * roundTrip + Math.min(now - sealedAt, MAX_RETRY_MILLIS / 2)) / 4;
+      roundTrip = (3 * roundTrip + Math.min(cameAt - sealedAt, MAX_RETRY_MILLIS / 2)) / 4;
     }
     while (!inFlight.isEmpty() && inFlight.getFirst().data.number() <= ack.held()) {
       bytesInFlight -= inFlight.removeFirst().data.body().length;
