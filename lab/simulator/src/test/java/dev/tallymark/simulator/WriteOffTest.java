@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LinkText;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
 import java.util.HashMap;
@@ -178,9 +182,18 @@ class WriteOffTest {
     mendToo.run();
 
     // Both have fenced and saved, and t0 goes on deriving, since it does not hear that it has lost.
+    // Chance decides the idle lanes, so they choose first, while t0 can still propose its twins.
+    Runnable letChoose =
+        wide.world
+            .network()
+            .lose(
+                message ->
+                    message.topic() == Topic.COPY
+                        && LaneShard.read(new In(message.body())).lane() == Lane.NORMAL);
     wide.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
-    wide.world.run(20);
+    wide.world.run(1_000);
     wide.catalog.setCutOff("t0", true);
+    letChoose.run();
     wide.settle();
     wide.scans(parcels, "d000", 3 * HOUR, "arrive");
     wide.scan("p0", "d000", 4 * HOUR, "arrive");
