@@ -268,7 +268,11 @@ public final class Exchange {
 
   /** Repeats a step until the exchange is over. */
   void every(long millis, Runnable step) {
-    long timer = loop.vertx().setPeriodic(millis, _ -> step(step));
+    every(millis, millis, step);
+  }
+
+  private void every(long firstMillis, long millis, Runnable step) {
+    long timer = loop.vertx().setPeriodic(firstMillis, millis, _ -> step(step));
     whenFinished(() -> loop.vertx().cancelTimer(timer));
   }
 
@@ -295,7 +299,9 @@ public final class Exchange {
 
   /** Starts a reply of unknown length. It is broken off when the token is no longer valid. */
   void beginStream(String contentType) {
-    every(RECHECK_MILLIS, this::requireAccess);
+    // Thousands of streams share a wake-up, a quarter of a second from each close.
+    long first = RECHECK_MILLIS - Math.floorMod(System.currentTimeMillis() + 250, RECHECK_MILLIS);
+    every(first, RECHECK_MILLIS, this::requireAccess);
     response()
         .setChunked(true)
         .putHeader("Content-Type", contentType)
