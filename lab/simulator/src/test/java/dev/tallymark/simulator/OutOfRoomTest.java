@@ -105,6 +105,8 @@ class OutOfRoomTest {
       scan("d001", day * DAY, 800, 8);
       fleet.close(day * DAY, "d000", "d001");
     }
+    // Each merge of files gives some room back for a moment. The wait must outlast those.
+    fleet.world.run(60_000);
     assertThat(meters().waitsForRoom()).isTrue();
     var waiting = new ArrayList<Optional<List<Tally.Waiting>>>();
     fleet.tally("t0").call(node -> node.waiting(missing, waiting::add));
