@@ -57,6 +57,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [One scheduler shares a site's line](one-scheduler-shares-a-sites-line.md): priorities, a window that follows the round trip, and no repeat of what still waits.
 - [The seals for one node share a message, and so do its acknowledgements](the-seals-and-acknowledgements-of-a-node-share-a-message.md): bundles on a site's line, and the timing of a line that has become longer.
+- [Routine messages wake fewer threads, and a calm fleet costs the same](routine-messages-wake-fewer-threads.md): where a calm site's CPU goes, and why it was not halved.
 - [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md): why a subscriber can resume anywhere.
 - [A cursor names the answers that ran ahead](a-cursor-names-what-ran-ahead.md): resuming without repeats from before the last `progress`.
 - [A slow lane is a place in the log](slow-lanes-are-places-in-the-log.md): slowing one program without slowing the others.
