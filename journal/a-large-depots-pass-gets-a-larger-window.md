@@ -29,6 +29,17 @@ With 8 depots and 25 million facts on a busy machine, once each, and with the co
 | packed MB in a turn that emptied the flows | 1.4 | 2 to 7 |
 | CPU-s of both normal twins and their workers | 157 | 140 |
 
+With the command above, three runs each in turn on 32 quiet cores. They were ended once all were live, so their answers were not checked; 538 of a run over 25 million facts were, and were right.
+
+| | without this change | with it | eae64049a, an hour earlier |
+| --- | --- | --- | --- |
+| all are live, s | 53.1 (52.3 to 60.6) | 49.7 (48.3 to 50.0) | 63.1 (62.2 to 67.2) |
+| CPU-s of a normal twin and its workers | 158 (156 to 173) | 143 (139 to 147) | 154 (148 to 156) |
+| a tally node's most anonymous memory, MiB | 4,622 (4,586 to 4,748) | 5,164 (4,502 to 5,523) | 4,597 (4,462 to 5,497) |
+
+**That is far less than we had expected.** The counts promised a third off the time in which rows come, and it fell by about a seventh. The twin's thread is still idle for 40% of it, and its workers use four to six cores. So the window was one limit, and we have not found the next.
+A profile of that thread by the clock, on a quiet machine, is the next step. We suspect the waking of 31 workers for each phase, and the wait for a file's last write.
+
 **The cost.** While a lane fetches a large history, its live programs can wait for a turn of 8 MiB, where they waited for one of 1.4. We did not measure those waits.
 With the largest window forced on a history of a few messages, on 256 kbit/s, `ThinLineTest` repeated no bytes, but took 41 s where it allows 40. Such a pass gets the usual window.
 
@@ -41,5 +52,5 @@ With the largest window forced on a history of a few messages, on 256 kbit/s, `T
 
 ## What is left
 - A fact costs about 3 µs at each twin and over 3 at its depot, and neither profile has a peak. So 193 million facts need some 1,900 CPU-s, which is 60 s of 32 cores before any deploy.
-- One `skipped_step` ends alone on one core, 1 to 4 s after all others at 43 million facts.
+- One `skipped_step` ends alone on one core, 1 to 5 s after all others at 43 million facts.
 - A depot reads its log four times in such a burst: for the rows of two lanes, for the programs that name a parcel, and for its index of symbols.

@@ -26,5 +26,5 @@ A deploy waits for two reads of the catalog and one write, each behind the syncs
 - `StoredRows` goes on from its last count. It had visited every program under a lock, which was a tenth of planning.
 - Jobs take turns on the threads of `replace.Workers`. Each deploy's look-back had gone to the first.
 
-With the command of [the larger window](a-large-depots-pass-gets-a-larger-window.md), three runs each in turn on 32 quiet cores, all were deployed after 23 s (23 to 23), against 33 (32 to 33) at eae64049a. That build also had no C2 for the planner. We did not measure the three apart.
+With the command of [the larger window](a-large-depots-pass-gets-a-larger-window.md), three runs each in turn on 32 quiet cores, all were deployed after 23 s (23 to 23), against 33 (32 to 33) at eae64049a. That build also had no C2 for the planner. With today's options it took 22 s (21 to 22), and a node's compilers used 53 CPU-s (52 to 55) until all were live, against 94 (92 to 95). We did not measure the three apart.
 The node's first thread is then 70% busy, and is the next limit.
