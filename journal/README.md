@@ -342,6 +342,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A state's output is ordinary rules, and the answer log is its table](a-states-output-is-rules-and-the-log-is-its-table.md)
 - [Trials from outside of the main job and the office](trials-from-outside-of-the-main-job-and-the-office.md)
 - [Trials from outside of lines, minima and the judges](trials-from-outside-of-lines-minima-and-the-judges.md)
+- [Trials from outside of waits, pairs, answers, states and joins](trials-from-outside-of-waits-pairs-answers-and-joins.md)
 - [A question as of a time ends every clock, and guards each bound](as-of-ends-every-clock-and-guards-each-bound.md)
 - [Questions go on beside a silent depot](questions-go-on-beside-a-silent-depot.md)
 - [`apply` is a client, and goes on past a refusal](apply-is-a-client.md)
