@@ -409,3 +409,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Rows that streamed past a suspension go with the last tally disk](rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md)
 - [The console's list of versions closed by itself](the-list-of-versions-closed-by-itself.md)
 - [A test took a node for paused too soon](a-test-took-a-node-for-paused-too-soon.md)
+- [`apply --prune` deleted a program whose file was empty](apply-pruned-a-program-whose-file-was-empty.md)
+- [A test subscribed at every step, and time stood still](a-test-subscribed-at-every-step.md)

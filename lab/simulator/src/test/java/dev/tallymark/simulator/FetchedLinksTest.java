@@ -95,6 +95,9 @@ class FetchedLinksTest {
   void progressWaitsForAShardThatHasNotHeardTheDepot() {
     fleet = new ScriptedFleet(2, 2 * SHARDS, SHARDS);
     Deployment around = deploy(AROUND);
+    Tally.Subscription subscription =
+        fleet.tally("t0").node().subscribe(around, Optional.empty(), () -> {});
+    var heard = new ArrayList<Tally.Event>();
     int level = 0;
     for (List<String> twins : fleet.genesis().fleet().shards()) {
       Runnable heal = fleet.world.network().cut(twins, ScriptedFleet.site("d000"));
@@ -106,9 +109,18 @@ class FetchedLinksTest {
       fleet.settle();
       heal.run();
 
-      assertThat(fleet.world.runUntil(() -> fleet.progressOf("t0", around) >= at, 30_000)).isTrue();
-      assertThat(ScriptedFleet.rowsOf(fleet.events("t0", around, Optional.empty()))).hasSize(level);
+      assertThat(fleet.world.runUntil(() -> hears(at, subscription, heard), 30_000)).isTrue();
+      assertThat(ScriptedFleet.rowsOf(heard)).hasSize(level);
     }
+  }
+
+  /** Reads all that there is, and says whether that has a progress through the time. */
+  private static boolean hears(long time, Tally.Subscription from, List<Tally.Event> heard) {
+    while (heard.addAll(from.poll(Integer.MAX_VALUE))) {
+      // One poll reads a bounded stretch.
+    }
+    return heard.stream()
+        .anyMatch(it -> it instanceof Tally.Progress told && told.through() >= time);
   }
 
   @Test

@@ -89,7 +89,7 @@ public final class ApplyCommand extends RemoteCommand {
             .map(RuleFolder.Entry::name)
             .collect(Collectors.toSet());
     if (prune && exit == Exit.DONE) {
-      deleteAllBut(wanted, fleet);
+      deleteAllBut(actions.keySet(), fleet);
     } else if (prune) {
       note("Nothing is deleted, since not every file was taken.");
     }
@@ -106,6 +106,15 @@ public final class ApplyCommand extends RemoteCommand {
         .map(actions::get)
         .anyMatch(done -> done == Action.REFUSED || done == Action.SKIPPED)) {
       return Action.SKIPPED;
+    }
+    if (entry.isModule()
+        && programs.containsKey(entry.name())
+        && !modules.containsKey(entry.name())) {
+      note(
+          entry.file()
+              + " has no .output, but a program of that name runs. Delete that first, if this is to be a module.");
+      exit = Exit.NO;
+      return Action.REFUSED;
     }
     try {
       return entry.isModule() ? putModule(entry, fleet.asAnalyst()) : putProgram(entry, fleet);

@@ -55,6 +55,10 @@ class ApplyIT {
           "the new rules' row",
           () -> tally.insist("GET", "/v1/programs/a/rows", "").text().contains("P2"));
 
+      Files.writeString(folder.resolve("c.dl"), "");
+      assertThat(apply(cluster, folder, 1, "--prune")).contains("refused module c");
+      tally.insist("GET", "/v1/programs/c", "").is(200);
+
       Files.delete(folder.resolve("c.dl"));
       Files.writeString(folder.resolve("b.dl"), importing("y", "nothing"));
       for (String mode : List.of("--plan", "--wait")) {
