@@ -113,8 +113,13 @@ describe.runIf(process.env.FAULTS)("the console does not mislead", () => {
       rules('"x"'),
     );
     await page.reload();
+    // The buttons move as the page learns who the caller is, and a click can then miss.
+    await rows(page, "Answers").getByText("P1").waitFor();
+    await page.getByRole("button", { name: "Delete" }).waitFor();
     await click("button", "Versions");
     const line = (version: number) => page.locator("p", { hasText: `Version ${version}` });
+    const shown = () => page.getByRole("dialog").allInnerTexts();
+    await expect.poll(shown, PATIENTLY).toEqual([expect.stringMatching(/Version 1.*running/)]);
     await line(1).getByText("running").waitFor();
     await line(2).getByText("not begun").waitFor();
   });
