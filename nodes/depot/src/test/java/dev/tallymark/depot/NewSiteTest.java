@@ -81,6 +81,19 @@ class NewSiteTest {
         .isEmpty();
   }
 
+  @Test
+  void norIfAllThreeAreInstalledAfresh() {
+    loseEveryTraceOfTheLog();
+    rig.catalog.loseChangesSince(
+        founding.withGap(VersionGap.between(founding, founding, VersionGap.LEAP, 1)));
+    rig.spare().wipe();
+    rig.spare().start();
+    List.of(rig.a, rig.b).forEach(member -> member.disk().grant(Permit.FOUNDING));
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+  }
+
   /** The founding tickets are still good, and only the spare, which is down, knows better. */
   @Test
   void norIfTheCatalogWasRolledBackToBeforeTheyFirstServed() {
