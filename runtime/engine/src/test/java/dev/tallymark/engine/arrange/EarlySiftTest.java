@@ -38,6 +38,16 @@ class EarlySiftTest {
   }
 
   @Test
+  void butNotBeforeThoseThatAre() {
+    for (int i = 0; i < 640; i++) {
+      rig.append("scan", "p" + i, 10L);
+    }
+
+    runUntilFinished(closedThrough(640_010));
+    assertThat(rig.answers).hasSize(640);
+  }
+
+  @Test
   void onlyAnEarlierCandidateDisturbsAProgramThatWaits() {
     rig.append("scan", "first", 10L);
 

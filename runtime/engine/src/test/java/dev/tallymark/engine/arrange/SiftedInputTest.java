@@ -46,8 +46,16 @@ class SiftedInputTest {
         .filter(table -> table.arranged().isPresent())
         .forEach(table -> alone.receive(table.relation().name(), scan));
     Engine engine = alone.engine();
-    engine.advance(closedThrough(6_400));
+    engine.advance(closedThrough(5_000));
     while (!engine.run(1_000)) {}
+    for (long close = 5_001; close <= 6_400; close++) {
+      boolean isWoken = engine.due().isReachedBy(closedThrough(close));
+      long before = engine.pendingCandidates();
+      engine.advance(closedThrough(close));
+      while (!engine.run(1_000)) {}
+      assertThat(isWoken || engine.pendingCandidates() == before).as("at %d", close).isTrue();
+    }
+    assertThat(engine.pendingCandidates()).isOne();
 
     assertThat(engine.due().isReachedBy(closedThrough(6_409))).isFalse();
     assertThat(engine.due().isReachedBy(closedThrough(6_410))).isTrue();
