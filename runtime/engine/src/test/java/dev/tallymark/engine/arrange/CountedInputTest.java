@@ -62,6 +62,9 @@ class CountedInputTest {
 
     rows.append(Values.encode(List.of("a", 1L)));
     assertThat(totalsOf(input)).isEmpty();
+    // So looks a repeat whose first copy the store has dropped.
+    rows.append(Values.encode(List.of("z", 1L)));
+    assertThat(totalsOf(input)).isEmpty();
   }
 
   @Test
