@@ -291,6 +291,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [`apply` is a client, and goes on past a refusal](apply-is-a-client.md)
 
 ## Testing
+- [The checks after the first speed work of formats 10](the-checks-after-the-first-speed-work-of-formats-10.md)
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.
 - [Programs written from the reference](programs-written-from-the-reference.md): what random programs cannot show.
 - [What the simulator found](what-the-simulator-found.md): how it judges a run, and the bugs.
