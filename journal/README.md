@@ -317,6 +317,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Trials from outside of waits, pairs, answers, states and joins](trials-from-outside-of-waits-pairs-answers-and-joins.md)
 
 ## Measuring
+- [The calm wait did not fall, and a storm of alerts is 3.5 times quicker](the-calm-wait-did-not-fall.md)
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
 - [Two billion facts](two-billion-facts.md): what only the full size showed.
 - [The traffic generator remembers trailers, not parcels](traffic-remembers-trailers-not-parcels.md): full traffic from the first second, in little memory.

@@ -18,7 +18,7 @@ Four survived, since changes to the product had put a second guard or an earlier
 | a repeated row opens a window that has been counted | The batch count drops a repeat whose first copy is still stored |
 
 ## The reproductions of known bugs, at 81fb1cd96
-They ran without their controls. These did not hold:
+They ran without their controls, and 311 of 314 held. These did not:
 
 | script | why |
 | --- | --- |
