@@ -1,14 +1,10 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.replace.SwitchedOffSites;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
 
 /** A program's priority, which chooses its lane. */
 final class PriorityCalls {
@@ -32,7 +28,9 @@ final class PriorityCalls {
         Lane.named(word)
             .orElseThrow(
                 () -> new Problem(400, "`priority` is `critical`, `normal` or `background`."));
-    requireAdminFor(exchange, lane);
+    if (lane == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+      throw onlyTheAdmin();
+    }
     return lane;
   }
 
@@ -52,79 +50,18 @@ final class PriorityCalls {
         MAX_BODY_BYTES,
         body -> {
           Lane lane = permitted(exchange, body.path("priority").stringValue(""));
-          move(ProgramCalls.servingCritical(exchange, supervisor), lane, true);
+          Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
+          boolean isAdmin = exchange.bearer().isAdmin();
+          restarts.request(
+              session,
+              request -> request.setPriority(lane, isAdmin),
+              ADVICE_ON_EXPIRY,
+              now -> exchange.reply(200, ProgramCalls.summary(session, now)));
         });
   }
 
-  /** If the program gets another id meanwhile, the change does nothing, and is made again. */
-  private void move(Session<Tally> session, Lane lane, boolean isFirst) {
-    ProgramCalls.findConfirmed(
-        session,
-        program -> {
-          ProgramCalls.requireAuthor(session.exchange(), program);
-          requireAdminFor(session.exchange(), program.priority());
-          if (!(program.firstRunOutside(lane).orElse(null) instanceof Deployment run)) {
-            session.exchange().reply(200, ProgramCalls.summary(session, program));
-            return;
-          }
-          requireAdminFor(session.exchange(), run.priority());
-          List<Deployment> uncovered = isFirst ? uncoveredRuns(program, lane) : List.of();
-          if (uncovered.isEmpty()) {
-            move(session, lane, isFirst, program, run, SwitchedOffSites.NONE);
-          } else {
-            session.<SwitchedOffSites>await(
-                (machines, done) -> machines.role().findSwitchedOff(program, uncovered, done),
-                off -> move(session, lane, isFirst, program, run, off));
-          }
-        });
-  }
-
-  private void move(
-      Session<Tally> session,
-      Lane lane,
-      boolean isFirst,
-      Deployment program,
-      Deployment run,
-      SwitchedOffSites off) {
-    ObjLongConsumer<Deployment> check = (one, since) -> requireNoneOff(off.awaitedBy(one, since));
-    restarts.requireFacts(
-        session,
-        program.versionRuns().stream().filter(one -> isFirst && one.priority() != lane).toList(),
-        check,
-        ADVICE_ON_EXPIRY,
-        () ->
-            restarts.restart(
-                session,
-                run,
-                later -> {
-                  check.accept(run, later.map(it -> it.lookBack().earliest()).orElse(run.since()));
-                  return new Change.SetPriority(run.id(), lane, later);
-                },
-                ADVICE_ON_EXPIRY,
-                () -> move(session, lane, false)));
-  }
-
-  /** The runs for which no other would answer, since they go back to the lane that does so now. */
-  private static List<Deployment> uncoveredRuns(Deployment program, Lane lane) {
-    return program
-        .restartable()
-        .filter(run -> run.previousRun().filter(old -> old.priority() == lane).isPresent())
-        .map(Deployment::currentRun)
-        .toList();
-  }
-
-  static void requireNoneOff(List<String> depots) {
-    if (!depots.isEmpty()) {
-      throw Problem.unavailable(
-          "the program would stand still until its new run has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
-              .formatted(String.join(" and ", depots)));
-    }
-  }
-
-  private static void requireAdminFor(Exchange exchange, Lane lane) {
-    if (lane == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
-      throw new Problem(
-          403, "Only the admin may give a program the priority `critical`, or take it away.");
-    }
+  static Problem onlyTheAdmin() {
+    return new Problem(
+        403, "Only the admin may give a program the priority `critical`, or take it away.");
   }
 }

@@ -2,24 +2,20 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.RestartOutcome;
+import dev.tallymark.tally.RestartRequest;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
-import dev.tallymark.tally.replace.SwitchedOffSites;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Evaluating a program afresh under a new id: to resume it, or to move it to another lane. */
 record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
@@ -34,162 +30,67 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     // protect the other programs from a runaway. Turn it on for a program that is costly and right
     // (docs/runbook.md). The gain was not measured. The quotas are in
     // journal/a-runaway-is-known-by-proportion.md.
-    Optional<Integer> quotas = exchange.query("quotas").map(RestartCalls::multiple);
+    OptionalInt quotas =
+        exchange.query("quotas").stream().mapToInt(RestartCalls::multiple).findAny();
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    request(
+        session,
+        request -> request.resume(quotas),
+        ADVICE_ON_EXPIRY,
+        now -> exchange.reply(200, ProgramCalls.summary(session, now).without("suspended")));
+  }
+
+  /** Makes a request about the program that the path names, and words any refusal. */
+  void request(
+      Session<Tally> session,
+      Consumer<RestartRequest> call,
+      String adviceOnExpiry,
+      Consumer<Deployment> then) {
+    Exchange exchange = session.exchange();
+    RestartRequest.Planner planner =
+        (run, progress, planned) -> exchange.later(() -> plan(session, run, progress, planned));
     ProgramCalls.findConfirmed(
         session,
         program -> {
           ProgramCalls.requireAuthor(exchange, program);
-          session.<Tally.Usage>await(
-              (machines, done) -> machines.role().usage(program, done),
-              usage -> {
-                boolean stopped =
-                    !usage.stops().isEmpty()
-                        || ProgramCalls.summary(session, program).has("suspended");
-                if (stopped && program.resumesAsANewVersion() && !program.isStranded()) {
-                  beginAgain(session, program, quotas.orElse(program.quotas()));
-                  return;
-                }
-                Set<Long> stale =
-                    program.versionRuns().stream()
-                        .filter(_ -> stopped)
-                        .map(Deployment::id)
-                        .collect(Collectors.toSet());
-                int multiple = quotas.orElse(program.quotas());
-                List<Deployment> runs = toResume(program, stale, multiple);
-                Consumer<SwitchedOffSites> resume =
-                    off -> {
-                      ObjLongConsumer<Deployment> check =
-                          (run, since) -> PriorityCalls.requireNoneOff(off.awaitedBy(run, since));
-                      requireFacts(
-                          session,
-                          runs,
-                          check,
-                          ADVICE_ON_EXPIRY,
-                          () -> resumeRuns(session, program, stale, multiple, check));
-                    };
-                // New quotas must not make a program that answers wait for a depot that is off.
-                if (stopped || runs.isEmpty()) {
-                  resume.accept(SwitchedOffSites.NONE);
-                } else {
-                  session.<SwitchedOffSites>await(
-                      (machines, done) -> machines.role().findSwitchedOff(program, runs, done),
-                      resume::accept);
-                }
-              });
+          session.<RestartOutcome>await(
+              (machines, done) ->
+                  call.accept(
+                      new RestartRequest(
+                          machines.role(), machines.catalog(), planner, program, done)),
+              outcome -> then.accept(requireDone(session, outcome, adviceOnExpiry)));
         });
   }
 
-  /** Some stored plans cannot go on from a progress, so a new version takes their place. */
-  private void beginAgain(Session<Tally> session, Deployment program, int multiple) {
-    session.<ReplaceOutcome>await(
-        (machines, done) ->
-            machines.role().replacements().restart(machines.catalog(), program, done),
-        outcome -> {
-          var _ = ReplaceProblems.requireDone(session.exchange(), outcome, "start");
-          resumeRuns(session, program, Set.of(), multiple, (_, _) -> {});
-        });
+  private static Deployment requireDone(
+      Session<Tally> session, RestartOutcome outcome, String adviceOnExpiry) {
+    session.exchange().requireAccess();
+    return switch (outcome) {
+      case RestartOutcome.Done(Deployment program) -> program;
+      case RestartOutcome.Gone _ ->
+          throw new Problem(404, "Somebody has just removed the program.");
+      case RestartOutcome.Critical _ -> throw PriorityCalls.onlyTheAdmin();
+      case RestartOutcome.Stranded _ ->
+          throw new Problem(422, "It cannot be evaluated afresh: " + Deployment.WHY_STRANDED + ".");
+      case RestartOutcome.FactsMissing(Deployment run, Optional<CompiledProgram> later) -> {
+        RetentionCalls.requireFactsOf(session, run, later, advice(run, adviceOnExpiry));
+        throw noRoom();
+      }
+      case RestartOutcome.SwitchedOff(List<String> depots) ->
+          throw Problem.unavailable(
+              "the program would stand still until its new run has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
+                  .formatted(String.join(" and ", depots)));
+      case RestartOutcome.NoNewVersion(ReplaceOutcome why) -> {
+        var _ = ReplaceProblems.requireDone(session.exchange(), why, "start");
+        throw noRoom();
+      }
+      case RestartOutcome.Refused _ -> throw noRoom();
+      case RestartOutcome.Unknown _ -> throw Problem.noQuorum();
+    };
   }
 
-  /**
-   * Restarts one run after another, newest first, until none has an id that was stopped and all
-   * have these quotas. A change does nothing if another has come between, so only the result
-   * counts.
-   */
-  private void resumeRuns(
-      Session<Tally> session,
-      Deployment asked,
-      Set<Long> stopped,
-      int multiple,
-      ObjLongConsumer<Deployment> check) {
-    if (!(ProgramCalls.programs(session).get(asked.name()) instanceof Deployment now)
-        || now.origin() != asked.origin()) {
-      throw new Problem(404, "Somebody has just removed the program.");
-    }
-    Optional<Deployment> next = toResume(now, stopped, multiple).stream().findFirst();
-    if (next.isEmpty()) {
-      session.exchange().reply(200, ProgramCalls.summary(session, now).without("suspended"));
-      return;
-    }
-    restart(
-        session,
-        next.get(),
-        later -> {
-          check.accept(
-              next.get(), later.map(it -> it.lookBack().earliest()).orElse(next.get().since()));
-          return new Change.ResumeProgram(next.get().id(), multiple, later);
-        },
-        ADVICE_ON_EXPIRY,
-        () -> resumeRuns(session, asked, stopped, multiple, (_, _) -> {}));
-  }
-
-  private static List<Deployment> toResume(Deployment program, Set<Long> stopped, int multiple) {
-    return program.versionRuns().reversed().stream()
-        .filter(run -> stopped.contains(run.id()) || run.quotas() != multiple)
-        .toList();
-  }
-
-  /**
-   * Runs start again one at a time, so a refusal of a later one must come before the first has
-   * changed.
-   *
-   * @param check is given each of the later runs, and the least clock that it would read
-   */
-  void requireFacts(
-      Session<Tally> session,
-      List<Deployment> runs,
-      ObjLongConsumer<Deployment> check,
-      String adviceOnExpiry,
-      Runnable then) {
-    if (runs.stream().anyMatch(Deployment::isStranded)) {
-      throw new Problem(422, "It cannot be evaluated afresh: " + Deployment.WHY_STRANDED + ".");
-    }
-    if (runs.size() < 2) {
-      then.run();
-      return;
-    }
-    Deployment run = runs.getLast();
-    planFromProgress(
-        session,
-        run,
-        later -> {
-          long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
-          check.accept(run, since);
-          RetentionCalls.requireFactsOf(session, run, later, advice(run, adviceOnExpiry));
-          requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
-        });
-  }
-
-  /**
-   * Proposes a change that evaluates the program afresh, from its last progress if that spares it
-   * some facts.
-   */
-  void restart(
-      Session<Tally> session,
-      Deployment program,
-      Function<Optional<CompiledProgram>, Change> change,
-      String adviceOnExpiry,
-      Runnable then) {
-    planFromProgress(
-        session,
-        program,
-        later -> {
-          Change proposal = change.apply(later);
-          session.<Catalog.Outcome>await(
-              (machines, done) -> machines.catalog().propose(proposal, done),
-              outcome -> {
-                if (outcome == Catalog.Outcome.UNKNOWN) {
-                  throw Problem.noQuorum();
-                }
-                if (outcome == Catalog.Outcome.REFUSED) {
-                  RetentionCalls.requireFactsOf(
-                      session, program, later, advice(program, adviceOnExpiry));
-                  throw new Problem(
-                      409, "There is no room for its new plan. " + ProgramQuota.RULES);
-                }
-                then.run();
-              });
-        });
+  private static Problem noRoom() {
+    return new Problem(409, "There is no room for its new plan. " + ProgramQuota.RULES);
   }
 
   private static String advice(Deployment run, String adviceOnExpiry) {
@@ -203,29 +104,25 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
             + adviceOnExpiry;
   }
 
-  private void planFromProgress(
-      Session<Tally> session, Deployment program, Consumer<Optional<CompiledProgram>> then) {
-    session.<Long>await(
-        (machines, done) -> machines.role().savedProgress(program, done),
-        progress -> {
-          if (progress <= program.startPoint().start() || !program.canBePlannedAgain()) {
-            then.accept(Optional.empty());
-            return;
-          }
-          programs.examine(
-              programs.examiner().following(program),
-              session.exchange(),
-              new Source(program.name() + ".dl", program.source()),
-              programs
-                  .tableBounds()
-                  .startAfter(
-                      program, progress, session.ask(machines -> machines.catalog().current())),
-              Optional.of(program.options().localWork()),
-              FleetProfile.UNKNOWN,
-              accepted ->
-                  then.accept(Optional.of(accepted.compiled()).filter(program::readsMoreThan)),
-              _ -> then.accept(Optional.empty()));
-        });
+  /** A later start is worth its costlier plan only if it spares the run some facts. */
+  private void plan(
+      Session<Tally> session,
+      Deployment run,
+      long progress,
+      Consumer<Optional<CompiledProgram>> then) {
+    programs.examine(
+        programs.examiner().following(run),
+        session.exchange(),
+        new Source(run.name() + ".dl", run.source()),
+        programs
+            .tableBounds()
+            .startAfter(run, progress, session.ask(machines -> machines.catalog().current())),
+        Optional.of(run.options().localWork()),
+        FleetProfile.UNKNOWN,
+        accepted ->
+            session.tell(
+                () -> then.accept(Optional.of(accepted.compiled()).filter(run::readsMoreThan))),
+        _ -> session.tell(() -> then.accept(Optional.empty())));
   }
 
   private static int multiple(String text) {

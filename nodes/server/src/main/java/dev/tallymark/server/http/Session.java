@@ -76,6 +76,12 @@ final class Session<R> {
     life.enter(() -> call.accept(machines, answer -> exchange.later(() -> pass(answer, then))));
   }
 
+  /** Gives the machines something that they have asked the handler for. */
+  void tell(Runnable reply) {
+    exchange.requireAccess();
+    life.enter(reply);
+  }
+
   /** The catalog's refusal may be because of the token, and then the reply is 401. */
   private <T> void pass(T answer, Consumer<T> then) {
     if (answer == Catalog.Outcome.REFUSED) {
