@@ -9,6 +9,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LaneShard;
@@ -202,8 +203,8 @@ final class Copies {
   private Stream<FakeFiles.Name> savedFiles(Machine<?> machine) {
     var names = new ArrayList<>(machine.disk().files().names());
     for (int number = 0; number < cluster.genesis().fleet().shards().size(); number++) {
-      for (Lane lane : Lane.values()) {
-        var shard = new LaneShard(lane, number);
+      for (Priority lane : Priority.values()) {
+        var shard = new LaneShard(Lane.founding(lane), number);
         TwinStore.filesOn(machine.disk().durableView(), shard)
             .forEach(file -> names.add(new FakeFiles.Name(shard.folderName(), file)));
       }

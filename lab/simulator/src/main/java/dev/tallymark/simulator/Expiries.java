@@ -80,8 +80,7 @@ final class Expiries {
     long copies = 0;
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
       Optional<Holdings> saved =
-          TwinStore.holdingsOn(
-                  machine.disk().durableView(), new LaneShard(program.priority(), shard))
+          TwinStore.holdingsOn(machine.disk().durableView(), new LaneShard(program.lane(), shard))
               .map(Holdings::decode);
       copies +=
           saved.filter(one -> one.position(depot, program.id()) >= position).isPresent() ? 1 : 0;

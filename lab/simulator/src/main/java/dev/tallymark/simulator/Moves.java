@@ -10,6 +10,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.copy.Note;
@@ -107,7 +108,10 @@ final class Moves {
   private static List<LaneShard> everyLaneOf(IntStream shards) {
     return shards
         .boxed()
-        .flatMap(shard -> Lane.BY_PRIORITY.stream().map(lane -> new LaneShard(lane, shard)))
+        .flatMap(
+            shard ->
+                Priority.BY_PRIORITY.stream()
+                    .map(lane -> new LaneShard(Lane.founding(lane), shard)))
         .toList();
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -29,9 +29,9 @@ final class Priorities {
   }
 
   Change.AddProgram draw(Change.AddProgram add) {
-    Lane lane = allNormal ? Lane.NORMAL : dice.among(Lane.BY_PRIORITY);
-    outsideNormal += lane == Lane.NORMAL ? 0 : 1;
-    return add.with(add.options().withPriority(lane));
+    Priority priority = allNormal ? Priority.NORMAL : dice.among(Priority.BY_PRIORITY);
+    outsideNormal += priority == Priority.NORMAL ? 0 : 1;
+    return add.with(add.options().withPriority(priority));
   }
 
   /** Perhaps changes the program's priority later, and then perhaps again. */
@@ -39,11 +39,11 @@ final class Priorities {
     if (allNormal || !dice.percent(40)) {
       return;
     }
-    Lane lane = dice.among(Lane.BY_PRIORITY);
+    Priority priority = dice.among(Priority.BY_PRIORITY);
     operator.restart(
         dice.upToOneOf(100, shape.millis() / 3),
         program,
-        later -> new Change.SetPriority(program.id(), lane, later),
+        later -> new Change.SetPriority(program.id(), priority, later),
         fleet -> {
           Deployment now = requireNonNull(fleet.programs().get(program.name()));
           tell.accept("%s is %s, with id %d".formatted(now.name(), now.priority(), now.id()));

@@ -9,6 +9,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Tally;
@@ -224,7 +225,7 @@ class AnswersFillDiskTest {
         batch -> {
           draft[0] = batch.edits().stream().anyMatch(Batch.Delete.class::isInstance) ? 0 : draft[0];
           draft[0] += bytesIn(Space.SHARD, batch);
-          var shard = new LaneShard(Lane.NORMAL, 0);
+          var shard = new LaneShard(Lane.founding(Priority.NORMAL), 0);
           long named = StoredFile.bytesOf(TwinStore.filesOn(disk.durableView(), shard));
           largest[0] = Math.max(largest[0], draft[0] + named);
         });

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Map;
@@ -182,11 +182,14 @@ class ChangesThatWouldWaitTest {
     admin.replace(program, hits("depart"), HOUR);
     fleet.scan("A", "d000", 100, "arrive");
 
-    while (admin.now("hit").firstRunOutside(Lane.CRITICAL).orElse(null) instanceof Deployment run) {
-      fleet.catalog.apply(new Change.SetPriority(run.id(), Lane.CRITICAL, Optional.empty()));
+    while (admin.now("hit").firstRunOutside(Priority.CRITICAL).orElse(null)
+        instanceof Deployment run) {
+      fleet.catalog.apply(new Change.SetPriority(run.id(), Priority.CRITICAL, Optional.empty()));
     }
     fleet.world.run(20_000);
-    assertThat(admin.now("hit").runs()).hasSize(2).allMatch(it -> it.priority() == Lane.CRITICAL);
+    assertThat(admin.now("hit").runs())
+        .hasSize(2)
+        .allMatch(it -> it.priority() == Priority.CRITICAL);
     fleet.scan("B", "d000", 200, "arrive");
     fleet.scan("C", "d000", 2 * HOUR, "depart");
     fleet.close(3 * HOUR, "d000", "d001");

@@ -11,6 +11,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LinkText;
@@ -68,7 +69,7 @@ class CopyTest {
   /** At a large fleet, a node that starts hears nobody for some seconds. */
   @ParameterizedTest
   @EnumSource
-  void anEmptiedNodeThatHearsOfTheCopyLateStillTakesIt(Lane lane) {
+  void anEmptiedNodeThatHearsOfTheCopyLateStillTakesIt(Priority lane) {
     var fleet = new ScriptedFleet(2, 2, 1);
     fleet.catalog.apply(
         new Change.AddProgram("missing", example("missing"), 0, true)
@@ -207,7 +208,7 @@ class CopyTest {
                     byte[] saved =
                         TwinStore.holdingsOn(
                                 fleet.tally("t0").disk().durableView(),
-                                new LaneShard(Lane.NORMAL, 0))
+                                new LaneShard(Lane.founding(Priority.NORMAL), 0))
                             .orElseThrow();
                     checkpointsByLoan
                         .computeIfAbsent(Arrays.toString(pull.cursor()), _ -> new HashSet<>())
@@ -292,7 +293,8 @@ class CopyTest {
     assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t1", "t2"));
     assertThat(
             TwinStore.hasCheckpoint(
-                fleet.tally("t0").disk().durableView(), new LaneShard(Lane.NORMAL, 0)))
+                fleet.tally("t0").disk().durableView(),
+                new LaneShard(Lane.founding(Priority.NORMAL), 0)))
         .isFalse();
     fleet.tally("t1").crash();
     fleet.close(50 * HOUR, "d000", "d001");
@@ -362,7 +364,7 @@ class CopyTest {
             message -> {
               if (!Moves.isPiece(message)
                   || !LaneShard.read(new In(message.body()))
-                      .equals(new LaneShard(Lane.NORMAL, part))) {
+                      .equals(new LaneShard(Lane.founding(Priority.NORMAL), part))) {
                 return false;
               }
               first.add(message.body());
@@ -372,7 +374,8 @@ class CopyTest {
 
   private static @Nullable Note noteOnTheTwin(Envelope message) {
     return message.topic() == Topic.COPY
-            && LaneShard.read(new In(message.body())).equals(new LaneShard(Lane.NORMAL, 0))
+            && LaneShard.read(new In(message.body()))
+                .equals(new LaneShard(Lane.founding(Priority.NORMAL), 0))
         ? Moves.noteIn(message)
         : null;
   }

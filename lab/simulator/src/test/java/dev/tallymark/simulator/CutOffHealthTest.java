@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -86,7 +86,7 @@ class CutOffHealthTest {
   @Test
   void aFleetWhoseOnlyProgramIsCriticalAndCompleteIsWell() {
     Deployment program = fleet.deploy("hit", hits("arrive"));
-    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL, Optional.empty()));
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.CRITICAL, Optional.empty()));
     fleet.close(Time.FOR_EVER, "d000");
     assertWellThroughout(TALLIES);
   }

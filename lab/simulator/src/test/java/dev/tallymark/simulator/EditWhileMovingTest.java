@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -35,7 +35,7 @@ class EditWhileMovingTest {
     fleet.close(20 * HOUR, "d001");
     fleet.settle();
     Runnable mend = fleet.world.network().isolate(ScriptedFleet.site("d001"));
-    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.BACKGROUND));
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.BACKGROUND));
     fleet.settle();
 
     assertThat(
@@ -56,6 +56,6 @@ class EditWhileMovingTest {
 
     mend.run();
     fleet.world.run(60_000);
-    assertThat(admin.now("p").runs()).allMatch(run -> run.priority() == Lane.BACKGROUND);
+    assertThat(admin.now("p").runs()).allMatch(run -> run.priority() == Priority.BACKGROUND);
   }
 }

@@ -18,7 +18,7 @@ import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.Reservations;
 import dev.tallymark.node.estimate.TallyRoom;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.Map;
@@ -85,14 +85,14 @@ class EstimateTest {
   @Test
   void aProgramThatFitsAloneIsRefusedBesideOneThatHasYetToTakeItsRoom() {
     var reservations = new Reservations(CostConstants.DEFAULT, () -> 0);
-    assertThat(refusalOf(EVER_TWICE, "second", Lane.CRITICAL, reservations)).isEmpty();
-    assertThat(refusalOf(EVER_TWICE, "first", Lane.NORMAL, reservations))
+    assertThat(refusalOf(EVER_TWICE, "second", Priority.CRITICAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "first", Priority.NORMAL, reservations))
         .get()
         .asString()
         .contains("beside those that are deployed", "for ever");
 
     reservations.settle("second", fleet.catalog.fleet().version());
-    assertThat(refusalOf(EVER_TWICE, "first", Lane.NORMAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "first", Priority.NORMAL, reservations)).isEmpty();
   }
 
   @Test
@@ -100,9 +100,9 @@ class EstimateTest {
     var reservations = new Reservations(CostConstants.DEFAULT, () -> 0);
     fleet.deploy("first", EVER_TWICE);
 
-    assertThat(refusalOf(EVER_TWICE, "second", Lane.BACKGROUND, reservations)).isPresent();
-    assertThat(refusalOf(EVER_TWICE, "second", Lane.NORMAL, reservations)).isEmpty();
-    assertThat(refusalOf(EVER_TWICE, "second", Lane.CRITICAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "second", Priority.BACKGROUND, reservations)).isPresent();
+    assertThat(refusalOf(EVER_TWICE, "second", Priority.NORMAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "second", Priority.CRITICAL, reservations)).isEmpty();
   }
 
   @Test
@@ -153,7 +153,7 @@ class EstimateTest {
 
   /** On a node with room for one arrangement of all scans, but not for two. */
   private Optional<String> refusalOf(
-      String text, String name, Lane lane, Reservations reservations) {
+      String text, String name, Priority lane, Reservations reservations) {
     FleetProfile real = fleet.tally("t0").node().profile(lane);
     TallyRoom room = real.room().orElseThrow();
     long half = 2 * SCANS_PER_DAY * 30;
@@ -172,7 +172,7 @@ class EstimateTest {
   }
 
   private FleetProfile profile() {
-    return fleet.tally("t0").node().profile(Lane.NORMAL);
+    return fleet.tally("t0").node().profile(Priority.NORMAL);
   }
 
   private Estimate estimate(String text, long start, FleetProfile profile) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,7 @@ class FailoverTripsTest {
     Deployment missing =
         requireNonNull(
             fleet
-                .propose(add.with(add.options().withPriority(Lane.CRITICAL)))
+                .propose(add.with(add.options().withPriority(Priority.CRITICAL)))
                 .programs()
                 .get("missing"));
     List<String> site = List.of("d000-a", "d000-b", "d000-c");

@@ -12,7 +12,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.link.Route;
@@ -34,9 +34,9 @@ class LanesTest {
 
   @Test
   void aCloseIsSealedInTheCriticalLaneBeforeTheOthersHearOfIt() {
-    deploy("normal", Lane.NORMAL);
-    deploy("critical", Lane.CRITICAL);
-    var sealedAt = new EnumMap<Lane, Long>(Lane.class);
+    deploy("normal", Priority.NORMAL);
+    deploy("critical", Priority.CRITICAL);
+    var sealedAt = new EnumMap<Priority, Long>(Priority.class);
     fleet
         .world
         .network()
@@ -44,19 +44,20 @@ class LanesTest {
             message -> {
               if (message.from().equals("d000-a")
                   && LinkText.isSeal(message.topic(), message.body())) {
-                sealedAt.putIfAbsent(Route.read(new In(message.body())).lane(), fleet.world.now());
+                sealedAt.putIfAbsent(
+                    Route.read(new In(message.body())).lane().priority(), fleet.world.now());
               }
             });
     fleet.close(HOUR, "d000");
     fleet.settle();
-    assertThat(sealedAt.get(Lane.CRITICAL)).isLessThan(sealedAt.get(Lane.NORMAL));
+    assertThat(sealedAt.get(Priority.CRITICAL)).isLessThan(sealedAt.get(Priority.NORMAL));
   }
 
   @Test
   void criticalAnswersComeWhileTheOtherLanesStandStill() {
-    Deployment normal = deploy("normal", Lane.NORMAL);
-    Deployment critical = deploy("critical", Lane.CRITICAL);
-    Runnable mend = loseFlowsOf(Lane.NORMAL);
+    Deployment normal = deploy("normal", Priority.NORMAL);
+    Deployment critical = deploy("critical", Priority.CRITICAL);
+    Runnable mend = loseFlowsOf(Priority.NORMAL);
     loseAParcel(EARLY);
     assertThat(fleet.answers("t2", critical)).containsExactly(EARLY);
     assertThat(fleet.answers("t2", normal)).isEmpty();
@@ -64,7 +65,7 @@ class LanesTest {
     fleet.tally("t2").crash();
     fleet.tally("t2").start();
     fleet.settle();
-    assertThat(fleet.tally("t2").node().health(Lane.CRITICAL)).isEqualTo(new Health.Serving());
+    assertThat(fleet.tally("t2").node().health(Priority.CRITICAL)).isEqualTo(new Health.Serving());
     assertThat(fleet.tally("t2").node().health()).isInstanceOf(Health.NotServing.class);
     mend.run();
     assertThat(fleet.answers("t2", normal)).containsExactly(EARLY);
@@ -72,23 +73,23 @@ class LanesTest {
 
   @Test
   void aChangeOfPriorityLosesNoAnswerAndRepeatsNone() {
-    Deployment program = deploy("missing", Lane.NORMAL);
+    Deployment program = deploy("missing", Priority.NORMAL);
     Tally.Subscription subscription =
         fleet.tally("t2").node().subscribe(program, Optional.empty(), () -> {});
     loseAParcel(EARLY);
     assertThat(rowsOf(subscription.poll(100))).containsExactly(EARLY);
 
-    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL));
-    loseFlowsOf(Lane.NORMAL);
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.CRITICAL));
+    loseFlowsOf(Priority.NORMAL);
     loseAParcel(LATE);
     assertThat(rowsOf(subscription.poll(100))).containsExactly(LATE);
   }
 
   @Test
   void theOldLaneAnswersUntilTheNewOneHasCaughtUp() {
-    Deployment program = deploy("missing", Lane.NORMAL);
-    Runnable mend = loseFlowsOf(Lane.CRITICAL);
-    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL));
+    Deployment program = deploy("missing", Priority.NORMAL);
+    Runnable mend = loseFlowsOf(Priority.CRITICAL);
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.CRITICAL));
     loseAParcel(EARLY);
     assertThat(fleet.answers("t2", program)).containsExactly(EARLY);
     assertThat(fleet.catalog.fleet().runs()).hasSize(2);
@@ -97,7 +98,7 @@ class LanesTest {
     fleet.world.run(10_000);
     assertThat(fleet.catalog.fleet().runs())
         .extracting(Deployment::priority)
-        .containsExactly(Lane.CRITICAL);
+        .containsExactly(Priority.CRITICAL);
     loseAParcel(LATE);
     assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE);
   }
@@ -105,19 +106,19 @@ class LanesTest {
   @Test
   void aProgramWhoseFactsHaveExpiredKeepsItsPriority() {
     keepFactsForTwoHours();
-    Deployment program = deploy("missing", Lane.NORMAL);
+    Deployment program = deploy("missing", Priority.NORMAL);
     loseAParcel(EARLY);
     fleet.world.run(45_000);
     assertThat(
             Transition.of(
-                    fleet.catalog.fleet(), new Change.SetPriority(program.id(), Lane.CRITICAL))
+                    fleet.catalog.fleet(), new Change.SetPriority(program.id(), Priority.CRITICAL))
                 .outcome())
         .isEqualTo(Catalog.Outcome.REFUSED);
   }
 
   @Test
   void aLaneWhoseLastProgramHasGoneCostsTheDepotsNothingAndLetsFactsExpire() {
-    Deployment program = deploy("missing", Lane.CRITICAL);
+    Deployment program = deploy("missing", Priority.CRITICAL);
     fleet.catalog.apply(new Change.RemoveProgram(program.origin()));
     fleet.settle();
     var messages = new ArrayList<Envelope>();
@@ -128,7 +129,7 @@ class LanesTest {
 
     assertThat(logStart()).isPositive();
     List<Envelope> critical =
-        messages.stream().filter(one -> isFlowOf(Lane.CRITICAL, one)).toList();
+        messages.stream().filter(one -> isFlowOf(Priority.CRITICAL, one)).toList();
     assertThat(critical).noneMatch(one -> Route.read(new In(one.body())).from() == Route.DEPOT);
     int links = 2 * 3;
     assertThat(critical)
@@ -139,9 +140,9 @@ class LanesTest {
   @Test
   void factsExpireOnlyOnceEveryLaneHasSavedTheirEffects() {
     keepFactsForTwoHours();
-    deploy("critical", Lane.CRITICAL);
-    Deployment background = deploy("background", Lane.BACKGROUND);
-    Runnable mend = loseFlowsOf(Lane.BACKGROUND);
+    deploy("critical", Priority.CRITICAL);
+    Deployment background = deploy("background", Priority.BACKGROUND);
+    Runnable mend = loseFlowsOf(Priority.BACKGROUND);
     loseAParcel(EARLY);
     fleet.world.run(45_000);
     assertThat(logStart()).isZero();
@@ -154,9 +155,12 @@ class LanesTest {
 
   @Test
   void aMoveEndsOnlyOnceTheNewTwinIsGoodInEveryLane() {
-    deploy("critical", Lane.CRITICAL);
+    deploy("critical", Priority.CRITICAL);
     Runnable mend =
-        fleet.world.network().lose(one -> one.to().equals("t2") && isFlowOf(Lane.CRITICAL, one));
+        fleet
+            .world
+            .network()
+            .lose(one -> one.to().equals("t2") && isFlowOf(Priority.CRITICAL, one));
     fleet.catalog.apply(new Change.PlaceShard(0, List.of("t1", "t2")));
     fleet.world.run(60_000);
     assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t1", "t2", "t0"));
@@ -170,12 +174,12 @@ class LanesTest {
   void aTwinThatWasGoodWithNoProgramsIsNotGoodForItsFirstOne() {
     fleet.world.run(30_000);
     assertThat(fleet.tally("t0").node().isWhole()).isTrue();
-    loseFlowsOf(Lane.CRITICAL);
-    deploy("critical", Lane.CRITICAL);
+    loseFlowsOf(Priority.CRITICAL);
+    deploy("critical", Priority.CRITICAL);
     assertThat(fleet.tally("t0").node().isWhole()).isFalse();
   }
 
-  private Deployment deploy(String name, Lane lane) {
+  private Deployment deploy(String name, Priority lane) {
     var add = new Change.AddProgram(name, example("missing"), 0, true);
     fleet.catalog.apply(add.with(add.options().withPriority(lane)));
     fleet.settle();
@@ -197,11 +201,12 @@ class LanesTest {
     return fleet.member("d000-a").node().log().start();
   }
 
-  private Runnable loseFlowsOf(Lane lane) {
+  private Runnable loseFlowsOf(Priority lane) {
     return fleet.world.network().lose(message -> isFlowOf(lane, message));
   }
 
-  private static boolean isFlowOf(Lane lane, Envelope message) {
-    return message.topic() == Topic.FLOW && Route.read(new In(message.body())).lane() == lane;
+  private static boolean isFlowOf(Priority lane, Envelope message) {
+    return message.topic() == Topic.FLOW
+        && Route.read(new In(message.body())).lane().priority() == lane;
   }
 }

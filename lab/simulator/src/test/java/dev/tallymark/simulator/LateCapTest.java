@@ -11,7 +11,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +66,7 @@ class LateCapTest {
     resume();
     assertThat(answers("spells")).isEqualTo(1);
     fleet.catalog.apply(
-        new Change.SetPriority(program("spells").id(), Lane.BACKGROUND, Optional.empty()));
+        new Change.SetPriority(program("spells").id(), Priority.BACKGROUND, Optional.empty()));
     assertThat(answers("spells")).isEqualTo(1);
     for (String node : List.of("t0", "t1")) {
       fleet.wipeAndStart(node);

@@ -7,7 +7,7 @@ import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.FlowName;
@@ -62,22 +62,22 @@ final class LineFleet {
       scan(200, (HISTORY_MILLIS - ScriptedFleet.HOUR) * done / oldScans, "delivered");
     }
     fleet.close(closed, DEPOT);
-    Deployment alert = deploy("missing", Lane.CRITICAL, closed + 1, "10s");
+    Deployment alert = deploy("missing", Priority.CRITICAL, closed + 1, "10s");
     fleet.settle();
     alerts = fleet.tally("t0").node().subscribe(alert, Optional.empty(), () -> {});
     run(15, 20);
     fleet.world.network().tap(rows.andThen(this::notePass));
   }
 
-  Deployment deployFromNow(String name, Lane lane) {
+  Deployment deployFromNow(String name, Priority lane) {
     return deploy(name, lane, closed + 1, "1h");
   }
 
-  Deployment deployOverHistory(String name, Lane lane) {
+  Deployment deployOverHistory(String name, Priority lane) {
     return deploy(name, lane, 0, "20h");
   }
 
-  private Deployment deploy(String name, Lane lane, long since, String window) {
+  private Deployment deploy(String name, Priority lane, long since, String window) {
     var add = new Change.AddProgram(name, MISSING.formatted(window), since, true);
     fleet.catalog.apply(add.with(add.options().withPriority(lane)));
     return requireNonNull(fleet.catalog.fleet().programs().get(name));

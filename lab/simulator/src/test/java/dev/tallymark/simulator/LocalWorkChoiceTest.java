@@ -17,7 +17,7 @@ import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.estimate.StoredRows;
 import dev.tallymark.node.estimate.StreamProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,7 +104,7 @@ class LocalWorkChoiceTest {
             1,
             1L << 40,
             1L << 40,
-            fleet.tally("t0").node().profile(Lane.NORMAL).room());
+            fleet.tally("t0").node().profile(Priority.NORMAL).room());
     return LocalWorkChoice.choose(
         profile,
         stored.in(profile),

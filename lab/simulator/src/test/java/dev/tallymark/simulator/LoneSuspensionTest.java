@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.HashSet;
@@ -79,7 +79,7 @@ class LoneSuspensionTest {
 
   @ParameterizedTest
   @EnumSource
-  void aProgramThatEveryTwinHasSuspendedPinsNoFact(Lane lane) {
+  void aProgramThatEveryTwinHasSuspendedPinsNoFact(Priority lane) {
     starve("t0");
     starve("t1");
     fleet.catalog.apply(
@@ -97,7 +97,7 @@ class LoneSuspensionTest {
     Deployment missing = fleet.deploy("missing", example("missing"));
     fleet.close(1, "d000");
     fleet.settle();
-    fleet.catalog.apply(new Change.SetPriority(missing.id(), Lane.BACKGROUND));
+    fleet.catalog.apply(new Change.SetPriority(missing.id(), Priority.BACKGROUND));
     List.of("t0", "t1").forEach(this::restart);
     ageAScanThatIsStillPending();
 

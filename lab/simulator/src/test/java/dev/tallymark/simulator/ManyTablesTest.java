@@ -11,7 +11,7 @@ import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
@@ -108,7 +108,7 @@ class ManyTablesTest {
         case "a priority" ->
             fleet.catalog.apply(
                 new Change.SetPriority(
-                    now("where").id(), Lane.BY_PRIORITY.get(round % 3), Optional.empty()));
+                    now("where").id(), Priority.BY_PRIORITY.get(round % 3), Optional.empty()));
         case "a restart" -> {
           fleet.tally("t" + round % 2).powerCut();
           fleet.tally("t" + round % 2).start();

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +25,7 @@ class MovedOnHolidayTest {
     fleet.close(30 * HOUR, "d000", "d001");
     fleet.closeAhead(900 * HOUR, "d001");
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
-    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL));
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.CRITICAL));
     fleet.world.run(30_000);
   }
 
@@ -57,7 +57,7 @@ class MovedOnHolidayTest {
     young.scan("lost", "d001", HOUR, "arrive");
     young.closeAhead(900 * HOUR, "d001");
     ScriptedFleet.site("d001").forEach(node -> young.member(node).crash());
-    young.catalog.apply(new Change.SetPriority(missing.id(), Lane.CRITICAL));
+    young.catalog.apply(new Change.SetPriority(missing.id(), Priority.CRITICAL));
     young.world.run(30_000);
     young.close(100 * HOUR, "d000");
     young.settle();

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import org.junit.jupiter.api.Test;
 
 /** A program with a scheduled version changes lanes just before a depot is switched off (F13). */
@@ -50,9 +50,9 @@ class MovingOnHolidayTest {
 
   private void move() {
     for (Deployment run : admin.now("missing").versionRuns()) {
-      fleet.catalog.apply(new Change.SetPriority(run.id(), Lane.CRITICAL));
+      fleet.catalog.apply(new Change.SetPriority(run.id(), Priority.CRITICAL));
     }
-    assertThat(admin.now("missing").firstRunOutside(Lane.CRITICAL)).isEmpty();
+    assertThat(admin.now("missing").firstRunOutside(Priority.CRITICAL)).isEmpty();
     fleet.settle();
   }
 

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,7 @@ class NoBarrierTest {
           site(depot).forEach(node -> fleet.member(node).start());
         }
         default -> {
-          Lane lane = Lane.BY_PRIORITY.get(dice.nextInt(Lane.BY_PRIORITY.size()));
+          Priority lane = Priority.BY_PRIORITY.get(dice.nextInt(Priority.BY_PRIORITY.size()));
           fleet.catalog.apply(new Change.SetPriority(program("moved").id(), lane));
         }
       }

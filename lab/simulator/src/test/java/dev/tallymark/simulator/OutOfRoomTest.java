@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.fakes.FakeFiles;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
@@ -147,7 +147,7 @@ class OutOfRoomTest {
 
   @Test
   void aHoarderThatIsAloneInItsLaneGivesWayToAHigherLane() {
-    fleet.catalog.apply(new Change.SetPriority(missing.id(), Lane.CRITICAL));
+    fleet.catalog.apply(new Change.SetPriority(missing.id(), Priority.CRITICAL));
     fleet.close(1, "d000", "d001");
     fleet.world.run(30_000);
     Deployment hoarder = addHoarder("all", "");
@@ -172,7 +172,7 @@ class OutOfRoomTest {
   @Test
   @KnownBug("the progress below a hoarder")
   void aLowerLaneGoesOnWithoutHavingAHigherOneSuspended() {
-    fleet.catalog.apply(new Change.SetPriority(addHoarder("all", "").id(), Lane.CRITICAL));
+    fleet.catalog.apply(new Change.SetPriority(addHoarder("all", "").id(), Priority.CRITICAL));
     fleet.close(1, "d000", "d001");
     fleet.world.run(30_000);
     files.setCapacity(12 * DISK_BYTES);

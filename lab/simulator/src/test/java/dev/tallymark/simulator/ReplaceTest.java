@@ -14,7 +14,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -306,7 +306,7 @@ class ReplaceTest {
         .output ever
         ever(p, r) :- scan{parcel: p, depot: d}, dispatch{parcel: p}, region(d, r).
         """);
-    fleet.catalog.apply(new Change.SetPriority(ever.id(), Lane.CRITICAL));
+    fleet.catalog.apply(new Change.SetPriority(ever.id(), Priority.CRITICAL));
     fleet.world.run(30_000);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(HOUR, HOUR));

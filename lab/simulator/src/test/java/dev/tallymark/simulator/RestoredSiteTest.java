@@ -18,9 +18,9 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.KnownSchema;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -486,7 +486,7 @@ class RestoredSiteTest {
   @ValueSource(strings = {"open", "closed ahead", "closed for ever", "with a twin lost"})
   void aWholeBackupServesBesideSeveralLanesAndShards(String how) {
     fleet = new ScriptedFleet(2, 4, 2);
-    for (Lane lane : Lane.BY_PRIORITY) {
+    for (Priority lane : Priority.BY_PRIORITY) {
       var add = new Change.AddProgram(lane.word(), ScriptedFleet.example("missing"), 0, true);
       fleet.catalog.apply(add.with(add.options().withPriority(lane)));
     }

@@ -11,7 +11,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -57,10 +57,10 @@ class ResumeTest {
   void whileItChangesLanesTheOldRunKeepsItsOwnPlanAndFacts() {
     oneAnswerAndOnePending();
     expireTheFirstFacts();
-    Runnable mend = loseFlows(route -> route.lane() == Lane.CRITICAL);
+    Runnable mend = loseFlows(route -> route.lane().priority() == Priority.CRITICAL);
     var other = OtherPlanner.compile(SCHEMA, 1, MISSING, first.startAfter(savedProgress()));
 
-    fleet.catalog.apply(new Change.SetPriority(first.id(), Lane.CRITICAL, Optional.of(other)));
+    fleet.catalog.apply(new Change.SetPriority(first.id(), Priority.CRITICAL, Optional.of(other)));
     fleet.close(130 * HOUR, "d000");
     assertThat(now().previousRun()).contains(first);
     assertThat(fleet.answers("t2", first)).containsExactly(EARLY, PENDING);

@@ -8,7 +8,7 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
@@ -103,7 +103,7 @@ class ReusedIdTest {
     fleet.close(2, "d000", "d001");
     fleet.settle();
     Runnable sendSeals = fleet.loseSeals("d000");
-    fleet.propose(new Change.SetPriority(departed.id(), Lane.CRITICAL, Optional.empty()));
+    fleet.propose(new Change.SetPriority(departed.id(), Priority.CRITICAL, Optional.empty()));
     FakeDisk.Copy backup = fleet.tally("t0").disk().copy();
     assertThat(fleet.catalogOf("t0").current().programs().values())
         .allMatch(one -> one.previousRun().isPresent());

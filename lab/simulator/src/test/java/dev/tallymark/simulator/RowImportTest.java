@@ -8,6 +8,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.tally.upgrade.Version4Rows;
 import java.io.IOException;
@@ -83,7 +84,9 @@ class RowImportTest {
 
   private static boolean hasOldRows(Machine<?> machine) {
     byte[] prefix =
-        Version4Rows.of(machine.disk().durableView(), new LaneShard(Lane.NORMAL, 0)).prefix();
+        Version4Rows.of(
+                machine.disk().durableView(), new LaneShard(Lane.founding(Priority.NORMAL), 0))
+            .prefix();
     return !machine.disk().items().subMap(prefix, Space.after(prefix)).isEmpty();
   }
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -121,7 +121,7 @@ class SilentDepotSeriesTest {
         site(depot).forEach(node -> fleet.member(node).start());
       }
       case 8 -> {
-        Lane lane = Lane.BY_PRIORITY.get(dice.nextInt(Lane.BY_PRIORITY.size()));
+        Priority lane = Priority.BY_PRIORITY.get(dice.nextInt(Priority.BY_PRIORITY.size()));
         fleet.catalog.apply(new Change.SetPriority(program(name).id(), lane, Optional.empty()));
       }
       case 9 ->

@@ -8,7 +8,7 @@ import dev.tallymark.fakes.Weather;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -36,13 +36,13 @@ class SteadyChangesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Lane.class)
-  void aMoveEnds(Lane lane) {
+  @EnumSource(Priority.class)
+  void aMoveEnds(Priority lane) {
     fleet.catalog.apply(new Change.PlaceShard(0, List.of("t1", "t2")));
 
     changeUntil(
         this::hasMoved,
-        lane == Lane.NORMAL ? this::addOneMore : () -> addAndRemove("p" + changes, lane));
+        lane == Priority.NORMAL ? this::addOneMore : () -> addAndRemove("p" + changes, lane));
 
     assertThat(hasMoved()).as("the move has ended").isTrue();
     fleet.tally("t1").crash();
@@ -62,18 +62,18 @@ class SteadyChangesTest {
 
   @Test
   void aNodeStaysWholeWhileQuestionsAreAsked() {
-    changeUntil(() -> !isWhole("t0"), () -> addAndRemove(question(), Lane.BACKGROUND));
+    changeUntil(() -> !isWhole("t0"), () -> addAndRemove(question(), Priority.BACKGROUND));
 
     assertThat(isWhole("t0")).as("whole").isTrue();
   }
 
   @Test
   void butNotWhenTheirLaneGetsItsFirstProgram() {
-    add(question(), Lane.BACKGROUND);
+    add(question(), Priority.BACKGROUND);
     fleet.world.run(20_000);
     fleet.world.network().lose(one -> one.topic() == Topic.FLOW && one.from().startsWith("d001"));
     fleet.world.run(20_000);
-    add("first", Lane.BACKGROUND);
+    add("first", Priority.BACKGROUND);
     fleet.world.run(1_500);
 
     assertThat(isWhole("t0")).as("whole").isFalse();
@@ -88,7 +88,7 @@ class SteadyChangesTest {
     changeUntil(
         () -> isWhole("t0"),
         () -> {
-          add("p" + changes, Lane.NORMAL);
+          add("p" + changes, Priority.NORMAL);
           fleet.world.run(700);
         });
 
@@ -99,7 +99,7 @@ class SteadyChangesTest {
   @Test
   void anEmptiedNodeIsNotWholeForHavingCaughtUpBeforeItHeardOfItsPrograms() {
     lengthenTheLogs();
-    add("seen", Lane.NORMAL);
+    add("seen", Priority.NORMAL);
     List.of("t0", "t1").forEach(node -> fleet.tally(node).wipe());
     fleet.catalog.setCutOff("t0", true);
     fleet.tally("t0").start();
@@ -131,19 +131,19 @@ class SteadyChangesTest {
   }
 
   private void addOneMore() {
-    add("p" + changes, Lane.NORMAL);
+    add("p" + changes, Priority.NORMAL);
     fleet.world.run(1_000);
   }
 
   /** In an idle lane, each program is the first. */
-  private void addAndRemove(String name, Lane lane) {
+  private void addAndRemove(String name, Priority lane) {
     Deployment program = add(name, lane);
     fleet.world.run(700);
     fleet.catalog.apply(new Change.RemoveProgram(program.id()));
     fleet.world.run(300);
   }
 
-  private Deployment add(String name, Lane lane) {
+  private Deployment add(String name, Priority lane) {
     var add = new Change.AddProgram(name, Reviser.hits("s" + changes), 0, true);
     fleet.catalog.apply(add.with(add.options().withPriority(lane)));
     return requireNonNull(fleet.catalog.fleet().programs().get(name));

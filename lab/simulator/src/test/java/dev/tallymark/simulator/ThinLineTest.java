@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tallymark.fakes.FakeLine;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.view.SiteTrouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +24,7 @@ class ThinLineTest {
     long calm = site.run(10, 20);
     long spareBytesASecond = spec.bytesASecond() - (site.line.bytesUp() - before) / 10;
 
-    Deployment old = site.deployOverHistory("old", Lane.BACKGROUND);
+    Deployment old = site.deployOverHistory("old", Priority.BACKGROUND);
     long worst = 0;
     int seconds = 0;
     for (; seconds < 200 && !site.hasBackfilled(old); seconds++) {
@@ -45,8 +45,8 @@ class ThinLineTest {
 
   private static long idleBytesASecond(int shards) {
     var site = new LineFleet(4, shards, 0);
-    var _ = site.deployFromNow("normal", Lane.NORMAL);
-    var _ = site.deployFromNow("background", Lane.BACKGROUND);
+    var _ = site.deployFromNow("normal", Priority.NORMAL);
+    var _ = site.deployFromNow("background", Priority.BACKGROUND);
     site.idle(20);
     long before = site.line.bytesUp();
     site.idle(30);
@@ -57,9 +57,9 @@ class ThinLineTest {
   void aPassThatGetsNoRoomIsNotOrderedAgain() {
     var site = new LineFleet(2, 2, 20_000);
     site.line.change(THIN);
-    Deployment background = site.deployOverHistory("background", Lane.BACKGROUND);
+    Deployment background = site.deployOverHistory("background", Priority.BACKGROUND);
     site.run(8, 20);
-    var _ = site.deployOverHistory("normal", Lane.NORMAL);
+    var _ = site.deployOverHistory("normal", Priority.NORMAL);
     site.run(60, 20);
 
     assertThat(site.hasBackfilled(background)).isTrue();
@@ -70,7 +70,7 @@ class ThinLineTest {
   void healthNamesAFullLineAndWhoWaits() {
     var site = new LineFleet(2, 2, 20_000);
     site.line.change(THIN);
-    var _ = site.deployOverHistory("old", Lane.BACKGROUND);
+    var _ = site.deployOverHistory("old", Priority.BACKGROUND);
     site.run(18, 20);
     assertThat(site.fleet.tally("t0").node().troubles())
         .extracting(SiteTrouble::depot, SiteTrouble::cause)
@@ -85,7 +85,7 @@ class ThinLineTest {
   @Test
   void theAlertCatchesUpOnABackupLine() {
     var site = new LineFleet(2, 4, 0);
-    var _ = site.deployFromNow("other", Lane.NORMAL);
+    var _ = site.deployFromNow("other", Priority.NORMAL);
     site.run(5, 20);
     Runnable mend = site.fleet.world.network().isolate(ScriptedFleet.site("d000"));
     site.run(60, 500);

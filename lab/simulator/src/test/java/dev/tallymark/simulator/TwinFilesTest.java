@@ -9,6 +9,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The facts have expired, so the files of the twins t0 and t1 are all that is left of them (I8).
  */
 class TwinFilesTest {
-  private static final LaneShard SHARD = new LaneShard(Lane.NORMAL, 0);
+  private static final LaneShard SHARD = new LaneShard(Lane.founding(Priority.NORMAL), 0);
 
   private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
   private final Deployment missing = fleet.deploy("missing", example("missing"));

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ class WhoseCapTest {
 
   WhoseCapTest() {
     var add = new Change.AddProgram("missing", ScriptedFleet.example("missing"), 0, true);
-    fleet.catalog.apply(add.with(add.options().withPriority(Lane.CRITICAL)));
+    fleet.catalog.apply(add.with(add.options().withPriority(Priority.CRITICAL)));
     missing = requireNonNull(fleet.catalog.fleet().programs().get("missing"));
     fleet.scans(
         IntStream.range(0, 40).mapToObj(i -> "parcel " + i).toList(), "d000", HOUR, "arrive");

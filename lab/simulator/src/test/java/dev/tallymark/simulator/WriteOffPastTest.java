@@ -7,8 +7,8 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
@@ -182,7 +182,7 @@ class WriteOffPastTest {
     for (Change afresh :
         List.of(
             new Change.ResumeProgram(program.id(), 2, Optional.empty()),
-            new Change.SetPriority(program.id(), Lane.BACKGROUND, Optional.empty()))) {
+            new Change.SetPriority(program.id(), Priority.BACKGROUND, Optional.empty()))) {
       assertThat(Transition.of(fleet.catalog.fleet(), afresh).outcome())
           .isEqualTo(Catalog.Outcome.REFUSED);
     }

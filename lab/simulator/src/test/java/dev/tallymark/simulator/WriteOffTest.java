@@ -12,7 +12,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LinkText;
@@ -189,7 +189,8 @@ class WriteOffTest {
             .lose(
                 message ->
                     message.topic() == Topic.COPY
-                        && LaneShard.read(new In(message.body())).lane() == Lane.NORMAL);
+                        && LaneShard.read(new In(message.body())).lane().priority()
+                            == Priority.NORMAL);
     wide.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
     wide.world.run(1_000);
     wide.catalog.setCutOff("t0", true);

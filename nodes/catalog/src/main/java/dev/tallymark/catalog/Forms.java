@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Precondition;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RuleModule;
@@ -241,7 +242,7 @@ final class Forms {
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
       case 70 -> new Change.ReportOldCopy(in.text(), LogPoint.read(in));
       case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
-      case 50 -> new Change.SetPriority(in.natural(), Lane.read(in), Optional.empty(), false);
+      case 50 -> new Change.SetPriority(in.natural(), Priority.read(in), Optional.empty(), false);
       case 72 -> new Change.CloseAhead(in.text(), ClosedAhead.read(in));
       case 73 -> new Change.Admit(in.text(), in.signed(), in.text());
       case 74 -> new Change.WriteOffSite(in.text(), in.text(), in.text());
@@ -277,8 +278,8 @@ final class Forms {
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
-      case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in), false);
-      case 162 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
+      case 62 -> new Change.SetPriority(in.natural(), Priority.read(in), readCompiled(in), false);
+      case 162 -> new Change.SetPriority(in.natural(), Priority.read(in), readCompiled(in));
       case 100 -> new Change.FenceAnswers(in.fixed(), in.text(), readIds(in), in.signed());
       case 101 -> new Change.LiftFence(in.fixed());
       case 102 -> readSchedule(in, false);

@@ -9,8 +9,8 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Precondition;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.seal.In;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ class PreconditionTest {
       seen.add(tag(P));
       apply(add("p"));
       seen.add(tag(P));
-      for (Lane lane : List.of(Lane.BACKGROUND, Lane.NORMAL)) {
+      for (Priority lane : List.of(Priority.BACKGROUND, Priority.NORMAL)) {
         apply(new Change.SetPriority(program().id(), lane));
         seen.add(tag(P));
       }

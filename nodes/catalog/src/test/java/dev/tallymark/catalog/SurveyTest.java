@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.node.fleet.Versions;
@@ -210,7 +211,7 @@ class SurveyTest {
             Optional.empty(),
             Optional.empty(),
             Optional.of(PLAN),
-            Lane.NORMAL,
+            Lane.founding(Priority.NORMAL),
             Optional.empty(),
             LocalWork.AT_DEPOTS,
             Optional.empty(),

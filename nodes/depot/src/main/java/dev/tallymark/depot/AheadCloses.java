@@ -14,9 +14,9 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -150,12 +150,11 @@ final class AheadCloses {
 
   /** For each lane that has programs, the greatest id that is no later than a version. */
   private Map<Lane, Long> newestPrograms(long version) {
-    var newest = new EnumMap<Lane, Long>(Lane.class);
+    var newest = new TreeMap<Lane, Long>();
     catalog
         .current()
         .restartable()
-        .forEach(
-            one -> newest.merge(one.priority(), one.id() <= version ? one.id() : 0, Math::max));
+        .forEach(one -> newest.merge(one.lane(), one.id() <= version ? one.id() : 0, Math::max));
     return newest;
   }
 

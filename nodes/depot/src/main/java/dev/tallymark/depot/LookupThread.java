@@ -21,7 +21,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.ledger.Account;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.node.lookup.LookupOutcome;
@@ -157,7 +157,7 @@ final class LookupThread implements EntryFinder {
 
   private Worker worker() {
     if (worker == null) {
-      worker = new Worker(node.threads().start("lookups", Lane.BACKGROUND));
+      worker = new Worker(node.threads().start("lookups", Priority.BACKGROUND));
       node.clock().after(FOLLOW_MILLIS, this::follow);
     }
     return worker;

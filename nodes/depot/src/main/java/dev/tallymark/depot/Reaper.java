@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RetentionTime;
@@ -343,7 +344,7 @@ final class Reaper {
 
   private boolean isSafe(Ripe ripe, Fleet fleet, Deque<Deployment> unsaved) {
     boolean safe = host.disk().isChecked();
-    for (Lane lane : Lane.BY_PRIORITY) {
+    for (Lane lane : Generation.FOUNDING.lanes()) {
       Fleet own = fleet.inLane(lane);
       if (!own.programs().isEmpty()) {
         safe &= isSafeFor(lanes.apply(lane), own, ripe, unsaved);
@@ -390,7 +391,7 @@ final class Reaper {
   }
 
   private void inquire() {
-    Lane.BY_PRIORITY.forEach(lane -> lanes.apply(lane).inquire());
+    Generation.FOUNDING.lanes().forEach(lane -> lanes.apply(lane).inquire());
   }
 
   private void saveNext(Deque<Deployment> programs, long atLeast) {
@@ -409,7 +410,7 @@ final class Reaper {
     } else if (programs.poll() instanceof Deployment program) {
       Runnable next = () -> saveNext(programs, atLeast);
       lanes
-          .apply(program.priority())
+          .apply(program.lane())
           .snapshot(
               program.id(),
               made ->

@@ -11,6 +11,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,9 @@ class LogTest {
     var log = new Log(disk, Scans.STREAMS);
     log.rename(1);
     List<byte[]> keys =
-        Stream.of(Lane.values()).map(lane -> Space.FEED.key(lane).fixed(7).toBytes()).toList();
+        Stream.of(Priority.values())
+            .map(lane -> Space.FEED.key(Lane.founding(lane)).fixed(7).toBytes())
+            .toList();
     keys.forEach(key -> disk.write(new Batch().put(key, key)));
     log.abandon(new Batch());
     assertThat(keys).allMatch(key -> disk.get(key) == null);

@@ -3,7 +3,7 @@ package dev.tallymark.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.CloseTrace.Step;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -13,9 +13,9 @@ class RecentClosesTest {
 
   @Test
   void theLastNoteOfEachStepAndLaneCounts() {
-    closes.passed(Step.SEALED, Lane.CRITICAL, 5_000);
+    closes.passed(Step.SEALED, Priority.CRITICAL, 5_000);
     closes.passed(Step.COMMITTED, 5_000);
-    closes.passed(Step.SEALED, Lane.CRITICAL, 5_000);
+    closes.passed(Step.SEALED, Priority.CRITICAL, 5_000);
     assertThat(closes.json().toString())
         .isEqualTo(
             """

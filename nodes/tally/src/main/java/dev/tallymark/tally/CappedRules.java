@@ -13,7 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Invariant;
@@ -121,7 +121,7 @@ final class CappedRules {
    * signs in by OIDC, but what they have added under the cap was checked then.
    */
   private static boolean isBound(Fleet fleet, Deployment program, Map<String, Boolean> areAdmins) {
-    if (QuestionName.isQuestion(program.name()) || program.priority() == Lane.CRITICAL) {
+    if (QuestionName.isQuestion(program.name()) || program.priority() == Priority.CRITICAL) {
       return false;
     }
     List<DisclosureCap> caps = capsOn(fleet, program);

@@ -68,7 +68,7 @@ final class HeldAnswers {
     this.planned = planned;
     this.tenure = tenure;
     this.done = done;
-    planned.genesis().fleet().shards().forEach(_ -> inputs.add(new ArrayList<>()));
+    IntStream.range(0, planned.shards()).forEach(_ -> inputs.add(new ArrayList<>()));
   }
 
   void gather() {

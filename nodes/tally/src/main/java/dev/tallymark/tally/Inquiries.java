@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
@@ -77,7 +78,7 @@ final class Inquiries {
   void waiting(Deployment program, Consumer<Optional<List<Tally.Waiting>>> done) {
     start(
         Kind.WAITING,
-        program.priority(),
+        program.lane(),
         program.id(),
         replies -> done.accept(replies.map(Inquiries::merge)));
   }
@@ -97,7 +98,7 @@ final class Inquiries {
       Deployment program, LongSupplier progress, Consumer<Optional<Meters>> done) {
     start(
         Kind.METERS,
-        program.priority(),
+        program.lane(),
         program.id(),
         _ -> new Out().signed(progress.getAsLong()).toBytes(),
         replies ->
@@ -111,25 +112,20 @@ final class Inquiries {
   void stop(Deployment run, String reason) {
     List<List<String>> shards = catalog.current().shards();
     for (int shard = 0; shard < shards.size(); shard++) {
-      byte[] order = question(0, shard, Kind.STOP, run.priority(), run.id()).text(reason).toBytes();
+      byte[] order = question(0, shard, Kind.STOP, run.lane(), run.id()).text(reason).toBytes();
       shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, order));
     }
   }
 
   private static Out question(long name, int shard, Kind kind, Lane lane, long program) {
-    return new Out()
-        .fixed(name)
-        .natural(shard)
-        .flag(true)
-        .octet(kind.ordinal())
-        .octet(lane.ordinal())
+    return lane.write(new Out().fixed(name).natural(shard).flag(true).octet(kind.ordinal()))
         .natural(program);
   }
 
   /** The twins' newest closes then come as evidence, among the answers. */
   void closes() {
     if (open.values().stream().noneMatch(inquiry -> inquiry.kind == Kind.CLOSES)) {
-      Lane.BY_PRIORITY.forEach(lane -> start(Kind.CLOSES, lane, 0, _ -> {}));
+      Generation.FOUNDING.lanes().forEach(lane -> start(Kind.CLOSES, lane, 0, _ -> {}));
     }
   }
 
@@ -138,19 +134,14 @@ final class Inquiries {
       Deployment program,
       List<Preview.Question> questions,
       Consumer<Optional<Collection<In>>> done) {
-    start(
-        Kind.PREVIEW,
-        program.priority(),
-        program.id(),
-        shard -> questions.get(shard).encode(),
-        done);
+    start(Kind.PREVIEW, program.lane(), program.id(), shard -> questions.get(shard).encode(), done);
   }
 
   void pendingRows(
       Deployment run, PendingRows.Question question, Consumer<Optional<List<PendingRows>>> done) {
     start(
         Kind.PENDING_ROWS,
-        run.priority(),
+        run.lane(),
         run.id(),
         _ -> question.encode(),
         replies -> done.accept(replies.map(all -> all.stream().map(PendingRows::read).toList())));

@@ -2,7 +2,7 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +45,8 @@ final class Isolation {
   /** Background programs may get no turn for as long as others have work. */
   void follow(Fleet fleet) {
     boolean wasRunning = running;
-    running = fleet.programs().values().stream().anyMatch(one -> one.priority() != Lane.BACKGROUND);
+    running =
+        fleet.programs().values().stream().anyMatch(one -> one.priority() != Priority.BACKGROUND);
     if (!wasRunning) {
       otherHeardAt = clock.steadyMillis();
       for (int shard = 0; shard < fleet.shards().size(); shard++) {

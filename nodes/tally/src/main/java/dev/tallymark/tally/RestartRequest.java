@@ -4,8 +4,8 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import java.util.List;
@@ -65,7 +65,7 @@ public record RestartRequest(
   }
 
   /** Moves its runs, oldest first. */
-  public void setPriority(Lane priority, boolean mayMoveCritical) {
+  public void setPriority(Priority priority, boolean mayMoveCritical) {
     if (!(toMove(program, priority, mayMoveCritical).orElse(null) instanceof Deployment first)) {
       return;
     }
@@ -76,7 +76,8 @@ public record RestartRequest(
         off -> requireFacts(runs, off, () -> move(first, priority, mayMoveCritical, off)));
   }
 
-  private void move(Deployment run, Lane priority, boolean mayMoveCritical, SwitchedOffSites off) {
+  private void move(
+      Deployment run, Priority priority, boolean mayMoveCritical, SwitchedOffSites off) {
     restart(
         run,
         off,
@@ -88,11 +89,11 @@ public record RestartRequest(
   }
 
   /** If it is empty, the request has ended. */
-  private Optional<Deployment> toMove(Deployment now, Lane priority, boolean mayMoveCritical) {
+  private Optional<Deployment> toMove(Deployment now, Priority priority, boolean mayMoveCritical) {
     Optional<Deployment> next = now.firstRunOutside(priority);
     if (!mayMoveCritical
-        && (now.priority() == Lane.CRITICAL
-            || next.filter(run -> run.priority() == Lane.CRITICAL).isPresent())) {
+        && (now.priority() == Priority.CRITICAL
+            || next.filter(run -> run.priority() == Priority.CRITICAL).isPresent())) {
       done.accept(new RestartOutcome.Critical());
       return Optional.empty();
     }
@@ -103,7 +104,7 @@ public record RestartRequest(
   }
 
   /** The runs for which no other would answer, since they go back to the lane that does so now. */
-  private List<Deployment> uncoveredRuns(Lane priority) {
+  private List<Deployment> uncoveredRuns(Priority priority) {
     return program
         .restartable()
         .filter(run -> run.previousRun().filter(old -> old.priority() == priority).isPresent())

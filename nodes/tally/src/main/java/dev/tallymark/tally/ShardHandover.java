@@ -3,9 +3,10 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Lane;
-import java.util.EnumMap;
+import dev.tallymark.node.fleet.Priority;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +22,7 @@ final class ShardHandover {
   private final int shard;
   private final Clock clock;
   private final Consumer<Change> propose;
-  private final Map<Lane, Word> words = new EnumMap<>(Lane.class);
+  private final Map<Lane, Word> words = new TreeMap<>();
 
   ShardHandover(int shard, Clock clock, Consumer<Change> propose) {
     this.shard = shard;
@@ -34,7 +35,7 @@ final class ShardHandover {
     long now = clock.steadyMillis();
     words.put(lane, new Word(twins, now));
     words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > FRESH_MILLIS);
-    if (words.size() == Lane.values().length) {
+    if (words.size() == Priority.values().length) {
       words.clear();
       propose.accept(new Change.SettleShard(shard, twins));
     }

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
@@ -89,8 +90,8 @@ final class ShardThread {
       Consumer<Lacks.Lasting> proveNeedless,
       Supplier<DisclosureLimits> disclosureLimits,
       LongPredicate isConfirmed) {
-    Host thread =
-        node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
+    Priority priority = shard.lane().priority();
+    Host thread = node.threads().start("shard-" + shard.shard() + "-" + priority.word(), priority);
     host =
         replies
             .forTwin(thread)

@@ -9,7 +9,7 @@ import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
@@ -361,7 +361,7 @@ public interface Tally {
   void look(Consumer<View> done);
 
   /** The fleet's traffic and room, for a new program in this lane. */
-  default FleetProfile profile(Lane lane) {
+  default FleetProfile profile(Priority priority) {
     return FleetProfile.UNKNOWN;
   }
 
@@ -421,7 +421,7 @@ public interface Tally {
   }
 
   /** Whether it can serve the programs of one lane, however far behind the others are. */
-  default Health health(Lane lane) {
+  default Health health(Priority priority) {
     return health();
   }
 

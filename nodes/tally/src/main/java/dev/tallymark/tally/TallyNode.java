@@ -15,9 +15,11 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.ledger.LedgerCopies;
 import dev.tallymark.node.line.ReplyBundles;
@@ -62,6 +64,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -80,7 +83,7 @@ public final class TallyNode implements Tally {
 
   private final Catalog catalog;
   private final Plans plans;
-  private final Map<Lane, MemoryPool> pools;
+  private final Map<Priority, MemoryPool> pools;
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
@@ -93,7 +96,7 @@ public final class TallyNode implements Tally {
   private final ProgramRestarts restarts;
   private final Replacements replacements;
   private final Replanner replanner;
-  private final Map<Lane, AnswerMender> menders = new EnumMap<>(Lane.class);
+  private final Map<Lane, AnswerMender> menders = new TreeMap<>();
   private final SiteReports sites;
   private final Lookout lookout;
   private final Questions questions;
@@ -159,9 +162,9 @@ public final class TallyNode implements Tally {
     var replies = new ReplyBundles(host.threads().start("replies"));
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
-      for (Lane lane : Lane.BY_PRIORITY) {
+      for (Lane lane : Generation.FOUNDING.lanes()) {
         var place = new LaneShard(lane, shard);
-        MemoryPool pool = requireNonNull(pools.get(lane));
+        MemoryPool pool = requireNonNull(pools.get(lane.priority()));
         shards.put(
             place,
             new ShardThread(
@@ -212,8 +215,10 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
-    Lane.BY_PRIORITY.forEach(
-        lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
+    Generation.FOUNDING
+        .lanes()
+        .forEach(
+            lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
@@ -303,7 +308,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public void usage(Deployment program, Consumer<Usage> done) {
-    AnswerLane lane = answers.in(program.priority());
+    AnswerLane lane = answers.in(program.lane());
     inquiries.meters(
         program,
         answers.progress(program),
@@ -381,7 +386,7 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public FleetProfile profile(Lane lane) {
+  public FleetProfile profile(Priority lane) {
     Fleet fleet = catalog.current();
     long mostShards =
         fleet.tallies().stream()
@@ -459,7 +464,9 @@ public final class TallyNode implements Tally {
   @Override
   public Health readiness() {
     // Background programs may be behind for as long as others have work.
-    return health(Lane.CRITICAL) instanceof Health.NotServing reason ? reason : health(Lane.NORMAL);
+    return health(Priority.CRITICAL) instanceof Health.NotServing reason
+        ? reason
+        : health(Priority.NORMAL);
   }
 
   @Override
@@ -470,17 +477,17 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public Health health(Lane lane) {
+  public Health health(Priority lane) {
     if (versionAtStart.isEmpty()) {
       return catalogHealth();
     }
     if (!witnesses.isSure()) {
       return new Health.NotServing("asking whether programs were replaced while it was away");
     }
-    OptionalInt behind = answers.in(lane).shardBehind(versionAtStart.getAsLong());
+    OptionalInt behind = answers.in(Lane.founding(lane)).shardBehind(versionAtStart.getAsLong());
     return behind.isPresent()
         ? new Health.NotServing(
-            requireNonNull(menders.get(lane))
+            requireNonNull(menders.get(Lane.founding(lane)))
                 .lender()
                 .map(node -> "copying answers from " + node)
                 .orElse("catching up with shard " + behind.getAsInt()))
@@ -502,7 +509,7 @@ public final class TallyNode implements Tally {
     return replacements;
   }
 
-  private boolean hasCaughtUp(Lane lane) {
+  private boolean hasCaughtUp(Priority lane) {
     return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
   }
 
@@ -558,7 +565,7 @@ public final class TallyNode implements Tally {
   /** With no progress, a program would give up its past. So it first gets what a peer has. */
   private void resume(Deployment program) {
     if (answers.progress(program) > program.requestedStart().start()
-        || !requireNonNull(menders.get(program.priority())).peers().haveMoreOf(program.origin())) {
+        || !requireNonNull(menders.get(program.lane())).peers().haveMoreOf(program.origin())) {
       restarts.resume(program);
     }
   }
@@ -711,9 +718,9 @@ public final class TallyNode implements Tally {
 
     @Override
     public void twin(int shard, Consumer<TwinView> reply) {
-      var views = new EnumMap<Lane, TwinView>(Lane.class);
-      for (Lane lane : Lane.BY_PRIORITY) {
-        threadOf(new LaneShard(lane, shard))
+      var views = new EnumMap<Priority, TwinView>(Priority.class);
+      for (Priority lane : Priority.BY_PRIORITY) {
+        threadOf(new LaneShard(Lane.founding(lane), shard))
             .hand(
                 twin -> {
                   TwinView view = twin.readings().view();
@@ -723,14 +730,14 @@ public final class TallyNode implements Tally {
     }
 
     private static void gather(
-        Map<Lane, TwinView> views, Lane lane, TwinView view, Consumer<TwinView> reply) {
+        Map<Priority, TwinView> views, Priority lane, TwinView view, Consumer<TwinView> reply) {
       views.put(lane, view);
-      if (views.size() == Lane.values().length) {
+      if (views.size() == Priority.values().length) {
         reply.accept(
             views.values().stream()
                 .filter(one -> !one.isIdle())
                 .reduce(TwinView::plus)
-                .orElse(requireNonNull(views.get(Lane.NORMAL))));
+                .orElse(requireNonNull(views.get(Priority.NORMAL))));
       }
     }
 

@@ -177,7 +177,7 @@ final class TwinRepair {
     public boolean take(byte[] piece) {
       stagedBytes += piece.length;
       // To install the copy takes as much again as it does to stage it.
-      if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
+      if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane().priority())) {
         lacksRoom();
         return false;
       }

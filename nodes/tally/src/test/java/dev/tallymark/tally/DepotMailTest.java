@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
@@ -49,6 +50,8 @@ class DepotMailTest {
   }
 
   private void add(Forward message) {
-    mail.add(new DepotMail.Letter(new Route(Lane.NORMAL, Route.DEPOT, 0), "d000-a", message));
+    mail.add(
+        new DepotMail.Letter(
+            new Route(Lane.founding(Priority.NORMAL), Route.DEPOT, 0), "d000-a", message));
   }
 }

@@ -1,6 +1,6 @@
 package dev.tallymark.node;
 
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 
 /**
  * Notes when a close passes each step on its way to an answer, so that an operator can see where
@@ -29,10 +29,10 @@ public interface CloseTrace {
   CloseTrace NONE = (_, _, _) -> {};
 
   /** Of several notes of one step and lane, the last counts. */
-  void passed(Step step, Lane lane, long through);
+  void passed(Step step, Priority priority, long through);
 
   /** For the steps up to the commit, which all lanes share. */
   default void passed(Step step, long through) {
-    passed(step, Lane.NORMAL, through);
+    passed(step, Priority.NORMAL, through);
   }
 }

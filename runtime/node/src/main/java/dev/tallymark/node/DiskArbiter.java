@@ -1,6 +1,6 @@
 package dev.tallymark.node;
 
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class DiskArbiter {
    * @param expectsRoom whether its next checkpoint will free much
    */
   public record Claim(
-      Lane lane,
+      Priority priority,
       long heldBytes,
       Lack lack,
       boolean lacksRoomForState,
@@ -54,21 +54,21 @@ public final class DiskArbiter {
   /** Takes the twin's claim in place of its last, and judges its lane. */
   public synchronized Verdict judge(Object twin, Claim claim) {
     claims.put(twin, claim);
-    List<Lane> all = Lane.BY_PRIORITY;
-    List<Lane> higher = all.subList(0, all.indexOf(claim.lane));
-    List<Lane> lower = all.subList(higher.size() + 1, all.size());
+    List<Priority> all = Priority.BY_PRIORITY;
+    List<Priority> higher = all.subList(0, all.indexOf(claim.priority));
+    List<Priority> lower = all.subList(higher.size() + 1, all.size());
     if (any(all, Claim::expectsRoom)
         || lower.stream().anyMatch(this::holdsMuch)
-        || claim.heldBytes < largestTwinOf(claim.lane) / 2) {
+        || claim.heldBytes < largestTwinOf(claim.priority) / 2) {
       return Verdict.NOBODY;
     }
     boolean rowsFilledIt = any(all, Claim::tookTheRest);
-    if (holdsMuch(claim.lane)
+    if (holdsMuch(claim.priority)
         && any(
             higher, one -> one.lacksRoomForState || (rowsFilledIt && one.lack != Lack.NOTHING))) {
       return Verdict.A_HIGHER_LANE;
     }
-    if (claim.lack != Lack.ALL_ROWS || !claim.tookTheRest || !isLargePart(claim.lane)) {
+    if (claim.lack != Lack.ALL_ROWS || !claim.tookTheRest || !isLargePart(claim.priority)) {
       return Verdict.NOBODY;
     }
     return Verdict.ITS_OWN_PROGRAMS;
@@ -80,27 +80,27 @@ public final class DiskArbiter {
   }
 
   /** A busy key may fill one shard alone, and the largest program of another is not to blame. */
-  private long largestTwinOf(Lane lane) {
-    return claimsOf(List.of(lane)).mapToLong(Claim::heldBytes).max().orElse(0);
+  private long largestTwinOf(Priority priority) {
+    return claimsOf(List.of(priority)).mapToLong(Claim::heldBytes).max().orElse(0);
   }
 
-  private boolean holdsMuch(Lane lane) {
-    return heldBy(List.of(lane)) > NEGLIGIBLE_BYTES && isLargePart(lane);
+  private boolean holdsMuch(Priority priority) {
+    return heldBy(List.of(priority)) > NEGLIGIBLE_BYTES && isLargePart(priority);
   }
 
-  private boolean isLargePart(Lane lane) {
-    return heldBy(List.of(lane)) > heldBy(Lane.BY_PRIORITY) / NEGLIGIBLE_PART;
+  private boolean isLargePart(Priority priority) {
+    return heldBy(List.of(priority)) > heldBy(Priority.BY_PRIORITY) / NEGLIGIBLE_PART;
   }
 
-  private long heldBy(List<Lane> lanes) {
+  private long heldBy(List<Priority> lanes) {
     return claimsOf(lanes).mapToLong(Claim::heldBytes).sum();
   }
 
-  private boolean any(List<Lane> lanes, Predicate<Claim> test) {
+  private boolean any(List<Priority> lanes, Predicate<Claim> test) {
     return claimsOf(lanes).anyMatch(test);
   }
 
-  private Stream<Claim> claimsOf(List<Lane> lanes) {
-    return claims.values().stream().filter(one -> lanes.contains(one.lane));
+  private Stream<Claim> claimsOf(List<Priority> lanes) {
+    return claims.values().stream().filter(one -> lanes.contains(one.priority));
   }
 }

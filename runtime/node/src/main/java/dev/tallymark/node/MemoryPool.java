@@ -2,7 +2,7 @@ package dev.tallymark.node;
 
 import dev.tallymark.engine.HeapSize;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Collections;
 import java.util.Comparator;
@@ -151,16 +151,16 @@ public final class MemoryPool {
   private @Nullable MemoryPool lower;
 
   /** The pools of a node's lanes, which have one quota of heap between them. */
-  public static Map<Lane, MemoryPool> forLanes(
+  public static Map<Priority, MemoryPool> forLanes(
       Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
-    var pools = new EnumMap<Lane, MemoryPool>(Lane.class);
+    var pools = new EnumMap<Priority, MemoryPool>(Priority.class);
     MemoryPool previous = null;
-    for (Lane lane : Lane.BY_PRIORITY) {
+    for (Priority priority : Priority.BY_PRIORITY) {
       var pool = new MemoryPool(quotas, heapBytes, scratch, watchdog, previous);
       if (previous != null) {
         previous.lower = pool;
       }
-      pools.put(lane, pool);
+      pools.put(priority, pool);
       previous = pool;
     }
     return pools;

@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
@@ -43,7 +44,13 @@ public enum Space {
 
   /** Starts a key in one lane's part of this space. */
   public Out key(Lane lane) {
-    return new Out().octet(lane.ordinal() << LANE_SHIFT | ordinal());
+    return lane.generation().isFounding()
+        ? new Out().octet(lane.priority().ordinal() << LANE_SHIFT | ordinal())
+        : lane.priority().write(lane.generation().write(keyInLaterLanes()));
+  }
+
+  private Out keyInLaterLanes() {
+    return new Out().octet(Lane.LATER << LANE_SHIFT | ordinal());
   }
 
   /** Whether the key is in this space, in any lane. */
@@ -52,8 +59,8 @@ public enum Space {
   }
 
   public Batch deleteInEveryLane(Batch batch) {
-    Lane.BY_PRIORITY.forEach(lane -> batch.deletePrefix(key(lane).toBytes()));
-    return batch;
+    Generation.FOUNDING.lanes().forEach(lane -> batch.deletePrefix(key(lane).toBytes()));
+    return batch.deletePrefix(keyInLaterLanes().toBytes());
   }
 
   /** Starts a key in this space. */

@@ -1,6 +1,6 @@
 package dev.tallymark.node;
 
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.storage.Workers;
 
 /** Lets a node run further state machines beside its first, so that a busy one delays no other. */
@@ -13,11 +13,11 @@ public interface Threads {
    *
    * @param lane when the machine's CPU is full, the threads of higher lanes get it first
    */
-  Host start(String purpose, Lane lane);
+  Host start(String purpose, Priority priority);
 
   /** For work that every lane may wait for. It has the priority of the node's first thread. */
   default Host start(String purpose) {
-    return start(purpose, Lane.CRITICAL);
+    return start(purpose, Priority.CRITICAL);
   }
 
   /** The cores that the calling state machine may borrow, at the priority of its lane. */
@@ -30,8 +30,8 @@ public interface Threads {
     Threads further = this;
     return new Threads() {
       @Override
-      public Host start(String purpose, Lane lane) {
-        return further.start(purpose, lane);
+      public Host start(String purpose, Priority priority) {
+        return further.start(purpose, priority);
       }
 
       @Override

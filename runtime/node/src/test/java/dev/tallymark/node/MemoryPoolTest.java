@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.store.Words;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +39,8 @@ class MemoryPoolTest {
   @Test
   void aLaneThatKeepsNextToNothingDoesNotGiveWay() {
     var pools = MemoryPool.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
-    RunawayGuard filter = honest(requireNonNull(pools.get(Lane.NORMAL)), 1);
-    RunawayGuard large = honest(requireNonNull(pools.get(Lane.CRITICAL)), 100);
+    RunawayGuard filter = honest(requireNonNull(pools.get(Priority.NORMAL)), 1);
+    RunawayGuard large = honest(requireNonNull(pools.get(Priority.CRITICAL)), 100);
 
     assertThat(large.stopped()).isEmpty();
     assertThat(filter.stopped()).isEmpty();
@@ -77,10 +77,10 @@ class MemoryPoolTest {
 
   @Test
   void theProgramsOfALowerLaneGiveWayToTheArrangementsOfAHigherOne() {
-    Map<Lane, MemoryPool> pools =
+    Map<Priority, MemoryPool> pools =
         MemoryPool.forLanes(new Quotas(1, 1, 40), 100 * MIB, Scratch.NONE, Watchdog.NONE);
-    ArrangementMemory critical = requireNonNull(pools.get(Lane.CRITICAL)).arrangementMemory();
-    RunawayGuard analysts = honest(requireNonNull(pools.get(Lane.NORMAL)), 35);
+    ArrangementMemory critical = requireNonNull(pools.get(Priority.CRITICAL)).arrangementMemory();
+    RunawayGuard analysts = honest(requireNonNull(pools.get(Priority.NORMAL)), 35);
     critical.add(45 * MIB);
     analysts.weigh(35 * MIB);
 
@@ -90,10 +90,10 @@ class MemoryPoolTest {
 
   @Test
   void aLowerLaneGivesWayToAHigherOneAndNeverCrowdsIt() {
-    Map<Lane, MemoryPool> pools =
+    Map<Priority, MemoryPool> pools =
         MemoryPool.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
-    MemoryPool critical = requireNonNull(pools.get(Lane.CRITICAL));
-    MemoryPool normal = requireNonNull(pools.get(Lane.NORMAL));
+    MemoryPool critical = requireNonNull(pools.get(Priority.CRITICAL));
+    MemoryPool normal = requireNonNull(pools.get(Priority.NORMAL));
     RunawayGuard analysts = honest(normal, 70);
     RunawayGuard alerts = honest(critical, 20);
     assertThat(normal.isCrowded()).isTrue();

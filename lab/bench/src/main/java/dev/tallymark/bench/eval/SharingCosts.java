@@ -25,6 +25,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -98,7 +99,7 @@ public final class SharingCosts {
                 new NoDisk(),
                 host.threads()),
             schema,
-            new LaneShard(Lane.NORMAL, 0),
+            new LaneShard(Lane.founding(Priority.NORMAL), 0),
             new ArrangementMemory(Long.MAX_VALUE),
             ArrangementLimits.DEFAULT);
   }

@@ -7,6 +7,7 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -98,7 +99,9 @@ final class DiscardingTwins implements Network {
     for (int shard = 0; shard < fleet.shards().size(); shard++) {
       for (String node : fleet.shards().get(shard)) {
         var receiver =
-            new Receiver(new Name(node, new Route(Lane.NORMAL, Route.DEPOT, shard, cohort)));
+            new Receiver(
+                new Name(
+                    node, new Route(Lane.founding(Priority.NORMAL), Route.DEPOT, shard, cohort)));
         receivers.put(receiver.name, receiver);
         clock.after(
             all.size() * skewMillis,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.disclose.FlowTraffic;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -226,7 +225,7 @@ final class BackfillReader implements Outlink.Cursor {
    * The critical lane keeps its turns short, since a close may come during one.
    */
   private int windows() {
-    if (arrangements.isEmpty() || parts.works().lane() == Lane.CRITICAL) {
+    if (arrangements.isEmpty() || parts.works().lane().isCritical()) {
       return 1;
     }
     long facts = factsBefore(end) - factsBefore(position);

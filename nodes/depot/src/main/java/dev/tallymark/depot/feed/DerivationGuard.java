@@ -2,7 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Scratch;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -29,17 +29,17 @@ final class DerivationGuard {
 
   private final Clock clock;
   private final Scratch disk;
-  private final Lane lane;
+  private final Priority priority;
   private final Map<String, Author> authors = new HashMap<>();
   private long all;
   private long mostFree;
   private long lookedAt;
   private long freeAtLook = Long.MAX_VALUE;
 
-  DerivationGuard(Clock clock, Scratch disk, Lane lane) {
+  DerivationGuard(Clock clock, Scratch disk, Priority priority) {
     this.clock = clock;
     this.disk = disk;
-    this.lane = lane;
+    this.priority = priority;
     lookedAt = clock.steadyMillis();
   }
 
@@ -70,7 +70,7 @@ final class DerivationGuard {
   /** A small disk is short only when a third of its room has gone. */
   private boolean isShort(long free) {
     return free
-        < (lane == Lane.CRITICAL
+        < (priority == Priority.CRITICAL
             ? CRITICAL_SHORT_BYTES
             : Math.clamp(mostFree / 3 * 2, ALWAYS_SHORT_BYTES, SHORT_BYTES));
   }

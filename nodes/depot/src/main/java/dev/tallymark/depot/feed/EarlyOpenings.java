@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
@@ -33,7 +34,7 @@ final class EarlyOpenings {
     openings.clear();
     keptUntil = host.clock().steadyMillis() + KEPT_MILLIS;
     for (int shard = 0; shard < fleet.shards().size(); shard++) {
-      Out out = new Route(Lane.CRITICAL, Route.DEPOT, shard).start();
+      Out out = new Route(Lane.founding(Priority.CRITICAL), Route.DEPOT, shard).start();
       new Forward.Takeover(epoch).write(out);
       byte[] message = out.toBytes();
       fleet.shards().get(shard).forEach(node -> host.network().send(node, Topic.FLOW, message));

@@ -11,6 +11,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.seal.In;
@@ -72,8 +73,9 @@ final class FeedThread implements Readers {
 
   FeedThread(Host first, Feed.Setup setup, Log log, Consumer<LogPoint> contradicted) {
     node = first.clock();
-    host = first.threads().start("feed-" + setup.lane().word(), setup.lane());
-    historyThreads = HistoryWorkers.startThreads(first, setup.lane());
+    Priority priority = setup.lane().priority();
+    host = first.threads().start("feed-" + priority.word(), priority);
+    historyThreads = HistoryWorkers.startThreads(first, priority);
     this.setup = setup;
     this.log = log;
     this.contradicted = point -> node.after(0, () -> contradicted.accept(point));

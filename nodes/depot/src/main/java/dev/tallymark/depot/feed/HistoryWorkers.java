@@ -3,7 +3,7 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -61,7 +61,7 @@ final class HistoryWorkers {
 
   private record Assignment(Job job, CommittedLog log) {}
 
-  private final Clock lane;
+  private final Clock priority;
   private final CommittedLog log;
   private final List<Worker> workers;
   private final Runnable finished;
@@ -69,8 +69,8 @@ final class HistoryWorkers {
   private int count;
 
   /** {@code finished} is run after each job. */
-  HistoryWorkers(Clock lane, List<Host> threads, CommittedLog log, Runnable finished) {
-    this.lane = lane;
+  HistoryWorkers(Clock priority, List<Host> threads, CommittedLog log, Runnable finished) {
+    this.priority = priority;
     this.log = log;
     this.finished = finished;
     workers =
@@ -78,9 +78,9 @@ final class HistoryWorkers {
   }
 
   /** For the node's first thread. A thread costs nothing until it is given a job. */
-  static List<Host> startThreads(Host first, Lane lane) {
+  static List<Host> startThreads(Host first, Priority priority) {
     return IntStream.range(0, MOST_THREADS)
-        .mapToObj(_ -> first.threads().start("history-" + lane.word(), lane))
+        .mapToObj(_ -> first.threads().start("history-" + priority.word(), priority))
         .toList();
   }
 
@@ -178,7 +178,7 @@ final class HistoryWorkers {
     }
 
     private void handBack(Job job, Runnable unlessCancelled) {
-      lane.after(
+      priority.after(
           0,
           () -> {
             assigned.remove(job);

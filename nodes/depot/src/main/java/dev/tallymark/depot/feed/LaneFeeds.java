@@ -19,18 +19,20 @@ import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -59,15 +61,15 @@ public final class LaneFeeds {
   private final Catalog catalog;
   private final Log log;
   private final CommittedLog committed;
-  private final Map<Lane, FeedThread> feeds = new EnumMap<>(Lane.class);
+  private final Map<Lane, FeedThread> feeds = new TreeMap<>();
 
   /** The lanes that have programs, as of one version of the catalog. */
-  private final Set<Lane> busy = EnumSet.noneOf(Lane.class);
+  private final Set<Lane> busy = new TreeSet<>();
 
   /** The lanes that will be told of the log's growth when their alarm rings. */
-  private final Set<Lane> postponed = EnumSet.noneOf(Lane.class);
+  private final Set<Lane> postponed = new TreeSet<>();
 
-  private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
+  private final Map<Lane, Alarm> alarms = new TreeMap<>();
 
   private final EarlyOpenings earlyOpenings;
   private final Predicate<Fleet> hasKey;
@@ -101,16 +103,16 @@ public final class LaneFeeds {
     earlyOpenings = new EarlyOpenings(host);
     this.committed = committed;
     hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
-    Map<Lane, MemoryPool> pools =
+    Map<Priority, MemoryPool> pools =
         MemoryPool.forLanes(
             genesis.quotas().atDepot(), HeapSize.BYTES, Scratch.NONE, host.watchdog());
-    for (Lane lane : Lane.BY_PRIORITY) {
+    for (Lane lane : Generation.FOUNDING.lanes()) {
       var setup =
           new Feed.Setup(
               genesis,
               depot,
               lane,
-              requireNonNull(pools.get(lane)),
+              requireNonNull(pools.get(lane.priority())),
               cipher.map(TokenCipher::copy),
               traffic,
               finder,
@@ -143,7 +145,7 @@ public final class LaneFeeds {
 
   /** This member has asked the catalog to make it the owner, in this epoch. */
   public void expectToLead(long epoch) {
-    if (catalog.current().hasRunsIn(Lane.CRITICAL)) {
+    if (catalog.current().hasRunsIn(Lane.founding(Priority.CRITICAL))) {
       earlyOpenings.askFor(catalog.current(), epoch);
     }
   }
@@ -189,12 +191,12 @@ public final class LaneFeeds {
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
-      Lane.BY_PRIORITY.stream().filter(fleet::hasRunsIn).forEach(busy::add);
+      Generation.FOUNDING.lanes().stream().filter(fleet::hasRunsIn).forEach(busy::add);
     }
     boolean closed = log.lastCloseEnd() != closeEnd && log.lastCloseEnd() <= log.committed();
     closeEnd = closed ? log.lastCloseEnd() : closeEnd;
-    boolean criticalFirst = closed && busy.contains(Lane.CRITICAL);
-    for (Lane lane : Lane.BY_PRIORITY) {
+    boolean criticalFirst = closed && busy.stream().anyMatch(Lane::isCritical);
+    for (Lane lane : Generation.FOUNDING.lanes()) {
       if (!onlyGrown) {
         tell(lane);
       } else if (standingBy) {
@@ -203,7 +205,7 @@ public final class LaneFeeds {
         if (lane.isAlwaysConnected()) {
           postpone(lane, clock.millisToMidSecond());
         }
-      } else if (criticalFirst && lane != Lane.CRITICAL) {
+      } else if (criticalFirst && !lane.isCritical()) {
         postpone(lane, headStartLeftMillis());
       } else if (!postponed.contains(lane)) {
         tell(lane);

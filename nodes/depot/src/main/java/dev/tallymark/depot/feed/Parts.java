@@ -97,7 +97,8 @@ final class Parts {
     carries = new Carries(works);
     loneEntries = new LoneEntries(pool);
     derivationGuard =
-        new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
+        new DerivationGuard(
+            works.host().clock(), works.host().disk().scratch(), works.lane().priority());
     dispatcher = new Dispatcher(works, spool, again);
     var storeReaders = new Deployment(Order.STORE_READERS, "", "", Time.FOR_EVER);
     running.put(
@@ -165,7 +166,7 @@ final class Parts {
   }
 
   void traceSeal(long through) {
-    works.host().trace().passed(CloseTrace.Step.SEALED, works.lane(), through);
+    works.host().trace().passed(CloseTrace.Step.SEALED, works.lane().priority(), through);
   }
 
   Works works() {

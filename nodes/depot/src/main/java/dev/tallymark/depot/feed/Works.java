@@ -128,7 +128,7 @@ record Works(
   }
 
   int shards() {
-    return genesis.fleet().shards().size();
+    return lane.generation().shards(genesis);
   }
 
   int streams() {

@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Mark;
 import java.util.List;
@@ -77,7 +78,8 @@ class DepotRoomTest {
   void aProgramThatIsStoppedAsksForATurnOnItsOwnThread() {
     add(HEAD + LAST + ".");
     var turnsAskedFor = new int[1];
-    Works works = Works.of(host, GENESIS, "d000", Lane.NORMAL, new OneEntry(2), () -> 1);
+    Works works =
+        Works.of(host, GENESIS, "d000", Lane.founding(Priority.NORMAL), new OneEntry(2), () -> 1);
     var parts = new Parts(works, pool(), () -> turnsAskedFor[0]++, _ -> {});
     parts.follow(fleet);
     parts.work();
@@ -122,7 +124,9 @@ class DepotRoomTest {
 
   /** For long enough that all state is saved. */
   private Parts run(MemoryPool pool, int facts) {
-    Works works = Works.of(host, GENESIS, "d000", Lane.NORMAL, new OneEntry(facts), () -> 1);
+    Works works =
+        Works.of(
+            host, GENESIS, "d000", Lane.founding(Priority.NORMAL), new OneEntry(facts), () -> 1);
     var parts = new Parts(works, pool, () -> {}, _ -> {});
     parts.follow(fleet);
     for (int turn = 0; turn < 1_000; turn++) {

@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import java.util.BitSet;
 import java.util.List;
@@ -35,7 +36,7 @@ class ExtractsTest {
   private final OneEntry log = new OneEntry();
   private final Parts parts =
       new Parts(
-          Works.of(host, GENESIS, "d000", Lane.NORMAL, log, () -> 2),
+          Works.of(host, GENESIS, "d000", Lane.founding(Priority.NORMAL), log, () -> 2),
           new MemoryPool(GENESIS.quotas()),
           () -> {},
           _ -> {});

@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Item;
@@ -48,7 +49,7 @@ class HistorySpoolTest {
   private final CountedLog log = new CountedLog();
   private final Parts parts =
       new Parts(
-          Works.of(machine.node(), GENESIS, "d000", Lane.NORMAL, log, () -> 2),
+          Works.of(machine.node(), GENESIS, "d000", Lane.founding(Priority.NORMAL), log, () -> 2),
           new MemoryPool(GENESIS.quotas()),
           () -> {},
           _ -> {});

@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Mark;
 import java.util.List;
@@ -38,7 +39,7 @@ class LaggingPartsTest {
   private final Ticking log = new Ticking();
   private final Parts parts =
       new Parts(
-          Works.of(host, GENESIS, "d000", Lane.NORMAL, log, () -> 1),
+          Works.of(host, GENESIS, "d000", Lane.founding(Priority.NORMAL), log, () -> 1),
           new MemoryPool(GENESIS.quotas()),
           () -> {},
           _ -> {});

@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -238,7 +239,7 @@ class LogReaderTest {
     Host host = world.start("d", made -> made).node();
     var parts =
         new Parts(
-            Works.of(host, GENESIS, "d000", Lane.NORMAL, new Ticking(), () -> 1),
+            Works.of(host, GENESIS, "d000", Lane.founding(Priority.NORMAL), new Ticking(), () -> 1),
             new MemoryPool(GENESIS.quotas()),
             () -> {},
             _ -> {});

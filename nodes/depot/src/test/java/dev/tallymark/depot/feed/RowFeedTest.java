@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
@@ -169,7 +170,7 @@ class RowFeedTest {
 
   private Works works(int shards) {
     Genesis genesis = SmallFleet.genesis(SCHEMA, 1, 0, 2 * shards, shards);
-    return Works.of(host, genesis, "d000", Lane.NORMAL, log, () -> 2 * shards);
+    return Works.of(host, genesis, "d000", Lane.founding(Priority.NORMAL), log, () -> 2 * shards);
   }
 
   private List<Item.Rows> send(Works works, int shard, List<RowOrder.Wanted> wanted) {

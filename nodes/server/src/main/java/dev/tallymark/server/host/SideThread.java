@@ -4,7 +4,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -17,7 +17,7 @@ final class SideThread implements Clock, Network, Executor {
   private final Network network;
 
   /** The clock and the network are those of the node's first thread. Any thread may use both. */
-  SideThread(String purpose, Lane lane, Clock clock, Network network) {
+  SideThread(String purpose, Priority priority, Clock clock, Network network) {
     this.clock = clock;
     this.network = network;
     tasks =
@@ -25,7 +25,7 @@ final class SideThread implements Clock, Network, Executor {
             1,
             Thread.ofPlatform()
                 .name(purpose)
-                .priority(ThreadPriorities.of(lane))
+                .priority(ThreadPriorities.of(priority))
                 .daemon()
                 .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
@@ -68,7 +68,7 @@ final class SideThread implements Clock, Network, Executor {
     throw new UnsupportedOperationException("only a node's first thread listens");
   }
 
-  static Host refuse(String purpose, Lane lane) {
+  static Host refuse(String purpose, Priority priority) {
     throw new UnsupportedOperationException("only a node's first thread starts others");
   }
 

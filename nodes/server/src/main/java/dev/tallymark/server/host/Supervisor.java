@@ -9,7 +9,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Threads;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.server.wire.Loop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -275,9 +275,9 @@ public final class Supervisor<R> {
     var clock = new LoopClock(loop, life);
     syncs.watch(clock);
     Network network = mailbox;
-    sides.add(new SideThread("snapshot", Lane.NORMAL, clock, network));
+    sides.add(new SideThread("snapshot", Priority.NORMAL, clock, network));
     snapshots = new Snapshots(place, store, sides.getLast());
-    sides.add(new SideThread("scrub", Lane.NORMAL, clock, network));
+    sides.add(new SideThread("scrub", Priority.NORMAL, clock, network));
     scrubLater(store, sides.getLast());
     tidyLater(store, sides.getLast());
     if (!whole) {

@@ -1,6 +1,6 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,8 +24,8 @@ public final class ThreadPriorities {
     return options;
   }
 
-  static int of(Lane lane) {
-    return switch (lane) {
+  static int of(Priority priority) {
+    return switch (priority) {
       case CRITICAL -> Thread.NORM_PRIORITY;
       case NORMAL -> Thread.NORM_PRIORITY - 1;
       case BACKGROUND -> Thread.NORM_PRIORITY - 3;

@@ -1,6 +1,6 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.Workers;
 import java.util.EnumMap;
@@ -25,22 +25,22 @@ final class WorkerPools {
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER,
           1,
           Runtime.getRuntime().availableProcessors());
-  private final Map<Lane, Workers> byLane = new EnumMap<>(Lane.class);
+  private final Map<Priority, Workers> byLane = new EnumMap<>(Priority.class);
 
-  Workers of(Lane lane) {
-    return cores == 1 ? Workers.ALONE : byLane.computeIfAbsent(lane, this::create);
+  Workers of(Priority priority) {
+    return cores == 1 ? Workers.ALONE : byLane.computeIfAbsent(priority, this::create);
   }
 
-  private Workers create(Lane lane) {
+  private Workers create(Priority priority) {
     return new PooledWorkers(
-        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true), cores);
+        new ForkJoinPool(cores - 1, pool -> threadOf(pool, priority), null, true), cores);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // See ThreadPriorities.
-  private static ForkJoinWorkerThread threadOf(ForkJoinPool pool, Lane lane) {
+  private static ForkJoinWorkerThread threadOf(ForkJoinPool pool, Priority priority) {
     var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-    thread.setName("work-" + lane.word());
-    thread.setPriority(ThreadPriorities.of(lane));
+    thread.setName("work-" + priority.word());
+    thread.setPriority(ThreadPriorities.of(priority));
     return thread;
   }
 }

@@ -3,7 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -34,7 +34,7 @@ final class AnswerCalls {
 
   private static final long POLLED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
-  private final Map<Lane, PollRoom> pollRooms = new EnumMap<>(Lane.class);
+  private final Map<Priority, PollRoom> pollRooms = new EnumMap<>(Priority.class);
   private final Genesis genesis;
   private final Supplier<Schema> schema;
   private final Supervisor<Tally> supervisor;

@@ -1,7 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import java.util.Optional;
@@ -23,19 +23,19 @@ final class PriorityCalls {
   }
 
   /** The lane that the caller names, if they may use it. */
-  static Lane permitted(Exchange exchange, String word) {
-    Lane lane =
-        Lane.named(word)
+  static Priority permitted(Exchange exchange, String word) {
+    Priority priority =
+        Priority.named(word)
             .orElseThrow(
                 () -> new Problem(400, "`priority` is `critical`, `normal` or `background`."));
-    if (lane == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+    if (priority == Priority.CRITICAL && !exchange.bearer().isAdmin()) {
       throw onlyTheAdmin();
     }
-    return lane;
+    return priority;
   }
 
   /** Adding a program again does not move it, and must not seem to. */
-  static void requireSame(Deployment program, Optional<Lane> asked) {
+  static void requireSame(Deployment program, Optional<Priority> asked) {
     if (asked.isPresent() && asked.get() != program.priority()) {
       throw new Problem(
           409,
@@ -49,12 +49,12 @@ final class PriorityCalls {
         exchange,
         MAX_BODY_BYTES,
         body -> {
-          Lane lane = permitted(exchange, body.path("priority").stringValue(""));
+          Priority priority = permitted(exchange, body.path("priority").stringValue(""));
           Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
           boolean isAdmin = exchange.bearer().isAdmin();
           restarts.request(
               session,
-              request -> request.setPriority(lane, isAdmin),
+              request -> request.setPriority(priority, isAdmin),
               ADVICE_ON_EXPIRY,
               now -> exchange.reply(200, ProgramCalls.summary(session, now)));
         });

@@ -16,7 +16,7 @@ import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Groups;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.ReadRights;
@@ -84,7 +84,7 @@ final class ProgramCalls {
   /** For calls that must not wait until this node has caught up with the analysts' programs. */
   static Session<Tally> servingCritical(Exchange exchange, Supervisor<Tally> supervisor) {
     var session = new Session<>(exchange, supervisor);
-    session.requireServing(tally -> tally.health(Lane.CRITICAL));
+    session.requireServing(tally -> tally.health(Priority.CRITICAL));
     return session;
   }
 
@@ -256,7 +256,7 @@ final class ProgramCalls {
     // may choose critical and programs in different lanes share no work. Choose critical for alerts
     // that must not wait, and background for work that can. See
     // journal/a-lane-is-a-twin-of-its-own.md.
-    Optional<Lane> priority =
+    Optional<Priority> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
     Optional<Groups> readers = GroupsJson.readersInQuery(exchange);
     withSourceAndStart(
@@ -276,7 +276,7 @@ final class ProgramCalls {
           FleetProfile fleet =
               known.isPresent()
                   ? FleetProfile.UNKNOWN
-                  : profile(exchange, priority.orElse(Lane.NORMAL)).appliedForBy(name);
+                  : profile(exchange, priority.orElse(Priority.NORMAL)).appliedForBy(name);
           examine(
               exchange,
               source,
@@ -315,7 +315,7 @@ final class ProgramCalls {
         exchange,
         given,
         (bytes, startPoint) -> {
-          FleetProfile fleet = profile(exchange, Lane.NORMAL);
+          FleetProfile fleet = profile(exchange, Priority.NORMAL);
           examine(
               exchange,
               ModuleCalls.link(
@@ -359,7 +359,7 @@ final class ProgramCalls {
         });
   }
 
-  private FleetProfile profile(Exchange exchange, Lane lane) {
+  private FleetProfile profile(Exchange exchange, Priority lane) {
     return new Session<>(exchange, supervisor).ask(machines -> machines.role().profile(lane));
   }
 
@@ -401,14 +401,14 @@ final class ProgramCalls {
   private void add(
       Exchange exchange,
       Change.AddProgram asked,
-      Optional<Lane> priority,
+      Optional<Priority> priority,
       Examiner.Accepted accepted) {
     ObjectNode analysis = accepted.analysis();
     Change.AddProgram change =
         asked.with(
             asked
                 .options()
-                .withPriority(priority.orElse(Lane.NORMAL))
+                .withPriority(priority.orElse(Priority.NORMAL))
                 .withLocalWork(
                     localWork(exchange).isPresent()
                         ? accepted.localWork()
@@ -608,7 +608,7 @@ final class ProgramCalls {
   private static void delete(Session<Tally> session, Deployment program) {
     Exchange exchange = session.exchange();
     requireAuthor(exchange, program);
-    if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+    if (program.priority() == Priority.CRITICAL && !exchange.bearer().isAdmin()) {
       throw new Problem(
           403, "`" + program.name() + "` is critical, so only the admin may delete it.");
     }

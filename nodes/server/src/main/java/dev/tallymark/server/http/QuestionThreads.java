@@ -13,7 +13,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.server.CompilingExaminer;
@@ -270,7 +270,7 @@ final class QuestionThreads {
         Optional<LocalWork> localWork,
         Function<Layout, Result<QuestionPlan>> planner) {
       FleetProfile fleet =
-          await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
+          await((node, done) -> done.accept(node.tally().profile(Priority.BACKGROUND)));
       Accepted accepted = compiler.accept(client, source, localWork, fleet, planner);
       StoredPlan plan = accepted.compiled().plan();
       if (!this.<Boolean>onLoop(

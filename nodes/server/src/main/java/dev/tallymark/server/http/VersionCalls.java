@@ -14,7 +14,7 @@ import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
@@ -148,7 +148,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       Consumer<Examiner.Refused> otherwise) {
     Exchange exchange = session.exchange();
     ProgramCalls.requireAuthor(exchange, program);
-    if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+    if (program.priority() == Priority.CRITICAL && !exchange.bearer().isAdmin()) {
       throw new Problem(
           403, "`" + program.name() + "` is critical, so only the admin may replace it.");
     }

@@ -15,7 +15,7 @@ import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.wire.Loop;
@@ -96,7 +96,7 @@ class SupervisorTest {
             () ->
                 first
                     .threads()
-                    .start("twin", Lane.NORMAL)
+                    .start("twin", Priority.NORMAL)
                     .clock()
                     .after(0, () -> heard.add("read " + page.get(0))));
     until(() -> lives.size() == 2 || !halts.isEmpty() || !heard.isEmpty());

@@ -28,7 +28,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Retention;
@@ -185,7 +185,7 @@ class ApiTest {
 
   private final class EndlessTally implements Tally, Tally.Subscription {
     @Override
-    public FleetProfile profile(Lane lane) {
+    public FleetProfile profile(Priority lane) {
       return new FleetProfile(new TreeMap<>(), 1, 1, 1);
     }
 
@@ -317,7 +317,7 @@ class ApiTest {
 
     @Override
     public void propose(Change change, Consumer<Outcome> done) {
-      fleet = Transition.of(fleet, new Change.SetPriority(PROGRAM.id(), Lane.CRITICAL)).fleet();
+      fleet = Transition.of(fleet, new Change.SetPriority(PROGRAM.id(), Priority.CRITICAL)).fleet();
       Transition next = Transition.of(fleet, change);
       fleet = next.fleet();
       done.accept(next.outcome());
@@ -366,7 +366,7 @@ class ApiTest {
         .satisfies(
             program -> {
               assertThat(program.quotas()).isEqualTo(5);
-              assertThat(program.priority()).isEqualTo(Lane.CRITICAL);
+              assertThat(program.priority()).isEqualTo(Priority.CRITICAL);
             });
   }
 

@@ -10,6 +10,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Depots;
@@ -117,7 +118,7 @@ final class AnswerLog {
   /** The subscribers that have read it all, and those whose turn has not come yet. */
   private final Set<DeliveryQueue.Task> sleepers = new LinkedHashSet<>();
 
-  private Lane lane = Lane.NORMAL;
+  private Lane lane = Lane.founding(Priority.NORMAL);
 
   private int subscribers;
   private long expiredThrough;
@@ -604,7 +605,7 @@ final class AnswerLog {
     long savedProgress = progress();
     writer.whenDurable(
         tail,
-        lane,
+        lane.priority(),
         () -> {
           durableLength = Math.max(durableLength, savedLength);
           durableProgress = Math.max(durableProgress, savedProgress);
@@ -723,7 +724,7 @@ final class AnswerLog {
 
   /** Runs the task when its lane's turn comes. */
   void wake(DeliveryQueue.Task subscriber) {
-    writer.deliveries.wake(lane, subscriber);
+    writer.deliveries.wake(lane.priority(), subscriber);
   }
 
   /** The same, each time that there is something new, until it is forgotten. */

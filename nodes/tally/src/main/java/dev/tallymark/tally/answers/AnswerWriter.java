@@ -9,7 +9,7 @@ import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -196,10 +196,10 @@ final class AnswerWriter {
   }
 
   /** Runs the task once the tail's answers and progress so far are durable. */
-  void whenDurable(Tail tail, Lane lane, Runnable task) {
+  void whenDurable(Tail tail, Priority priority, Runnable task) {
     tailsToSync.add(tail);
     afterSync.add(task);
-    if (lane == Lane.CRITICAL) {
+    if (priority == Priority.CRITICAL) {
       syncing.cancel();
       sync();
     } else {

@@ -7,6 +7,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
@@ -18,7 +19,6 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.disclose.DisclosureLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -54,7 +54,7 @@ public final class Answers {
   private final EvidenceStore evidence;
   private final AnswerWriter writer;
   private final DiskGuard diskGuard;
-  private final Map<Lane, AnswerLane> lanes = new EnumMap<>(Lane.class);
+  private final Map<Lane, AnswerLane> lanes = new TreeMap<>();
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
 
   /** The origins of logs that a subscriber asked for before this node followed their version. */
@@ -88,7 +88,7 @@ public final class Answers {
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
-    for (Lane lane : Lane.BY_PRIORITY) {
+    for (Lane lane : Generation.FOUNDING.lanes()) {
       lanes.put(
           lane,
           new AnswerLane(host, lane, fleet, evidence, writer, diskGuard, plans, whenSuspended));
@@ -116,7 +116,7 @@ public final class Answers {
         added.stream().flatMap(Deployment::runs).map(Deployment::id).collect(Collectors.toSet());
     before.stream()
         .filter(run -> !after.contains(run.id()))
-        .forEach(run -> in(run.priority()).detach(run.id()));
+        .forEach(run -> in(run.lane()).detach(run.id()));
     added.forEach(this::attach);
     early.removeIf(origin -> origin <= fleet.version());
     ended.headSet(fleet.version(), true).forEach(this::erase);
@@ -197,7 +197,7 @@ public final class Answers {
   /** Whether this node may have answers or progress of a program that its log has yet to get. */
   public boolean holdsBack(Deployment program) {
     return writer.isFenced(program.origin())
-        || program.versionRuns().stream().anyMatch(run -> in(run.priority()).holdsBack(run.id()));
+        || program.versionRuns().stream().anyMatch(run -> in(run.lane()).holdsBack(run.id()));
   }
 
   /**
@@ -211,15 +211,14 @@ public final class Answers {
         .filter(run -> run.previousRun().isPresent())
         .filter(
             program ->
-                in(program.priority())
-                    .hasCaughtUp(program.id(), isWhole && hasHeardOldLane(program)))
+                in(program.lane()).hasCaughtUp(program.id(), isWhole && hasHeardOldLane(program)))
         .map(Deployment::id)
         .toList();
   }
 
   private boolean hasHeardOldLane(Deployment program) {
     Deployment old = program.previousRun().orElseThrow();
-    AnswerLane lane = in(old.priority());
+    AnswerLane lane = in(old.lane());
     return !writer.isFenced(program.origin())
         && !lane.holdsBack(old.id())
         && lane.hasProgressOfEveryShard(program.id());
@@ -294,8 +293,7 @@ public final class Answers {
 
   /** Whether no twin of some shard goes on with this run. */
   public boolean hasStopped(Deployment run) {
-    return in(run.priority()).stopped(run.id()).isPresent()
-        || run.id() <= in(run.priority()).lostThrough();
+    return in(run.lane()).stopped(run.id()).isPresent() || run.id() <= in(run.lane()).lostThrough();
   }
 
   /** How far the program's answers may have expired at any node, if none has a later progress. */
@@ -374,22 +372,22 @@ public final class Answers {
     List<Deployment> runs = program.versionRuns();
     boolean changed = program.tenure().version() > 1;
     for (Deployment run : runs) {
-      changed |= in(run.priority()).attach(run, log);
+      changed |= in(run.lane()).attach(run, log);
     }
     if (changed) {
       log.runsAs(program, () -> plans.apply(program));
       log.runsBeside(
           () -> program.earlierRuns().stream().filter(run -> !run.isCatchUp()).map(plans).toList());
       log.setSuspended(
-          runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
-      log.setLane(program.priority());
+          runs.stream().flatMap(run -> in(run.lane()).stopped(run.id()).stream()).findFirst());
+      log.setLane(program.lane());
     }
     if (runs.size() > 1) {
       inTransition.put(program.origin(), program);
     }
     List<Deployment> previous =
         program.restartable().flatMap(run -> run.previousRun().stream()).toList();
-    previous.forEach(run -> in(run.priority()).attachPrevious(run, log));
+    previous.forEach(run -> in(run.lane()).attachPrevious(run, log));
     if (!previous.isEmpty()) {
       moving.put(program.origin(), program);
     }

@@ -2,7 +2,7 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,11 +75,11 @@ final class DeliveryQueue {
   }
 
   /** Messages of one lane keep their order. The flows' windows bound how many can wait. */
-  void receive(Lane lane, Task message) {
-    if (lane == Lane.CRITICAL) {
+  void receive(Priority priority, Task message) {
+    if (priority == Priority.CRITICAL) {
       message.run();
     } else {
-      backlogOf(lane).messages.add(message);
+      backlogOf(priority).messages.add(message);
       turn.within(0);
     }
   }
@@ -87,14 +87,14 @@ final class DeliveryQueue {
   /**
    * A subscriber that is waiting here already keeps its place, and gets more with its one write.
    */
-  void wake(Lane lane, Task subscriber) {
-    if (lane == Lane.CRITICAL) {
+  void wake(Priority priority, Task subscriber) {
+    if (priority == Priority.CRITICAL) {
       if (critical.add(subscriber)) {
         clock.after(0, () -> critical.removeFirst().run());
       }
       return;
     }
-    Backlog backlog = backlogOf(lane);
+    Backlog backlog = backlogOf(priority);
     if (subscriber.answers() > 0) {
       backlog.withProgress.remove(subscriber);
       backlog.withAnswers.add(subscriber);
@@ -120,7 +120,7 @@ final class DeliveryQueue {
     }
   }
 
-  private Backlog backlogOf(Lane lane) {
-    return lane == Lane.BACKGROUND ? background : normal;
+  private Backlog backlogOf(Priority priority) {
+    return priority == Priority.BACKGROUND ? background : normal;
   }
 }

@@ -3,7 +3,7 @@ package dev.tallymark.tally.answers;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -86,7 +86,7 @@ final class DiskGuard {
       authors.clear();
       all = 0;
     }
-    if (!isShort || (run.priority() == Lane.CRITICAL && free >= RESERVE_BYTES)) {
+    if (!isShort || (run.priority() == Priority.CRITICAL && free >= RESERVE_BYTES)) {
       return;
     }
     long more = bytes.getAsLong();

@@ -6,6 +6,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class Disclosures {
   public Disclosures(Host host, Catalog catalog) {
     clock = host.clock();
     this.catalog = catalog;
-    client = new DisclosureClient(host, LaneShard.answersOf(Lane.NORMAL));
+    client = new DisclosureClient(host, LaneShard.answersOf(Lane.founding(Priority.NORMAL)));
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.lookup.BoundedEngine;
@@ -191,7 +192,8 @@ public record Lookup(
         ? need
         : new Need(
             need.parts(),
-            WrittenOffSites.of(fleet).namedBy(need, Lane.BACKGROUND, fleet.version() + 1));
+            WrittenOffSites.of(fleet)
+                .namedBy(need, Lane.founding(Priority.BACKGROUND), fleet.version() + 1));
   }
 
   private Need wholeNeed() {

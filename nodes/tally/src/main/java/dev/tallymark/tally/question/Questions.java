@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LaneShard;
@@ -194,7 +195,7 @@ public final class Questions {
             asked.since(),
             false,
             asked.author(),
-            asked.options().withPriority(Lane.BACKGROUND));
+            asked.options().withPriority(Priority.BACKGROUND));
     propose(question, change, request, proposer, PROPOSAL_TRIES);
     return question;
   }
@@ -212,7 +213,7 @@ public final class Questions {
     var drain =
         new Drain(
             host.clock(),
-            new Draining(run.priority(), polled -> polled.accept(logs), mayHold),
+            new Draining(run.lane(), polled -> polled.accept(logs), mayHold),
             id,
             stages - 1,
             catalog.current().shards().size(),
@@ -287,7 +288,7 @@ public final class Questions {
           new Drain(
               host.clock(),
               new Draining(
-                  Lane.BACKGROUND, done -> pollUntilClosed(question, request, plan, done), false),
+                  program.lane(), done -> pollUntilClosed(question, request, plan, done), false),
               program.id(),
               request.stages - 1,
               catalog.current().shards().size(),
@@ -378,7 +379,7 @@ public final class Questions {
         Out reply = message(Kind.MET).natural(check.program()).natural(attempt);
         reply.natural(check.stage()).natural(shard);
         twins.check(
-            new LaneShard(in.hasMore() ? Lane.read(in) : Lane.BACKGROUND, shard),
+            new LaneShard(Lane.read(in), shard),
             check,
             in.hasMore() && in.flag(),
             met -> send(from, met.write(reply)));

@@ -8,7 +8,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -108,7 +108,7 @@ final class LogPoll {
   private final Host host;
   private final Catalog catalog;
   private final Answers answers;
-  private final Predicate<Lane> hasCaughtUp;
+  private final Predicate<Priority> hasCaughtUp;
   private final BiFunction<Deployment, Long, OptionalLong> unknownHighWater;
   private final Predicate<Deployment> mayLackAnswers;
   private final Map<Long, Poll> open = new HashMap<>();
@@ -133,7 +133,7 @@ final class LogPoll {
       Host host,
       Catalog catalog,
       Answers answers,
-      Predicate<Lane> hasCaughtUp,
+      Predicate<Priority> hasCaughtUp,
       BiFunction<Deployment, Long, OptionalLong> unknownHighWater,
       Predicate<Deployment> mayLackAnswers) {
     this.mayLackAnswers = mayLackAnswers;

@@ -4,7 +4,7 @@ import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Handover;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
@@ -144,7 +144,7 @@ public record NewTable(
 
   /** A bounded look-back leaves the missing facts behind in time, so a later table would do. */
   private static boolean maySuspendUnasked(Deployment run) {
-    return run.priority() != Lane.CRITICAL
+    return run.priority() != Priority.CRITICAL
         && run.options().lookBack().orElseThrow().earliest()
             <= Math.max(0, run.requestedStart().firstFact());
   }

@@ -8,10 +8,10 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.OldTables;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
@@ -79,7 +79,7 @@ public final class Replacements {
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
       WaitsPoll.Shards shards,
-      Predicate<Lane> hasCaughtUp,
+      Predicate<Priority> hasCaughtUp,
       BiFunction<Deployment, Long, OptionalLong> unknownHighWater,
       Predicate<Deployment> mayLackAnswers) {
     this.catalog = catalog;

@@ -2,7 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ public final class Workers {
     int wanted = Math.clamp(items.size(), 1, THREADS);
     jobsUnderWay++;
     while (threads.size() < Math.min(Math.max(wanted, jobsUnderWay), THREADS)) {
-      threads.add(host.threads().start(purpose + "-" + threads.size(), Lane.NORMAL).clock());
+      threads.add(host.threads().start(purpose + "-" + threads.size(), Priority.NORMAL).clock());
     }
     var job = new Job<>(items, work, done, wanted);
     for (int i = 0; i < wanted; i++) {

@@ -5,7 +5,7 @@ import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.Scratch;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.RowHoarders;
@@ -46,7 +46,7 @@ public final class DiskRoom {
   private final FileStore files;
   private final Clock clock;
   private final Evaluations evaluations;
-  private final Lane lane;
+  private final Priority priority;
   private final MemoryPool pool;
 
   /** What the last large checkpoint took for each byte of state. */
@@ -57,19 +57,19 @@ public final class DiskRoom {
   private long holdsUpSince = Long.MAX_VALUE;
   private long expectedBytes;
 
-  DiskRoom(Host host, Lane lane, Evaluations evaluations, MemoryPool pool) {
+  DiskRoom(Host host, Priority priority, Evaluations evaluations, MemoryPool pool) {
     this.pool = pool;
     disk = host.disk().scratch();
     files = host.files();
     clock = host.clock();
-    this.lane = lane;
+    this.priority = priority;
     this.evaluations = evaluations;
   }
 
   /** How much more a twin of this lane may write. */
-  public static long roomBytes(Scratch disk, Lane lane) {
+  public static long roomBytes(Scratch disk, Priority priority) {
     long free = disk.freeDiskBytes();
-    return Math.max(LEAST_ROOM_BYTES, free - Math.min(reserveOf(lane), free / 2));
+    return Math.max(LEAST_ROOM_BYTES, free - Math.min(reserveOf(priority), free / 2));
   }
 
   /**
@@ -86,8 +86,8 @@ public final class DiskRoom {
     return Math.max(0, files.room() - disk.freeDiskBytes());
   }
 
-  private static long reserveOf(Lane lane) {
-    return lane == Lane.CRITICAL ? CRITICAL_RESERVE_BYTES : RESERVE_BYTES;
+  private static long reserveOf(Priority priority) {
+    return priority == Priority.CRITICAL ? CRITICAL_RESERVE_BYTES : RESERVE_BYTES;
   }
 
   /**
@@ -139,12 +139,12 @@ public final class DiskRoom {
   }
 
   long roomBytes() {
-    return roomBytes(disk, lane);
+    return roomBytes(disk, priority);
   }
 
   /** Whether outboxes must be trimmed now, before programs are suspended for their sake. */
   boolean isShort() {
-    return disk.freeDiskBytes() < 2 * reserveOf(lane);
+    return disk.freeDiskBytes() < 2 * reserveOf(priority);
   }
 
   /** Whether the state could grow only a little more before its checkpoint had no room. */
@@ -158,14 +158,14 @@ public final class DiskRoom {
    * @param untrimmed by program, what it has sent to other shards that still lies on the disk
    */
   void lookAtOutboxes(Map<Long, Long> untrimmed) {
-    if (disk.freeDiskBytes() < reserveOf(lane)) {
+    if (disk.freeDiskBytes() < reserveOf(priority)) {
       List<Evaluation> senders =
           untrimmed.keySet().stream().flatMap(id -> evaluations.get(id).stream()).toList();
       ToLongFunction<Evaluation> sent = one -> untrimmed.getOrDefault(one.program().id(), 0L);
       suspendLargest(
           senders,
           sent,
-          senders.stream().mapToLong(sent).sum() - 2 * roomBytes(disk, lane),
+          senders.stream().mapToLong(sent).sum() - 2 * roomBytes(disk, priority),
           "what it has sent to a shard that does not save it would fill the disk of a tally node");
     }
   }
@@ -183,7 +183,7 @@ public final class DiskRoom {
     Arrangements rows = evaluations.arrangements();
     var claim =
         new DiskArbiter.Claim(
-            lane,
+            priority,
             rows.census().bytes()
                 + evaluations.all().stream().mapToLong(DiskRoom::ownBytesOf).sum(),
             rows.lack(),

@@ -232,7 +232,7 @@ final class Frontier implements DepotSource.Owner {
   /** The twin has done all that the seals allow. */
   void traceDecided() {
     if (lastClose != Time.NEVER) {
-      host.trace().passed(CloseTrace.Step.DECIDED, place.lane(), lastClose);
+      host.trace().passed(CloseTrace.Step.DECIDED, place.lane().priority(), lastClose);
       lastClose = Time.NEVER;
     }
   }
@@ -269,7 +269,7 @@ final class Frontier implements DepotSource.Owner {
   @Override
   public void closed(long through) {
     lastClose = through;
-    host.trace().passed(CloseTrace.Step.IN_EFFECT, place.lane(), through);
+    host.trace().passed(CloseTrace.Step.IN_EFFECT, place.lane().priority(), through);
   }
 
   @Override

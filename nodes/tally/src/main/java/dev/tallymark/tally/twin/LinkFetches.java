@@ -97,7 +97,7 @@ final class LinkFetches {
     // The outboxes may hold requests of an earlier run, which this mark follows.
     LinkReceipt.Mark mark = nextMark();
     var back = (Send.ByKey) planned.plan().stages().getLast().sends().getFirst();
-    if (back.home() % planned.genesis().fleet().shards().size() == shard) {
+    if (back.home() % planned.shards() == shard) {
       gates.put(
           planned.id(),
           new LinkGate(

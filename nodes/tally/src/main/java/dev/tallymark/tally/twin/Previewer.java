@@ -341,7 +341,7 @@ final class Previewer {
       this.stage = stage;
       this.real = real;
       awaited = new LaggingDepots(real);
-      int shards = planned.genesis().fleet().shards().size();
+      int shards = planned.shards();
       long share = HeapSize.BYTES / HEAP_BYTES_PER_SENT_BYTE / shards;
       roomBytes = Math.clamp(share, LEAST_SENT_LIMIT, MOST_SENT_LIMIT);
     }

@@ -81,7 +81,7 @@ final class TickLimit {
   TickLimit(Planned planned, RunawayGuard guard, Clock clock, BooleanSupplier closesByClock) {
     this.guard = guard;
     plan = planned.plan();
-    shards = planned.genesis().fleet().shards().size();
+    shards = planned.shards();
     this.clock = clock;
     this.closesByClock = closesByClock;
     boolean limited = plan.ticks() && (isProbe(planned) || !StreamedTicks.areIn(plan));

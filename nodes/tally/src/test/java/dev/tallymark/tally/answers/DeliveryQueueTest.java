@@ -3,7 +3,7 @@ package dev.tallymark.tally.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Clock;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,8 +18,8 @@ class DeliveryQueueTest {
 
   @Test
   void aCriticalAnswerWaitsForOneTurnOfTheOthersAtMost() {
-    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Lane.NORMAL, task("normal", 500)));
-    queue.wake(Lane.CRITICAL, task("critical", 1));
+    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Priority.NORMAL, task("normal", 500)));
+    queue.wake(Priority.CRITICAL, task("critical", 1));
     drain();
     assertThat(done).hasSize(1_001);
     assertThat(done.indexOf("critical")).isEqualTo(1);
@@ -27,18 +27,18 @@ class DeliveryQueueTest {
 
   @Test
   void aFloodOfMessagesStarvesNeitherSubscribersNorTheBackground() {
-    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Lane.NORMAL, task("message", 500)));
-    queue.wake(Lane.NORMAL, task("progress", 0));
-    queue.wake(Lane.NORMAL, task("answers", 1));
-    queue.wake(Lane.BACKGROUND, task("background", 1));
+    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Priority.NORMAL, task("message", 500)));
+    queue.wake(Priority.NORMAL, task("progress", 0));
+    queue.wake(Priority.NORMAL, task("answers", 1));
+    queue.wake(Priority.BACKGROUND, task("background", 1));
     drain();
     assertThat(done.subList(0, 12)).containsSubsequence("answers", "progress", "background");
   }
 
   @Test
   void hundredsThatAwaitOnlyProgressDoNotEachWaitForLargeMessages() {
-    IntStream.range(0, 2_000).forEach(_ -> queue.receive(Lane.NORMAL, task("message", 500)));
-    IntStream.range(0, 400).forEach(_ -> queue.wake(Lane.NORMAL, task("progress", 0)));
+    IntStream.range(0, 2_000).forEach(_ -> queue.receive(Priority.NORMAL, task("message", 500)));
+    IntStream.range(0, 400).forEach(_ -> queue.wake(Priority.NORMAL, task("progress", 0)));
     drain();
     assertThat(done.lastIndexOf("progress")).isLessThan(420);
   }
@@ -46,7 +46,7 @@ class DeliveryQueueTest {
   @Test
   void aSubscriberThatIsWokenOftenRunsOnce() {
     DeliveryQueue.Task subscriber = task("subscriber", 1);
-    IntStream.range(0, 10).forEach(_ -> queue.wake(Lane.NORMAL, subscriber));
+    IntStream.range(0, 10).forEach(_ -> queue.wake(Priority.NORMAL, subscriber));
     drain();
     assertThat(done).containsExactly("subscriber");
   }

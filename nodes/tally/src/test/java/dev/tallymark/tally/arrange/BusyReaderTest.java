@@ -16,6 +16,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import java.io.IOException;
@@ -72,7 +73,11 @@ class BusyReaderTest {
     var memory = new ArrangementMemory(Long.MAX_VALUE);
     var arrangements =
         new Arrangements(
-            host, SCHEMA, new LaneShard(Lane.NORMAL, 0), memory, ArrangementLimits.DEFAULT);
+            host,
+            SCHEMA,
+            new LaneShard(Lane.founding(Priority.NORMAL), 0),
+            memory,
+            ArrangementLimits.DEFAULT);
     var owner = new BusyOwner();
     var planned =
         Planned.of(new Deployment(1, "p", SILENT, 0), SmallFleet.genesis(SCHEMA, 1, 0, 1, 1));

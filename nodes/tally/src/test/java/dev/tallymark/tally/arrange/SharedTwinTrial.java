@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -217,7 +218,8 @@ final class SharedTwinTrial {
   private Arrangements newArrangements() {
     Host host = machine.node();
     var memory = new ArrangementMemory(spills ? 0 : Long.MAX_VALUE);
-    return new Arrangements(host, schema, new LaneShard(Lane.NORMAL, 0), memory, limits);
+    return new Arrangements(
+        host, schema, new LaneShard(Lane.founding(Priority.NORMAL), 0), memory, limits);
   }
 
   private void tidy() {
@@ -444,7 +446,8 @@ final class SharedTwinTrial {
 
   private void endCheckpoint() {
     arrangements.endCheckpoint();
-    FileStore folder = new LaneShard(Lane.NORMAL, 0).folderIn(machine.node().files());
+    FileStore folder =
+        new LaneShard(Lane.founding(Priority.NORMAL), 0).folderIn(machine.node().files());
     var named = Set.copyOf(arrangements.files());
     folder.list().stream().filter(file -> !named.contains(file)).forEach(folder::delete);
   }

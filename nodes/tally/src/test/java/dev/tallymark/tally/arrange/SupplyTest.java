@@ -18,6 +18,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -386,7 +387,7 @@ class SupplyTest {
     return new Arrangements(
         host,
         SCHEMA,
-        new LaneShard(Lane.NORMAL, 0),
+        new LaneShard(Lane.founding(Priority.NORMAL), 0),
         new ArrangementMemory(Long.MAX_VALUE),
         ArrangementLimits.DEFAULT);
   }

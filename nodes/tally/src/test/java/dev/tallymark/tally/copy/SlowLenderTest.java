@@ -10,6 +10,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import java.lang.reflect.Proxy;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** A lender whose store has gigabytes of deleted rows, so that every scan holds up its thread. */
 class SlowLenderTest {
-  private static final LaneShard SHARD = new LaneShard(Lane.NORMAL, 0);
+  private static final LaneShard SHARD = new LaneShard(Lane.founding(Priority.NORMAL), 0);
   private static final long SCAN_MILLIS = 20_000;
 
   private final World world = new World(0);

@@ -9,6 +9,7 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.FileStore;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** The lender has a thousand chunks, and every ten seconds trades its oldest file for a new one. */
 class TwinFetchTest {
-  private static final LaneShard SHARD = new LaneShard(Lane.NORMAL, 0);
+  private static final LaneShard SHARD = new LaneShard(Lane.founding(Priority.NORMAL), 0);
   private static final CopyLimits LIMITS = new CopyLimits(100, 16, 2_000);
   private static final int FILES = 100;
   private static final int FILE_BYTES = 1_030;

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
@@ -36,7 +37,11 @@ class DisclosureQueueTest {
                     .requests()
                     .forEach(request -> asked.add(request.run())));
     world
-        .start("t0", host -> new DisclosureQueue(host, new LaneShard(Lane.NORMAL, 0), new Deaf()))
+        .start(
+            "t0",
+            host ->
+                new DisclosureQueue(
+                    host, new LaneShard(Lane.founding(Priority.NORMAL), 0), new Deaf()))
         .call(
             queue -> {
               queue.follow(fleet);

@@ -2,7 +2,7 @@ package dev.tallymark.node.estimate;
 
 import dev.tallymark.node.estimate.Footprint.Claim;
 import dev.tallymark.node.estimate.Footprint.Size;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ final class ClaimTotals {
   private final Map<String, Claim> shared = new TreeMap<>();
 
   /** Returns the claims that ask for more than was claimed already. */
-  List<Claim> add(Lane lane, Footprint footprint) {
+  List<Claim> add(Priority lane, Footprint footprint) {
     var added = new ArrayList<Claim>();
     for (Claim claim : footprint.claims()) {
       if (claim.arrangement().isEmpty()) {

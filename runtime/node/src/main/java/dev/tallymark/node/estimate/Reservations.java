@@ -5,8 +5,8 @@ import dev.tallymark.node.estimate.Footprint.Claim;
 import dev.tallymark.node.estimate.Footprint.Size;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -34,7 +34,7 @@ public final class Reservations {
   private static final long HOLD_MILLIS = 30_000;
 
   /** It has been accepted here, and catalogs before that version do not have it. */
-  private record Hold(Lane lane, Footprint footprint, long since, long untilVersion) {}
+  private record Hold(Priority lane, Footprint footprint, long since, long untilVersion) {}
 
   /** The claims of the programs that count in this room. */
   private record Counted(TallyRoom room, ClaimTotals totals) {}
@@ -43,7 +43,7 @@ public final class Reservations {
   private final LongSupplier steadyMillis;
   private final Map<Long, Footprint> deployed = new HashMap<>();
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
-  private final Map<Lane, Counted> countedByLane = new EnumMap<>(Lane.class);
+  private final Map<Priority, Counted> countedByLane = new EnumMap<>(Priority.class);
   private double traffic;
 
   public Reservations(CostConstants costs, LongSupplier steadyMillis) {

@@ -1,7 +1,7 @@
 package dev.tallymark.node.estimate;
 
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ public final class StoredRows {
   private record Counted(TallyRoom room, KeptRows rows) {}
 
   private final Map<Long, List<KeptRows.Kept>> byProgram = new HashMap<>();
-  private final Map<Lane, Counted> countedByLane = new EnumMap<>(Lane.class);
+  private final Map<Priority, Counted> countedByLane = new EnumMap<>(Priority.class);
 
   public KeptRows in(FleetProfile fleet) {
     return fleet.room().map(this::in).orElseGet(KeptRows::new);

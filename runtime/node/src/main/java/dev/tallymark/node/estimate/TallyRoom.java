@@ -3,8 +3,8 @@ package dev.tallymark.node.estimate;
 import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,7 +20,7 @@ import java.util.function.Function;
 public record TallyRoom(
     MemoryPool.Capacity capacity,
     Fleet fleet,
-    Lane lane,
+    Priority lane,
     Set<Long> suspended,
     Function<Deployment, Planned> plans,
     Optional<String> applicant) {
@@ -28,7 +28,7 @@ public record TallyRoom(
     return new TallyRoom(capacity, fleet, lane, suspended, plans, Optional.of(program));
   }
 
-  boolean counts(Lane other) {
-    return Lane.BY_PRIORITY.indexOf(other) <= Lane.BY_PRIORITY.indexOf(lane);
+  boolean counts(Priority other) {
+    return Priority.BY_PRIORITY.indexOf(other) <= Priority.BY_PRIORITY.indexOf(lane);
   }
 }

@@ -90,13 +90,14 @@ public sealed interface Change {
    * @param keepsMoves false only in a log of formats 8 or earlier, which must replay as it did: an
    *     earlier version then left its old lane at once
    */
-  record SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled, boolean keepsMoves)
+  record SetPriority(
+      long id, Priority priority, Optional<CompiledProgram> compiled, boolean keepsMoves)
       implements Change {
-    public SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled) {
+    public SetPriority(long id, Priority priority, Optional<CompiledProgram> compiled) {
       this(id, priority, compiled, true);
     }
 
-    public SetPriority(long id, Lane priority) {
+    public SetPriority(long id, Priority priority) {
       this(id, priority, Optional.empty());
     }
   }

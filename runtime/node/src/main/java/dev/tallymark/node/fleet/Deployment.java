@@ -54,7 +54,15 @@ public record Deployment(
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
   }
 
-  public Lane priority() {
+  public Lane lane() {
+    return options.lane();
+  }
+
+  public Generation generation() {
+    return lane().generation();
+  }
+
+  public Priority priority() {
     return options.priority();
   }
 
@@ -224,8 +232,8 @@ public record Deployment(
   }
 
   /** The oldest of those that is in another lane. A change of priority has to move them all. */
-  public Optional<Deployment> firstRunOutside(Lane lane) {
-    return versionRuns().stream().filter(run -> run.priority() != lane).findFirst();
+  public Optional<Deployment> firstRunOutside(Priority priority) {
+    return versionRuns().stream().filter(run -> run.priority() != priority).findFirst();
   }
 
   /** The program that consists of these runs, of which the last is that of its newest version. */

@@ -2,32 +2,27 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
+import java.util.Comparator;
 
 /**
- * A program's priority, and everything that serves the programs of that priority. Each lane has its
- * own place in every depot's log, and its own flows, seals, threads, memory and checkpoints.
- *
- * <p>The order of the constants is part of the stored and wire formats. The normal lane comes first
- * so that it keeps the keys that were stored before there were lanes.
+ * Everything that serves the programs of one priority in one generation of shards. Each lane has
+ * its own place in every depot's log, and its own flows, seals, threads and checkpoints.
  */
-public enum Lane {
-  NORMAL,
-  CRITICAL,
-  BACKGROUND;
+public record Lane(Priority priority, Generation generation) implements Comparable<Lane> {
+  /** In place of a priority's ordinal, in what is stored or sent: a later generation follows. */
+  public static final int LATER = 3;
 
-  /** From the highest priority to the lowest. */
-  public static final List<Lane> BY_PRIORITY = List.of(CRITICAL, NORMAL, BACKGROUND);
+  private static final Comparator<Lane> ORDER =
+      Comparator.<Lane>comparingLong(lane -> lane.generation.id())
+          .thenComparingInt(lane -> lane.generation.count())
+          .thenComparing(Lane::priority);
 
-  /** The name that users see. */
-  public String word() {
-    return name().toLowerCase(Locale.ROOT);
+  public static Lane founding(Priority priority) {
+    return Generation.FOUNDING.lane(priority);
   }
 
-  public static Optional<Lane> named(String word) {
-    return BY_PRIORITY.stream().filter(lane -> lane.word().equals(word)).findFirst();
+  public boolean isCritical() {
+    return priority == Priority.CRITICAL;
   }
 
   /**
@@ -35,14 +30,39 @@ public enum Lane {
    * normal lane tell an operator which depots can be reached.
    */
   public boolean isAlwaysConnected() {
-    return this == NORMAL;
+    return priority == Priority.NORMAL;
+  }
+
+  /** Its name in folders and logs. */
+  public String word() {
+    return generation.isFounding()
+        ? priority.word()
+        : "%s-%dx%d".formatted(priority.word(), generation.id(), generation.count());
+  }
+
+  @Override
+  public int compareTo(Lane other) {
+    return ORDER.compare(this, other);
+  }
+
+  @Override
+  public String toString() {
+    return word();
   }
 
   public Out write(Out out) {
-    return out.octet(ordinal());
+    return generation.isFounding()
+        ? priority.write(out)
+        : generation.write(priority.write(out.octet(LATER)));
   }
 
   public static Lane read(In in) {
-    return in.constant(values());
+    int first = in.octet();
+    if (first < 0 || first > LATER) {
+      throw new In.Malformed("not a lane");
+    }
+    return first == LATER
+        ? new Lane(Priority.read(in), Generation.read(in))
+        : founding(Priority.values()[first]);
   }
 }

@@ -87,6 +87,11 @@ public record Planned(
             unusable);
   }
 
+  /** How many its plan was made for. */
+  public int shards() {
+    return program.generation().shards(genesis);
+  }
+
   public long id() {
     return program.id();
   }
@@ -160,7 +165,7 @@ public record Planned(
 
   /** Calls back with each shard that the tuple goes to; with none, if it is an answer. */
   public void route(Send send, Tuple tuple, IntConsumer shard) {
-    route(send, tuple, genesis.fleet().shards().size(), shard);
+    route(send, tuple, shards(), shard);
   }
 
   public static void route(Send send, Tuple tuple, int shards, IntConsumer shard) {

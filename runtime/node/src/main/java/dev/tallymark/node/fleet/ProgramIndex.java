@@ -1,14 +1,12 @@
 package dev.tallymark.node.fleet;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Finds programs by lane, id and origin, without visiting those that have not changed. */
@@ -21,16 +19,13 @@ final class ProgramIndex {
       page -> page.stream().mapToLong(Deployment::origin).sorted().toArray();
 
   private static final Map<Lane, PagedMap.Summary<Deployment, PagedMap<Deployment>>> BY_LANE =
-      new EnumMap<>(Lane.class);
-
-  static {
-    Lane.BY_PRIORITY.forEach(lane -> BY_LANE.put(lane, page -> runsIn(lane, page)));
-  }
+      new ConcurrentHashMap<>();
 
   private ProgramIndex() {}
 
   static PagedMap<Deployment> inLane(PagedMap<Deployment> programs, Lane lane) {
-    return PagedMap.union(programs.summaries(requireNonNull(BY_LANE.get(lane))));
+    return PagedMap.union(
+        programs.summaries(BY_LANE.computeIfAbsent(lane, _ -> page -> runsIn(lane, page))));
   }
 
   /** A few programs, which include all that have this number. */
@@ -56,13 +51,13 @@ final class ProgramIndex {
           program.name(),
           program
               .previousRun()
-              .filter(run -> run.priority() == lane)
+              .filter(run -> run.lane().equals(lane))
               .orElseGet(program::currentRun));
       program.earlierWithMoves().stream()
           .flatMap(Deployment::runs)
           .forEach(run -> own.put(run.name() + "#" + run.id(), run));
     }
-    own.values().removeIf(program -> program.priority() != lane);
+    own.values().removeIf(program -> !program.lane().equals(lane));
     return PagedMap.of(own);
   }
 }

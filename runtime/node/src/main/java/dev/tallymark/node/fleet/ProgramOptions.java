@@ -30,7 +30,7 @@ public record ProgramOptions(
     Optional<Outline> outline,
     Optional<LookBack> lookBack,
     Optional<StoredPlan> plan,
-    Lane priority,
+    Lane lane,
     Optional<PreviousRun> previous,
     LocalWork localWork,
     Optional<StartPoint> requested,
@@ -40,7 +40,7 @@ public record ProgramOptions(
           Optional.empty(),
           Optional.empty(),
           Optional.empty(),
-          Lane.NORMAL,
+          Lane.founding(Priority.NORMAL),
           Optional.empty(),
           LocalWork.AT_DEPOTS,
           Optional.empty(),
@@ -52,13 +52,17 @@ public record ProgramOptions(
   private static final int TAGGED = 2;
 
   private static final int OUTLINE_TAG = 1;
-  private static final int PRIORITY_TAG = 2;
+  private static final int LANE_TAG = 2;
   private static final int LOOK_BACK_TAG = 3;
   private static final int PLAN_TAG = 4;
   private static final int LOCAL_WORK_TAG = 5;
   private static final int REQUESTED_TAG = 6;
   private static final int PREVIOUS_TAG = 21;
   private static final int VERSIONS_TAG = 22;
+
+  public Priority priority() {
+    return lane.priority();
+  }
 
   /** See {@link LookBack#firstRead}. */
   public long firstRead() {
@@ -70,7 +74,7 @@ public record ProgramOptions(
         Optional.of(compiled.outline()),
         Optional.of(compiled.lookBack()),
         Optional.of(compiled.plan()),
-        priority,
+        lane,
         previous,
         localWork,
         requested,
@@ -78,19 +82,18 @@ public record ProgramOptions(
   }
 
   public ProgramOptions withVersions(Versions kept) {
-    return new ProgramOptions(
-        outline, lookBack, plan, priority, previous, localWork, requested, kept);
+    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork, requested, kept);
   }
 
   public ProgramOptions withRequested(StartPoint asked) {
     return new ProgramOptions(
-        outline, lookBack, plan, priority, previous, localWork, Optional.of(asked), versions);
+        outline, lookBack, plan, lane, previous, localWork, Optional.of(asked), versions);
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
     return new ProgramOptions(
-        Optional.of(made), lookBack, plan, priority, previous, localWork, requested, versions);
+        Optional.of(made), lookBack, plan, lane, previous, localWork, requested, versions);
   }
 
   ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
@@ -98,26 +101,33 @@ public record ProgramOptions(
         outline,
         lookBack,
         plan.map(change),
-        priority,
+        lane,
         previous.map(run -> run.mapPlans(change)),
         localWork,
         requested,
         versions.mapPlans(change));
   }
 
-  public ProgramOptions withPriority(Lane lane) {
+  public ProgramOptions withPriority(Priority priority) {
+    return in(lane.generation().lane(priority));
+  }
+
+  /** The plan must be for that generation. */
+  public ProgramOptions withGeneration(Generation generation) {
+    return in(generation.lane(priority()));
+  }
+
+  private ProgramOptions in(Lane other) {
     return new ProgramOptions(
-        outline, lookBack, plan, lane, previous, localWork, requested, versions);
+        outline, lookBack, plan, other, previous, localWork, requested, versions);
   }
 
   public ProgramOptions withLocalWork(LocalWork where) {
-    return new ProgramOptions(
-        outline, lookBack, plan, priority, previous, where, requested, versions);
+    return new ProgramOptions(outline, lookBack, plan, lane, previous, where, requested, versions);
   }
 
   ProgramOptions withPrevious(Optional<PreviousRun> run) {
-    return new ProgramOptions(
-        outline, lookBack, plan, priority, run, localWork, requested, versions);
+    return new ProgramOptions(outline, lookBack, plan, lane, run, localWork, requested, versions);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -128,7 +138,7 @@ public record ProgramOptions(
   public void write(Out out) {
     new TaggedFields()
         .putIfPresent(OUTLINE_TAG, outline, Outline::write)
-        .put(PRIORITY_TAG, priority, Lane::write)
+        .put(LANE_TAG, lane, Lane::write)
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
         .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
         .put(LOCAL_WORK_TAG, localWork, (where, o) -> o.octet(where.ordinal()))
@@ -166,7 +176,7 @@ public record ProgramOptions(
         fields.get(OUTLINE_TAG, Outline::read),
         fields.get(LOOK_BACK_TAG, LookBack::read),
         fields.get(PLAN_TAG, StoredPlan::read),
-        fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL),
+        fields.get(LANE_TAG, Lane::read).orElse(DEFAULT.lane),
         Optional.empty(),
         fields
             .get(LOCAL_WORK_TAG, in -> in.constant(LocalWork.values()))

@@ -12,7 +12,7 @@ public final class RunLayouts {
   public static Layout.Fleet of(
       Deployment program, Genesis genesis, int schemaRevision, LocalWork localWork) {
     return new Layout.Fleet(
-        genesis.fleet().shards().size(),
+        program.generation().shards(genesis),
         localWork,
         program
             .runs()

@@ -44,13 +44,13 @@ public record WriteOff(
 
   public OptionalLong chosen(Lane lane, int shard) {
     return choices.stream()
-        .filter(choice -> choice.lane == lane && choice.shard == shard)
+        .filter(choice -> choice.lane.equals(lane) && choice.shard == shard)
         .mapToLong(Choice::token)
         .findFirst();
   }
 
   public boolean hasEnded(int shards) {
-    return choices.size() == shards * Lane.BY_PRIORITY.size();
+    return choices.size() == shards * Generation.FOUNDING.lanes().size();
   }
 
   /** The latest close of the site that any lane may have had. */
@@ -106,8 +106,8 @@ public record WriteOff(
     if (forgottenPast().orElse(null) instanceof UnknownPast past) {
       return run.origin() <= past.lastProgram() && run.since() <= past.throughFor(run.origin());
     }
-    return survivedAtFirst.get(run.priority()) instanceof SurvivingCloses had
-        && survived.get(run.priority()) instanceof SurvivingCloses has
+    return survivedAtFirst.get(run.lane()) instanceof SurvivingCloses had
+        && survived.get(run.lane()) instanceof SurvivingCloses has
         && has.hasLessThan(had, run);
   }
 

@@ -17,7 +17,7 @@ public record LaneShard(Lane lane, int shard) {
   }
 
   public boolean isCriticalTwin() {
-    return lane == Lane.CRITICAL && !isAnswers();
+    return lane.isCritical() && !isAnswers();
   }
 
   public boolean isAnswers() {
@@ -41,7 +41,7 @@ public record LaneShard(Lane lane, int shard) {
 
   public FileStore folderIn(FileStore files) {
     FileStore folder = files.folder(folderName());
-    return lane == Lane.CRITICAL ? folder : folder.withLowPriority();
+    return lane.isCritical() ? folder : folder.withLowPriority();
   }
 
   public String folderName() {

@@ -30,7 +30,7 @@ public record Route(Lane lane, int from, int to, long cohort) {
 
   /** Of a depot's flow, on its site's line. */
   public Precedence precedence() {
-    return switch (lane) {
+    return switch (lane.priority()) {
       case CRITICAL -> isBackfill() ? Precedence.CRITICAL_BACKFILL : Precedence.CRITICAL;
       case NORMAL -> isBackfill() ? Precedence.NORMAL_BACKFILL : Precedence.NORMAL;
       case BACKGROUND -> isBackfill() ? Precedence.BACKGROUND_BACKFILL : Precedence.BACKGROUND;

@@ -1,7 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Calls;
-import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
       ProgramsCommand.Show.class,
       ProgramsCommand.Delete.class,
       ProgramsCommand.Resume.class,
-      ProgramsCommand.Priority.class,
+      ProgramsCommand.SetPriority.class,
       RestrictionCommands.Readers.class,
       VersionCommands.Versions.class,
       VersionCommands.Restore.class,
@@ -159,7 +159,7 @@ public final class ProgramsCommand extends Family {
   @Command(
       name = "priority",
       description = "Moves a program to another lane. No answer is lost, and none comes twice.")
-  static final class Priority extends RemoteCommand {
+  static final class SetPriority extends RemoteCommand {
     @Parameters(index = "0", paramLabel = "PROGRAM", description = "Its name.")
     private String name;
 
@@ -191,7 +191,7 @@ public final class ProgramsCommand extends Family {
   }
 
   static boolean needsAdmin(@Nullable String priority) {
-    return Lane.CRITICAL.word().equals(priority);
+    return Priority.CRITICAL.word().equals(priority);
   }
 
   /** Enough of a program for its {@link #state}. Without a quorum it is one node's view. */

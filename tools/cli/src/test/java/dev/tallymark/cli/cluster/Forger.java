@@ -3,6 +3,7 @@ package dev.tallymark.cli.cluster;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Reach;
@@ -96,7 +97,7 @@ final class Forger implements AutoCloseable {
   }
 
   private void say(Forward message) {
-    Out out = new Route(Lane.NORMAL, Route.DEPOT, 0).start();
+    Out out = new Route(Lane.founding(Priority.NORMAL), Route.DEPOT, 0).start();
     message.write(out);
     transport.send("t0", Topic.FLOW, out.toBytes());
   }
