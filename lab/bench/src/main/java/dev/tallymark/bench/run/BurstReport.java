@@ -4,11 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -18,11 +19,13 @@ import java.util.stream.Stream;
  *
  * @param notLive how many programs of each shape were still not live
  * @param lastLive for the shapes that were last, the second at which all their programs were live
+ * @param live in seconds, of the programs that became live
  */
 public record BurstReport(
     double seconds,
     Map<String, Long> notLive,
     Map<String, Long> lastLive,
+    Optional<Finishes> live,
     long depotCpuMs,
     long hubCpuMs,
     long tallyCpuMs,
@@ -36,25 +39,25 @@ public record BurstReport(
       Meter before,
       Meter after,
       Predicate<Cluster.Node> atHub) {
-    Map<String, Long> liveAt =
-        programs.stream()
-            .filter(one -> one.live().isPresent())
-            .collect(
-                toMap(
-                    BurstReport::shapeOf,
-                    one -> (one.live().getAsLong() - begun) / Timetable.SECOND,
-                    Math::max));
     return new BurstReport(
         (double) (ended - begun) / Timetable.SECOND,
         countByShape(programs.stream().filter(one -> one.live().isEmpty())),
-        liveAt.entrySet().stream()
-            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-            .limit(SHAPES_SHOWN)
-            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max, LinkedHashMap::new)),
+        Ranking.greatest(liveSeconds(programs, begun, BurstReport::shapeOf), SHAPES_SHOWN),
+        Optional.of(liveSeconds(programs, begun, one -> one.program().name()))
+            .filter(times -> !times.isEmpty())
+            .map(Finishes::of),
         after.growthSince(before, "cpu_ms", Cluster.Node::isAtDepot),
         after.growthSince(before, "cpu_ms", atHub),
         after.growthSince(before, "cpu_ms", Cluster.Node::isTally),
         after.growthSince(before, "bytes_off_site", atHub));
+  }
+
+  private static Map<String, Long> liveSeconds(
+      List<Analyst> programs, long begun, Function<Analyst, String> group) {
+    return programs.stream()
+        .filter(one -> one.live().isPresent())
+        .collect(
+            toMap(group, one -> (one.live().getAsLong() - begun) / Timetable.SECOND, Math::max));
   }
 
   static Map<String, Long> countByShape(Stream<Analyst> programs) {
@@ -68,9 +71,11 @@ public record BurstReport(
   String text() {
     return String.format(
         Locale.ROOT,
-        "%s %.1f s after the first deploy; last were %s%nCPU-s until then: depots %d, of which the hub %d; tally nodes %d",
+        "%s %.1f s after the first deploy; %slast were %s%nCPU-s until then: depots %d, of which the hub %d; tally nodes %d",
         notLive.isEmpty() ? "all live" : "NOT LIVE: " + notLive + ",",
         seconds,
+        live.map(at -> "half after " + at.half() + ", 90% after " + at.nineTenths() + "; ")
+            .orElse(""),
         lastLive,
         depotCpuMs / 1000,
         hubCpuMs / 1000,

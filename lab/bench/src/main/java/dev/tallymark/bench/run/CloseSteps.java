@@ -1,11 +1,15 @@
 package dev.tallymark.bench.run;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -19,54 +23,67 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class CloseSteps {
   /**
-   * @param every each node's time for each close
-   * @param slowest the slowest node's time for each close
+   * Each spread is over the closes.
+   *
+   * @param half when half of the nodes had passed the step
+   * @param oftenLast the nodes that were last most often, and how often
    */
-  public record Row(String step, Report.Spread every, Report.Spread slowest) {}
+  public record Row(
+      String step,
+      Report.Spread half,
+      Report.Spread nineTenths,
+      Report.Spread slowest,
+      Map<String, Long> oftenLast) {}
 
-  private record Times(Latency every, Map<Long, Long> slowest) {}
-
+  private static final int NODES_SHOWN = 3;
   private static final int CLOCK_READINGS = 5;
 
   private final Timetable timetable;
-  private final Map<String, Times> steps = new LinkedHashMap<>();
+  private final Peak peak;
 
-  private CloseSteps(Timetable timetable) {
+  /** By step, close and node. */
+  private final Map<String, Map<Long, Map<String, Long>>> steps = new LinkedHashMap<>();
+
+  private CloseSteps(Timetable timetable, Peak peak) {
     this.timetable = timetable;
+    this.peak = peak;
   }
 
   /** A node that does not answer is left out. */
   static List<Row> read(Http http, Run run) {
-    var steps = new CloseSteps(run.timetable());
+    var steps = new CloseSteps(run.timetable(), run.settings().peak());
     for (Cluster.Node node : run.cluster().nodes()) {
       if (node.isAtDepot()) {
-        steps.add(notesOf(http, node), 0);
+        steps.add(node, notesOf(http, node), 0);
       }
     }
     for (Cluster.Node node : run.cluster().tallies()) {
       long shift = clockBehind(http, node) - run.timetable().offsets().behind("all");
-      steps.add(notesOf(http, node), shift);
+      steps.add(node, notesOf(http, node), shift);
     }
     return steps.rows();
   }
 
   static List<String> lines(List<Row> rows) {
+    String form = "%-36s%18s %18s %18s   %s";
     String heading =
-        "%-24s%9s %9s %9s %9s   %9s %9s %9s %9s"
-            .formatted(
-                "ms after a close was due",
-                "nodes",
-                "p50",
-                "p99",
-                "max",
-                "slowest",
-                "p50",
-                "p99",
-                "max");
+        form.formatted(
+            "ms after a close was due: p50, p99", "half of the nodes", "90%", "all", "often last");
     Stream<String> body =
         rows.stream()
-            .map(row -> "%-24s%s   %s".formatted(row.step, row.every.text(), row.slowest.text()));
+            .map(
+                row ->
+                    form.formatted(
+                        row.step,
+                        text(row.half),
+                        text(row.nineTenths),
+                        text(row.slowest),
+                        row.oftenLast));
     return rows.isEmpty() ? List.of() : Stream.concat(Stream.of(heading), body).toList();
+  }
+
+  private static String text(Report.Spread spread) {
+    return spread.p50Ms() + ", " + spread.p99Ms();
   }
 
   private static JsonNode notesOf(Http http, Cluster.Node node) {
@@ -90,16 +107,18 @@ public final class CloseSteps {
     return behind;
   }
 
-  private void add(JsonNode notes, long shift) {
+  private void add(Cluster.Node node, JsonNode notes, long shift) {
     for (JsonNode step : notes.path("steps")) {
       String name = (step.get("step").asString() + " " + step.path("lane").asString("")).strip();
-      Times times = steps.computeIfAbsent(name, _ -> new Times(new Latency(), new HashMap<>()));
       for (int i = 0; i < step.get("through").size(); i++) {
         long due = (step.get("through").get(i).asLong() + Settings.ALLOWANCE_MILLIS) * 1000;
         if (timetable.measures(due)) {
-          long took = step.get("at_us").get(i).asLong() + shift - due;
-          times.every.add(took);
-          times.slowest.merge(due, took, Math::max);
+          steps
+              .computeIfAbsent(
+                  peak.isTimedApartAt(due, timetable) ? name + ", peak" : name,
+                  _ -> new HashMap<>())
+              .computeIfAbsent(due, _ -> new HashMap<>())
+              .merge(node.name(), step.get("at_us").get(i).asLong() + shift - due, Math::max);
         }
       }
     }
@@ -108,11 +127,24 @@ public final class CloseSteps {
   private List<Row> rows() {
     var rows = new ArrayList<Row>();
     steps.forEach(
-        (name, times) -> {
-          var slowest = new Latency();
-          times.slowest.values().forEach(slowest::add);
-          rows.add(new Row(name, times.every.spread(), slowest.spread()));
+        (name, closes) -> {
+          List<Finishes> all = closes.values().stream().map(Finishes::of).toList();
+          rows.add(
+              new Row(
+                  name,
+                  spread(all, Finishes::half),
+                  spread(all, Finishes::nineTenths),
+                  spread(all, Finishes::last),
+                  Ranking.greatest(
+                      all.stream().collect(groupingBy(Finishes::lastName, counting())),
+                      NODES_SHOWN)));
         });
     return rows;
+  }
+
+  private static Report.Spread spread(List<Finishes> closes, ToLongFunction<Finishes> which) {
+    var times = new Latency();
+    closes.stream().mapToLong(which).forEach(times::add);
+    return times.spread();
   }
 }
