@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.CatchUp;
 import dev.tallymark.analyzer.lookback.CatchUpRules;
@@ -82,7 +84,22 @@ public final class Changes {
                     .then(olds -> plan(own, olds, times, run, tables, layout)));
   }
 
-  /** Whether two texts differ only in layout, comments, order and the names of variables. */
+  /**
+   * Plans a catch-up that gives all of an old version's rows between the run's start and its end.
+   * It does no work for later facts, since those may be what had the version suspended.
+   */
+  public static Result<Compiler.Compiled> rerun(Program old, StartPoint run, Layout layout) {
+    var marked = new StartPoint(run.start(), run.since(), run.scope().catchingUp(List.of()));
+    return Analyzer.analyze(ScopedProgram.of(old, run), layout)
+        .then(
+            own ->
+                (ExactStamps.holdFor(own) // any other gets these guards in every run that ends
+                        ? Analyzer.analyzeGuarded(EndGuards.apply(own, run.scope().until()))
+                        : Result.of(own, List.<Diagnostic>of()))
+                    .then(ended -> Compiler.planToStore(new Compiler.Run(own, ended, false), layout, marked)));
+  }
+
+/** Whether two texts differ only in layout, comments, order and the names of variables. */
   public static boolean sameRules(Program one, Program other) {
     return one.outputs().size() == other.outputs().size()
         && one.outputs().stream()

@@ -236,7 +236,7 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownBug("a row that was delivered")
+  
   void soDoesOneThatHadStreamedPastItsProgressAndWasReplaced() {
     Deployment program = ann.deploy("p", Reviser.hits("arrive"));
     fleet.scan("behind", "d000", HOUR, "arrive");
@@ -256,8 +256,118 @@ class CatchUpTest {
     assertThat(ann.rowsAt("t0", program)).as("a row that was delivered").contains("ahead v1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatHadMadeNoProgressAtAll(boolean handover) {
+    Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
+    if (handover) {
+      ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
+    } else {
+      ann.replaceWithoutHandover(program, Reviser.hits("depart"), OptionalLong.of(40 * HOUR));
+    }
+    resume();
+
+    loseEveryDisk();
+    close(100);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("ahead v1");
+    assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+  }
+
   @Test
-  void aRestartOfEveryNodeDoesNotMakeItsOldRulesRun() {
+  void theOldRulesDoNotRunAgainWhileSomeNodeHasTheirRows() {
+    Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
+    ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
+    resume();
+    for (String node : List.of("t0", "t1", "t2")) {
+      fleet.tally(node).wipe();
+      fleet.tally(node).start();
+      fleet.world.run(60_000);
+    }
+    close(100);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("ahead v1");
+    assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
+  }
+
+  @Test
+  void theOldRulesRunAgainOnlyAsFarAsAnyNodeHadGiven() {
+    Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
+    fleet.scan("never sent", "d000", 35 * HOUR, "arrive");
+    ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
+    resumeAndClose();
+
+    loseEveryDisk();
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("ahead v1");
+  }
+
+  @Test
+  void eachVersionThatWasStoppedGivesItsStreamedRowsAgain() {
+    Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
+    ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
+    resume();
+    fleet.scan("second", "d000", 41 * HOUR, "depart");
+    fleet.settle();
+    ann.now("p").runs().forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 0)));
+    fleet.scan("unseen", "d001", 60 * HOUR, "depart");
+    awaitSuspension();
+    ann.replace(program, Reviser.hits("deliver"), 50 * HOUR);
+    resumeAndClose();
+    assertThat(ann.rowsAt("t0", program)).containsExactly("ahead v1", "second v2");
+
+    loseEveryDisk();
+
+    assertThat(ann.rowsAt("t0", program)).containsExactlyInAnyOrder("ahead v1", "second v2");
+    assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
+  }
+
+  @Test
+  void aRerunGivesNoTotalInPlaceOfTheSuccessors() {
+    String streamed = " .decl seen(parcel: symbol) .output seen seen(p) :- scan{parcel: p}.";
+    Deployment program = streamedAndSuspended(EVERYWHERE + streamed);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scan("A", "d001", 2 * HOUR, "arrive");
+    ann.replace(program, AT_ONE_DEPOT + streamed, 40 * HOUR);
+    resumeAndClose();
+    var given = fleet.answers("t0", program);
+    assertThat(given).contains(List.of(1L, "A", 0L));
+
+    loseEveryDisk();
+
+    assertThat(fleet.answers("t0", program)).containsExactlyInAnyOrderElementsOf(given);
+  }
+
+  /** Its progress covers the time of a row that only the successor's catch-up would have given. */
+  @Test
+  void aSubscriberFromBeforeTheLossMissesNoRowThatTheRerunGivesFirst() {
+    Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
+    fleet.scan("both", "d001", 20 * HOUR, "arrive");
+    ann.replace(program, Reviser.hits("arrive").replace("\"arrive\"", "_"), 40 * HOUR);
+    resume();
+    close(35);
+    assertThat(ann.progressAt("t0", program)).isEqualTo(35 * HOUR);
+    String cursor = fleet.events("t0", program, Optional.empty()).getLast().cursor();
+
+    loseEveryDisk();
+    close(100);
+
+    assertThat(answers("t0", program, Optional.of(cursor)))
+        .map(one -> Values.decode(one.values()).getFirst())
+        .contains("both");
+  }
+
+  private Deployment streamedAndSuspended(String source) {
+    Deployment program = ann.deploy("p", source);
+    fleet.scan("ahead", "d000", 31 * HOUR, "arrive");
+    fleet.settle();
+    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+    awaitSuspension();
+    return program;
+  }
+
+@Test void aRestartOfEveryNodeDoesNotMakeItsOldRulesRun() {
     Deployment program = suspendedAtHour30();
     List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).crash());
     List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).start());
@@ -327,6 +437,11 @@ class CatchUpTest {
     fleet.catalog.apply(new Change.ResumeProgram(program.id(), 0));
     awaitSuspension();
     return program;
+  }
+
+  private void resume() {
+    ann.now("p").runs().forEach(run -> fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1)));
+    fleet.world.run(10_000);
   }
 
   private void resumeAndClose() {

@@ -106,7 +106,7 @@ final class AnswerMender {
             .anyMatch(
                 one ->
                     summary.logs().get(one.origin()) instanceof LogContents log
-                        && log.progress() >= answers.endOfGap(one));
+                        && answers.isGapFilledBy(one, log));
   }
 
   /** Answers that no node has any more are derived again, if their facts are still there. */

@@ -37,16 +37,16 @@ public final class AnswerLoan {
   /**
    * In a log, from {@code position} up to {@code end}; elsewhere, from {@code key}.
    *
-   * @param progress what the log's answers up to {@code end} amount to
+   * @param progress what the log's answers up to {@code end} amount to, with {@code intact}
    */
   private record Cursor(
-      Part part, long origin, long position, long end, long progress, byte[] key) {
+      Part part, long origin, long position, long end, long progress, int intact, byte[] key) {
     static Cursor at(Part part, byte[] key) {
-      return new Cursor(part, 0, 0, 0, Time.NEVER, key);
+      return new Cursor(part, 0, 0, 0, Time.NEVER, 0, key);
     }
 
     Cursor inSameLog(Part next, long from, byte[] after) {
-      return new Cursor(next, origin, from, end, progress, after);
+      return new Cursor(next, origin, from, end, progress, intact, after);
     }
 
     Out write(Out out) {
@@ -54,8 +54,7 @@ public final class AnswerLoan {
           .natural(origin)
           .natural(position)
           .natural(end)
-          .signed(progress)
-          .bytes(key);
+          .signed(progress).natural(intact).bytes(key);
     }
 
     static Cursor read(In in) {
@@ -64,8 +63,7 @@ public final class AnswerLoan {
           in.natural(),
           in.natural(),
           in.natural(),
-          in.signed(),
-          in.bytes());
+          in.signed(), in.index(), in.bytes());
     }
   }
 
@@ -149,6 +147,7 @@ public final class AnswerLoan {
     }
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
     out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
+out.natural(rows.isEmpty() ? at.intact : 0);
     return rows.isEmpty() ? after(at.origin, logs) : at.inSameLog(at.part, 0, rows.getLast());
   }
 
@@ -156,7 +155,7 @@ public final class AnswerLoan {
   private static Cursor writeParked(Cursor at, AnswerLog log, Out out) {
     List<Disk.Item> items = log.parkedAfter(at.key);
     if (items.isEmpty()) {
-      return new Cursor(Part.ANSWERS, at.origin, 0, log.length(), log.progress(), START);
+      return new Cursor(Part.ANSWERS, at.origin, 0, log.length(), log.progress(), log.intact(), START);
     }
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     out.list(items.stream().map(ParkedAnswers::entryOf).toList(), AnswerLog.Entry::writeCopy);
@@ -167,7 +166,7 @@ public final class AnswerLoan {
     Map.Entry<Long, AnswerLog> next = logs.higherEntry(origin);
     return next == null
         ? Cursor.at(Part.END, START)
-        : new Cursor(Part.PARKED, next.getKey(), 0, 0, Time.NEVER, START);
+        : new Cursor(Part.PARKED, next.getKey(), 0, 0, Time.NEVER, 0, START);
   }
 
   private final class Borrower implements Fetch.Taker {
@@ -220,10 +219,11 @@ public final class AnswerLoan {
             Optional<AnswerLog> log = logAt(in, logs);
             List<byte[]> rows = in.list(In::bytes);
             long progress = in.signed();
+int intact = in.index();
             log.ifPresent(it -> it.addTombstones(rows));
             // A log that was not in this lane when its first piece came has not been given all.
             log.filter(it -> !skipped.contains(it.program()))
-                .ifPresent(it -> takeProgress(it, progress));
+                .ifPresent(it -> takeProgress(it, progress, intact));
           }
           case PARKED -> {
             Optional<AnswerLog> log = logAt(in, logs);
@@ -246,7 +246,8 @@ public final class AnswerLoan {
     }
 
     /** It is saved at once, since no twin states the progress of a program that is suspended. */
-    private void takeProgress(AnswerLog log, long progress) {
+    private void takeProgress(AnswerLog log, long progress, int intact) {
+log.noteIntact(intact);
       log.progressed(progress);
       log.save();
     }

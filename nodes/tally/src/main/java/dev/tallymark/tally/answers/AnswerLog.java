@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -97,6 +98,7 @@ final class AnswerLog {
 
   static final int MILESTONES = 5;
   private static final int EARLY = 16;
+private static final int INTACT = 25;
 
   private final Disk disk;
   private final long origin;
@@ -126,6 +128,12 @@ final class AnswerLog {
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private long lastWriteOffRound;
   private Optional<RunCoverage> coverage = Optional.empty();
+private Optional<Deployment> program = Optional.empty();
+private List<Overrun> overruns = List.of();
+
+/** It has the rows of each {@link Overrun} that a version up to this one has stopped, or will. */
+private int intact;
+
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private long durableLength;
@@ -159,7 +167,8 @@ final class AnswerLog {
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
             : Time.NEVER;
-    if (!isIndexed()) {
+    intact = disk.get(keyOf(INTACT).toBytes()) instanceof byte[] version ? new In(version).index() : 0;
+if (!isIndexed()) {
       writer.indexUpgrade.add(this);
     }
   }
@@ -233,8 +242,9 @@ final class AnswerLog {
     plan = itsPlan;
     planned = null;
     starts = VersionStarts.of(program);
-    coverage = Optional.of(new RunCoverage(program));
-    resumedFrom = coverage.get().endOfLastGap();
+    this.program = Optional.of(program);
+overruns = Overrun.allOf(program);
+findGaps();
     gate.follow(program);
     differences.follow(program);
     offered = Time.NEVER; // a new version may have begun before it
@@ -242,7 +252,44 @@ final class AnswerLog {
     saveIfResumed();
   }
 
-  /** The earlier versions that still run, and so could derive an expired answer again. */
+  private void findGaps() {
+    coverage = program.map(it -> new RunCoverage(it, intact));
+    resumedFrom = coverage.map(RunCoverage::endOfLastGap).orElse(Time.NEVER);
+  }
+
+  /** The one whose rows this run gives again, if any. */
+  Optional<Overrun> overrunOf(Deployment run) {
+    return Overrun.of(run, overruns);
+  }
+
+  int intact() {
+    return intact;
+  }
+
+  /** A change may be about to stop its program, and it has the rows which that cuts off. */
+  void expectChange() {
+    if (overruns.stream().allMatch(one -> one.stoppedBy() <= intact || progress() >= one.tenure().until())) {
+      program.ifPresent(it -> noteIntact(it.tenure().version() + 1));
+    }
+  }
+
+  /** Its answers are written first, since this vouches for them. */
+  void noteIntact(int version) {
+    if (version > intact) {
+      intact = version;
+      tail.write();
+      disk.write(new Batch().put(keyOf(INTACT).toBytes(), new Out().natural(intact).toBytes()));
+      findGaps();
+    }
+  }
+
+  /** For a row of a rerun. Says whether it was new. To be followed by {@link #wake()}. */
+  boolean addAgain(Entry answer, Overrun overrun) {
+    Relation output = outputs().get(answer.output);
+    return !StateOutput.is(output) && !overrun.isReport(output.name()) && !hasExpired(answer.tuple.stamp()) && append(answer);
+  }
+
+/** The earlier versions that still run, and so could derive an expired answer again. */
   void runsBeside(Supplier<List<Planned>> theirPlans) {
     earlierPlans = theirPlans;
   }
@@ -584,7 +631,12 @@ final class AnswerLog {
     return coverage.map(runs -> runs.endOfGapAt(progress())).orElse(progress());
   }
 
-  /** Whether its gap is only that of versions which the catalog has had no room to keep. */
+  /** The same, beside the answers of a log that is intact up to that version. */
+  long endOfGapWith(int version) {
+    return program.map(it -> new RunCoverage(it, Math.max(intact, version)).endOfGapAt(progress())).orElse(progress());
+  }
+
+/** Whether its gap is only that of versions which the catalog has had no room to keep. */
   boolean lacksOnlyForgottenVersions() {
     return coverage.filter(runs -> endOfGap() <= runs.forgottenUntil()).isPresent();
   }

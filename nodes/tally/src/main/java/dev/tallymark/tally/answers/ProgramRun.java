@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -151,6 +152,7 @@ final class ProgramRun {
 
   private void addToLog(List<Item.Derived> answers) {
     boolean added = false;
+Overrun overrun = log.overrunOf(program).orElse(null);
     for (Item.Derived answer : answers) {
       Tuple derived = answer.tuple();
       boolean catchesUp = program.isCatchUp() && tenure.isCatchingUp(derived.stamp());
@@ -160,7 +162,9 @@ final class ProgramRun {
         continue;
       }
       int output = planned().outputOf(answer.stage(), answer.send());
-      if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
+      if (overrun != null && catchesUp) {
+ added |= log.addAgain(new AnswerLog.Entry(output, tuple, tenure.version(), overrun.isOfCatchUp()), overrun);
+ } else if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
         checkIsAboveProgress(tuple);
         added = true;
       }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.Handover;
 import static java.util.function.Predicate.not;
 
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -318,7 +320,7 @@ final class Cutover {
       plan(first, at, _ -> finish(new ReplaceOutcome.Done(at, List.of())));
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
-      plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
+      plan(first, at, schedules -> fence(limitFor(at, schedules), (fence, _) -> commit(fence, at, schedules)));
     } else if (planningMillis.isPresent() && (revision.wallClock() || advances.size() > 1)) {
       planAhead(first, planningMillis.getAsLong());
     } else {
@@ -362,9 +364,7 @@ final class Cutover {
 
   /** {@code earliest} is the time that would have done when the planning began. */
   private void commitUnlessPassed(long earliest, long at, List<Change.Schedule> schedules) {
-    fence(
-        at,
-        (fence, replies) -> {
+    fence(limitFor(at, schedules), (fence, replies) -> {
           if (chosenTime(replies) <= at) {
             commit(fence, at, schedules);
           } else {
@@ -705,8 +705,7 @@ final class Cutover {
                 FENCED_POLL_MILLIS,
                 replies -> {
                   if (highWater(replies).allMatch(reached -> reached <= at)) {
-                    propose(fence, at, schedules);
-                  } else {
+                    propose(fence, at, withReached(schedules, replies)); } else {
                     retry();
                   }
                 });
@@ -714,7 +713,37 @@ final class Cutover {
         });
   }
 
-  private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+  /** A program that is stopped early may give no answer at all after its last reply. */
+  private long limitFor(long at, List<Change.Schedule> schedules) {
+    return IntStream.range(0, programs.size()).anyMatch(i -> stopper(i, schedules.get(i)).isPresent()) ? Time.NEVER : at;
+  }
+
+  /** The program's first new version, if the earlier ones stop before its time. */
+  private Optional<ProgramVersion> stopper(int program, Change.Schedule schedule) {
+    return schedule.draft().history().stream()
+        .filter(one -> one.number() > programs.get(program).tenure().version())
+        .findFirst()
+        .filter(one -> one.stoppedAt() < one.from());
+  }
+
+  /** Notes what bounds each {@link Overrun}. */
+  private List<Change.Schedule> withReached(List<Change.Schedule> schedules, LogPoll.Replies replies) {
+    long[] highWater = highWater(replies).toArray();
+    var noted = new ArrayList<>(schedules);
+    for (int i = 0; i < noted.size(); i++) {
+      if (stopper(i, noted.get(i)).orElse(null) instanceof ProgramVersion first) {
+        Deployment draft = noted.get(i).draft();
+        var history = new ArrayList<>(draft.history());
+        var reached = new Handover.Reached(progress(replies, i), highWater[i]);
+        history.set(history.indexOf(first), first.with(first.handover().withReached(Optional.of(reached))));
+        int tables = draft.options().versions().tablesKnown();
+        noted.set(i, new Change.Schedule(noted.get(i).basis(), Deployment.of(draft.versionRuns(), history, tables)));
+      }
+    }
+    return noted;
+  }
+
+private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
     proposed = true;
     proposedAt = OptionalLong.of(at);
     catalog.propose(

@@ -61,7 +61,10 @@ record NewRuns(
   private static final String HOW_TO_GIVE_UP_WAITS =
       ". To give such rows up, make this call with `handover=false`";
 
-  /** The run that gives a version's answers after a time. */
+  /** A rerun's facts are bounded, and it is of rules that may have been suspended for their cost. */
+  private static final int RERUN_QUOTAS = 100;
+
+/** The run that gives a version's answers after a time. */
   Deployment ofVersion(Timeline.Period period, long from) {
     ProgramVersion version = period.version();
     long until = period.tenure().until();
@@ -140,7 +143,24 @@ record NewRuns(
     return run.map(it -> it.withTenure(Tenure.ofCatchUp(version)));
   }
 
-  /** True also if that has no bound, since then no retention could have been long enough. */
+  /** The run that gives those rows again, unless there can be none. */
+  Optional<Deployment> rerun(Timeline timeline, Overrun overrun) {
+    ProgramVersion version = overrun.version();
+    Optional<Deployment> run =
+        overrun.isOfCatchUp()
+            ? catchUp(timeline, version)
+            : plan(
+                version,
+                startOf(version, overrun.after(), overrun.through()),
+                compiler(version, List.of(Overrun.class), start -> analyses.rerun(version, start, layoutOf(version))),
+                () -> false,
+                () -> false,
+                "version %d must be evaluated again up to %d".formatted(version.number(), overrun.through()),
+                "");
+    return run.map(it -> it.withTenure(overrun.tenure()).withQuotas(Math.max(RERUN_QUOTAS, it.quotas())));
+  }
+
+/** True also if that has no bound, since then no retention could have been long enough. */
   private boolean hasItsLookBack(ProgramVersion version, long at) {
     long first = analyses.firstFactOfChange(version, at);
     return first >= firstKept() || readsAll(first);

@@ -255,7 +255,7 @@ public final class Replacements {
    * back once.
    */
   public void goBack(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
-    if (progress == new RunCoverage(program).endOfGapAt(progress)) {
+    if (progress == RunCoverage.afterLoss(program).endOfGapAt(progress)) {
       done.accept(Catalog.Outcome.UNKNOWN);
       return;
     }
@@ -340,8 +340,8 @@ public final class Replacements {
         context.genesis(),
         planner -> planner.planLostVersions(program, progress, batch, fleet),
         draft -> {
-          if (new RunCoverage(draft).endOfGapAt(progress)
-              >= new RunCoverage(program).endOfGapAt(progress)) {
+          if (RunCoverage.afterLoss(draft).endOfGapAt(progress)
+              >= RunCoverage.afterLoss(program).endOfGapAt(progress)) {
             done.accept(Catalog.Outcome.REFUSED); // the versions before these are forgotten
 
             return;

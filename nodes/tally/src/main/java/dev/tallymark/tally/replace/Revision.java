@@ -78,8 +78,8 @@ interface Revision {
       long expiredThrough) {
     /** Whether a run has stopped that would have to go on, up to a change at this time. */
     boolean isSuspendedBefore(long at) {
-      return program.versionRuns().stream()
-          .anyMatch(
+      List<Overrun> overruns = Overrun.allOf(program);
+return program.versionRuns().stream().filter(run -> Overrun.of(run, overruns).isEmpty()).anyMatch(
               run ->
                   !healthy.contains(run)
                       && run.tenure().from() < at

@@ -29,7 +29,18 @@ public final class RunCoverage {
   private final List<Version> versions = new ArrayList<>();
   private final long forgottenUntil;
 
-  public RunCoverage(Deployment program) {
+  /** For a log that may lack the rows of every {@link Overrun}. */
+  static RunCoverage afterLoss(Deployment program) {
+    return new RunCoverage(program, 0);
+  }
+
+  /** For a log that has the rows of every {@link Overrun}. */
+  RunCoverage(Deployment program) {
+    this(program, Integer.MAX_VALUE);
+  }
+
+  /** The log has the rows of each {@link Overrun} that a version up to {@code intact} stopped. */
+  public RunCoverage(Deployment program, int intact) {
     long start = program.requestedStart().start();
     var timeline = new Timeline(program.history());
     forgottenUntil = timeline.forgottenUntil();
@@ -38,14 +49,10 @@ public final class RunCoverage {
     }
     var byVersion = new HashMap<Integer, List<Deployment>>();
     var catchUps = new HashMap<Integer, List<Deployment>>();
-    program
-        .restartable()
-        .forEach(
-            run ->
-                (run.isCatchUp() ? catchUps : byVersion)
-                    .put(
-                        run.tenure().version(),
-                        Stream.concat(run.previousRun().stream(), Stream.of(run)).toList()));
+    List<Overrun> overruns = Overrun.allOf(timeline, start);
+    program.restartable()
+        .filter(run -> Overrun.of(run, overruns).isEmpty())
+        .forEach(run -> (run.isCatchUp() ? catchUps : byVersion).put(run.tenure().version(), withPrevious(run)));
     for (Timeline.Period period : timeline.periods()) {
       int number = period.version().number();
       add(period.tenure(), start, byVersion.getOrDefault(number, List.of()));
@@ -55,9 +62,20 @@ public final class RunCoverage {
         add(
             new Tenure(number, stop, Tenure.ofCatchUp(period.version()).until()),
             start,
-            catchUps.getOrDefault(number, List.of()));
+            catchUps.getOrDefault(number, List.of())); } }
+    for (Overrun overrun : overruns) {
+      List<Deployment> reruns =
+          program.restartable().filter(overrun::isGivenBy).flatMap(run -> withPrevious(run).stream()).toList();
+      if (!reruns.isEmpty() || overrun.stoppedBy() > intact) {
+        long until = reruns.isEmpty() ? overrun.tenure().until() : overrun.through();
+        add(new Tenure(overrun.version().number(), overrun.after(), until), start, reruns);
       }
     }
+    versions.sort(Comparator.comparingLong(Version::from));
+  }
+
+  private static List<Deployment> withPrevious(Deployment run) {
+    return Stream.concat(run.previousRun().stream(), Stream.of(run)).toList();
   }
 
   private void add(Tenure tenure, long start, List<Deployment> runs) {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.fleet.Tenure;
+import java.util.Comparator;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ExactStamps;
@@ -182,7 +184,7 @@ final class RunPlanner {
         ? new Failure(
             "%d versions of it would run at once, and %d may. Give a later `start`"
                 .formatted(inForce, MAX_VERSIONS))
-        : planRuns(newRuns(program, fleet, analyses), planned, owing, running, start);
+        : planRuns(newRuns(program, fleet, analyses), planned, owing, running, start, Time.NEVER);
   }
 
   /** Whether it needs a catch-up is known only once that has been planned. */
@@ -206,7 +208,7 @@ final class RunPlanner {
             Collections.unmodifiableSortedMap(dividedAt),
             analyses.keys(version),
             program.runs().anyMatch(Deployment::mayWaitLonger),
-            Handover.Overlap.NONE));
+            Handover.Overlap.NONE, version.handover().reached()));
   }
 
   /**
@@ -234,7 +236,8 @@ final class RunPlanner {
         chosen.add(period);
       }
     }
-    return planRuns(newRuns(program, fleet, analyses), timeline, chosen, running, start);
+    long lastLost = chosen.stream().limit(batch).toList().getLast().replacedAt();
+    return planRuns(newRuns(program, fleet, analyses), timeline, chosen, running, start, lastLost);
   }
 
   /** A new run like a catch-up whose plan or facts are lost, unless there can be none. */
@@ -242,7 +245,10 @@ final class RunPlanner {
     var timeline = new Timeline(program.fullHistory(fleet.revisions()));
     NewRuns fresh = newRuns(program, fleet, new VersionAnalyses(genesis, fleet.revisions()));
     try {
-      return timeline.versions().stream()
+ if (Overrun.of(lost, Overrun.allOf(program)).orElse(null) instanceof Overrun overrun) {
+   return fresh.rerun(timeline, overrun);
+ }
+ return timeline.versions().stream()
           .filter(version -> version.number() == lost.tenure().version())
           .findAny()
           .flatMap(version -> fresh.catchUp(timeline, version));
@@ -368,13 +374,12 @@ final class RunPlanner {
         new LinkedHashSet<>());
   }
 
+  /** Each {@link Overrun} from before {@code lastLost} gets a rerun. Others keep any that they have. */
   private Verdict planRuns(
       NewRuns fresh,
       Timeline timeline,
       List<Timeline.Period> owing,
-      List<Deployment> running,
-      long start) {
-    var runs = new ArrayList<Deployment>();
+      List<Deployment> running, long start, long lastLost) { var runs = new ArrayList<Deployment>();
     var withoutCatchUp = new HashSet<Integer>();
     try {
       for (Timeline.Period period : owing) {
@@ -390,14 +395,24 @@ final class RunPlanner {
           withoutCatchUp.add(version.number());
         } else if (period.hasCatchUpRun() && start <= version.from()) {
           running.stream()
-              .filter(run -> run.isCatchUp() && run.tenure().version() == version.number())
+              .filter(run -> run.isCatchUp() && run.tenure().equals(Tenure.ofCatchUp(version)))
               .findFirst()
               .map(Deployment::forDepots)
               .or(() -> fresh.catchUp(timeline, version))
               .ifPresentOrElse(runs::add, () -> withoutCatchUp.add(version.number()));
         }
-        runs.add(own);
+        runs.add(own); }
+      for (Overrun overrun : Overrun.allOf(timeline, fresh.program().requestedStart().start())) {
+        if (start < overrun.tenure().until()) {
+          running.stream()
+              .filter(overrun::isGivenBy)
+              .findFirst()
+              .map(run -> run.forDepots().withTenure(overrun.tenure()))
+              .or(() -> overrun.after() < lastLost ? fresh.rerun(timeline, overrun) : Optional.empty())
+              .ifPresent(runs::addFirst);
+        }
       }
+      runs.sort(Comparator.comparingInt(run -> run.tenure().version()));
     } catch (NewRuns.Refused refused) {
       return new Failure(String.valueOf(refused.getMessage()));
     }

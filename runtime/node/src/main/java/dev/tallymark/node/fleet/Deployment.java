@@ -261,7 +261,11 @@ public record Deployment(
     return new Deployment(id, name, text, since, origin, quotas, author, reign, options);
   }
 
-  Deployment withId(long newId, long newReign) {
+  public Deployment withQuotas(int multiple) {
+    return new Deployment(id, name, source, since, origin, multiple, author, reign, options);
+  }
+
+Deployment withId(long newId, long newReign) {
     return new Deployment(newId, name, source, since, origin, quotas, author, newReign, options);
   }
 

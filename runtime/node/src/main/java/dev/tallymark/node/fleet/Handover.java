@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import java.util.Optional;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -21,6 +22,7 @@ import java.util.function.Function;
  * @param keys for each output that is a report, the columns that say which total a row is
  * @param followsLongerWaits whether an earlier version had a plan that {@linkplain
  *     Deployment#mayWaitLonger may wait longer}
+ * @param reached present if they were stopped before the time of the change
  */
 public record Handover(
     long stoppedAt,
@@ -29,7 +31,15 @@ public record Handover(
     SortedMap<String, Long> dividedAt,
     SortedMap<String, List<Integer>> keys,
     boolean followsLongerWaits,
-    Overlap overlap) {
+    Overlap overlap,
+    Optional<Reached> reached) {
+  /**
+   * How far a program had come when it was stopped.
+   *
+   * @param highWater no answer that it had given is stamped later
+   */
+  public record Reached(long progress, long highWater) {}
+
   /**
    * In formats 4 to 9, old versions went on beside the new one. Their stored plans still do, until
    * the next change.
@@ -49,6 +59,7 @@ public record Handover(
   private static final int KEYS_TAG = 3;
   private static final int OVERLAP_TAG = 4;
   private static final int LONGER_WAITS_TAG = 5;
+private static final int REACHED_TAG = 8;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -58,8 +69,7 @@ public record Handover(
         false,
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
-        false,
-        Overlap.NONE);
+        false, Overlap.NONE, Optional.empty());
   }
 
   /** False for a first version, for one of formats 3 to 9, and for one that was not stored. */
@@ -68,8 +78,10 @@ public record Handover(
   }
 
   public Handover withCatchUpRun(boolean has) {
-    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap);
-  }
+    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached); }
+
+public Handover withReached(Optional<Reached> found) {
+return new Handover(stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, followsLongerWaits, overlap, found); }
 
   void write(Out out) {
     new TaggedFields()
@@ -89,6 +101,7 @@ public record Handover(
                             .list(one.getValue(), (column, last) -> last.natural(column))))
         .put(OVERLAP_TAG, overlap, (it, o) -> o.signed(it.previousUntil).signed(it.olderUntil))
         .put(LONGER_WAITS_TAG, followsLongerWaits, (follows, o) -> o.flag(follows))
+.putIfPresent(REACHED_TAG, reached, (it, o) -> o.signed(it.progress).signed(it.highWater))
         .write(out);
   }
 
@@ -109,7 +122,7 @@ public record Handover(
         fields.get(LONGER_WAITS_TAG, In::flag).orElse(false),
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
-            .orElse(Overlap.NONE));
+            .orElse(Overlap.NONE), fields.get(REACHED_TAG, one -> new Reached(one.signed(), one.signed())));
   }
 
   /** From the division of formats 4 to 9. What follows these fields served only to plan it. */
@@ -123,8 +136,7 @@ public record Handover(
         false,
         clocks,
         NONE.keys,
-        false,
-        overlap);
+        false, overlap, Optional.empty());
   }
 
   private static <T> SortedMap<String, T> byOutput(In in, Function<In, T> read) {
