@@ -8,7 +8,7 @@ Nobody could ask which cases were open. Each user had to fold alerts and their e
 A table of its own would be a second thing to copy, expire and keep equal among the nodes. The price is that a reading passes over every change that is kept.
 A reading is fixed at one progress, by the stamps of the changes, so it can go on at any node.
 
-**Expiry** spares an insertion that no deletion follows. An expired deletion leaves its identity, since a node with an old disk may still have the insertion, and could pass it on.
+**Expiry** spares an insertion that no deletion follows. An expired deletion [takes its tuple with it](bugs/an-expired-deletion-left-its-values.md).
 
 ## A new version
 

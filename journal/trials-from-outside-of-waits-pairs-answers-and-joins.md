@@ -11,8 +11,8 @@ A model that had written none of this code tried it on real processes, from the 
 | Once facts expire, a reader of `due` can seldom change its priority: 25 of 36 calls got 422 | 8912f8a72 | a known issue. A move does not use the hand-over |
 | `apply --prune` takes an emptied file for a module, and deletes its program with the answers | 3b66069a9 | reported |
 | The first edit of a comment makes a version, if the fleet uses it to move the work to the shards | f2b2321a5 | open. No answer is at stake |
-| The promise check's `moves` lost 8 delivered rows. Their program was replaced twice while suspended, and then all tally disks were emptied | 8912f8a72 | it has the marks of [the known loss](bugs/rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md), and will recur |
-| The same run broke V5. A program with the start 3,000 was replaced at that start, and a table then began at 2,749. The list shows the first text up to 3,000, where the judge expects the second | 8912f8a72 | open. That version gives no answer, so either may be changed |
+| The promise check's `moves` lost 8 delivered rows. Their program was replaced twice while suspended, and then all tally disks were emptied | 8912f8a72 | [fixed](bugs/rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md) |
+| The same run broke V5. A program with the start 3,000 was replaced at that start, and a table then began at 2,749. The list shows the first text up to 3,000, where the judge expects the second | 8912f8a72 | [fixed](bugs/a-table-made-a-version-of-a-text-that-was-never-in-force.md) |
 
 ## What held
 | subject | trial | at |

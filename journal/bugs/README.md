@@ -407,6 +407,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`held` showed a second total](held-showed-a-second-total.md)
 - [N52: a lookup at one depot needed all of them](n52-a-lookup-at-one-depot-needed-all.md)
 - [Rows that streamed past a suspension go with the last tally disk](rows-streamed-before-a-suspension-go-with-the-last-tally-disk.md)
+- [An expired deletion left its values](an-expired-deletion-left-its-values.md)
+- [A table made a version of a text that was never in force](a-table-made-a-version-of-a-text-that-was-never-in-force.md)
 - [The console's list of versions closed by itself](the-list-of-versions-closed-by-itself.md)
 - [A test took a node for paused too soon](a-test-took-a-node-for-paused-too-soon.md)
 - [`apply --prune` deleted a program whose file was empty](apply-pruned-a-program-whose-file-was-empty.md)

@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.lookback.ExactStamps;
-import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.CatchUp;
 import dev.tallymark.analyzer.lookback.CatchUpRules;
 import dev.tallymark.analyzer.lookback.ColumnRange;
+import dev.tallymark.analyzer.lookback.EndGuards;
+import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
@@ -96,10 +96,13 @@ public final class Changes {
                 (ExactStamps.holdFor(own) // any other gets these guards in every run that ends
                         ? Analyzer.analyzeGuarded(EndGuards.apply(own, run.scope().until()))
                         : Result.of(own, List.<Diagnostic>of()))
-                    .then(ended -> Compiler.planToStore(new Compiler.Run(own, ended, false), layout, marked)));
+                    .then(
+                        ended ->
+                            Compiler.planToStore(
+                                new Compiler.Run(own, ended, false), layout, marked)));
   }
 
-/** Whether two texts differ only in layout, comments, order and the names of variables. */
+  /** Whether two texts differ only in layout, comments, order and the names of variables. */
   public static boolean sameRules(Program one, Program other) {
     return one.outputs().size() == other.outputs().size()
         && one.outputs().stream()

@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -236,7 +237,6 @@ class CatchUpTest {
   }
 
   @Test
-  
   void soDoesOneThatHadStreamedPastItsProgressAndWasReplaced() {
     Deployment program = ann.deploy("p", Reviser.hits("arrive"));
     fleet.scan("behind", "d000", HOUR, "arrive");
@@ -256,9 +256,17 @@ class CatchUpTest {
     assertThat(ann.rowsAt("t0", program)).as("a row that was delivered").contains("ahead v1");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void soDoesOneThatHadMadeNoProgressAtAll(boolean handover) {
+  @Test
+  void soDoesOneThatHadMadeNoProgressAtAll() {
+    streamsAgainWithNoProgress(true);
+  }
+
+  @Test
+  void andOneThatWasReplacedWithNoHandover() {
+    streamsAgainWithNoProgress(false);
+  }
+
+  private void streamsAgainWithNoProgress(boolean handover) {
     Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
     if (handover) {
       ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
@@ -279,6 +287,7 @@ class CatchUpTest {
   void theOldRulesDoNotRunAgainWhileSomeNodeHasTheirRows() {
     Deployment program = streamedAndSuspended(Reviser.hits("arrive"));
     ann.replace(program, Reviser.hits("depart"), 40 * HOUR);
+    fleet.scan("never sent", "d001", 20 * HOUR, "arrive");
     resume();
     for (String node : List.of("t0", "t1", "t2")) {
       fleet.tally(node).wipe();
@@ -358,6 +367,20 @@ class CatchUpTest {
         .contains("both");
   }
 
+  @Test
+  void aTableMakesNoVersionOfATextThatWasReplacedAtItsStart() {
+    String reader =
+        ".decl o(p: symbol) .output o o(p) :- scan{parcel: p, depot: d, status: \"%s\"}, region(d, _).";
+    Deployment program = ann.deploy("p", reader.formatted("arrive"), StartPoint.at(3 * HOUR));
+    ann.replace(program, reader.formatted("depart"), 3 * HOUR);
+
+    assertThat(ann.putRegion("south", 2 * HOUR)).isEqualTo(done(2 * HOUR, "p"));
+
+    assertThat(ann.now("p").history())
+        .extracting(version -> version.source().contains("depart"))
+        .containsExactly(false, true, true);
+  }
+
   private Deployment streamedAndSuspended(String source) {
     Deployment program = ann.deploy("p", source);
     fleet.scan("ahead", "d000", 31 * HOUR, "arrive");
@@ -367,7 +390,8 @@ class CatchUpTest {
     return program;
   }
 
-@Test void aRestartOfEveryNodeDoesNotMakeItsOldRulesRun() {
+  @Test
+  void aRestartOfEveryNodeDoesNotMakeItsOldRulesRun() {
     Deployment program = suspendedAtHour30();
     List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).crash());
     List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).start());

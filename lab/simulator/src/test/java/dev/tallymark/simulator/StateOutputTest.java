@@ -1,18 +1,23 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The rules of an output that is a state. */
@@ -141,6 +146,60 @@ class StateOutputTest {
 
     assertThat(fleet.holding("t1", open)).containsExactly(List.of("stays"));
     assertThat(fleet.nodes.answers("t1", open)).containsExactly(List.of("stays", 1_000L, "insert"));
+  }
+
+  @Test
+  void nothingIsLeftOfATupleWhoseDeletionHasExpired() {
+    scan("stays", 1_000, "arrive");
+    scan("stays", 1_000, "gold");
+    for (String parcel : List.of("secret", "secret of both")) {
+      scan(parcel, 1_000, "arrive");
+      scan(parcel, 7_000, "delivered");
+    }
+    scan("secret of both", 1_000, "gold");
+    close(3_000);
+    replace(BY_GOLD, 5_000);
+    close(6_000);
+    FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
+    assertThat(answerLogOf("t1")).contains("secret");
+    expireAnswers();
+
+    fleet.nodes.tally("t1").restore(old);
+    fleet.nodes.tally("t1").start();
+    fleet.nodes.world.run(90_000);
+
+    for (String node : List.of("t0", "t1")) {
+      assertThat(answerLogOf(node)).contains("stays").doesNotContain("secret");
+      assertThat(fleet.holding(node, open)).containsExactly(List.of("stays"));
+    }
+  }
+
+  @Test
+  void aReadingThatOutlastsTheAnswersIsRefused() {
+    scan("a", 1_000, "arrive");
+    scan("b", 1_000, "arrive");
+    close(2_000);
+    Tally.Current first = fleet.current("t0", open, Optional.empty(), 1).orElseThrow();
+    scan("b", 3_000, "delivered");
+    expireAnswers();
+
+    assertThatThrownBy(() -> fleet.current("t0", open, Optional.of(first.next()), 9))
+        .hasMessageContaining("expired");
+  }
+
+  private String answerLogOf(String node) {
+    byte[] prefix = Space.ANSWERS.key().octet(1).toBytes();
+    return fleet
+        .nodes
+        .tally(node)
+        .disk()
+        .items()
+        .subMap(prefix, Space.after(prefix))
+        .entrySet()
+        .stream()
+        .flatMap(item -> Stream.of(item.getKey(), item.getValue()))
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .collect(Collectors.joining());
   }
 
   @Test

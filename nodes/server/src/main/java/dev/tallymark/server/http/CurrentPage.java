@@ -84,7 +84,8 @@ final class CurrentPage {
   private Problem refusal() {
     return isBadCursor
         ? new Problem(
-            400, "`after` must be the `next` of an earlier page of this state's current rows.")
+            400,
+            "`after` must be the `next` of an earlier page of this state's current rows, whose progress has not expired. Leave it out to begin again.")
         : Problem.unavailable("it has not come as far as the first page had");
   }
 

@@ -7,6 +7,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trails;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,9 @@ public final class AnswerLoan {
     TOMBSTONES,
     END,
     /** The answers that wait. They come before each log. */
-    PARKED
+    PARKED,
+    /** The insertions that its states still have. They come between a log and its tombstones. */
+    CENSUS
   }
 
   /**
@@ -54,7 +57,9 @@ public final class AnswerLoan {
           .natural(origin)
           .natural(position)
           .natural(end)
-          .signed(progress).natural(intact).bytes(key);
+          .signed(progress)
+          .natural(intact)
+          .bytes(key);
     }
 
     static Cursor read(In in) {
@@ -63,7 +68,9 @@ public final class AnswerLoan {
           in.natural(),
           in.natural(),
           in.natural(),
-          in.signed(), in.index(), in.bytes());
+          in.signed(),
+          in.index(),
+          in.bytes());
     }
   }
 
@@ -136,26 +143,50 @@ public final class AnswerLoan {
     if (at.part == Part.PARKED) {
       return writeParked(at, log, out);
     }
+    if (at.part == Part.CENSUS) {
+      return writeCensus(at, log, out);
+    }
     // An answer that expires before its turn is among the tombstones, or below this time.
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     if (at.part == Part.ANSWERS) {
       List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
       out.list(entries, AnswerLog.Entry::writeCopy);
       return entries.isEmpty()
-          ? at.inSameLog(Part.TOMBSTONES, 0, START)
+          ? at.inSameLog(Part.CENSUS, 0, START)
           : at.inSameLog(at.part, entries.getLast().position() + 1, START);
     }
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
     out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
-out.natural(rows.isEmpty() ? at.intact : 0);
+    out.natural(rows.isEmpty() ? at.intact : 0);
     return rows.isEmpty() ? after(at.origin, logs) : at.inSameLog(at.part, 0, rows.getLast());
+  }
+
+  /** The position is an output's number. The key is empty, or a byte and the last tuple. */
+  private static Cursor writeCensus(Cursor at, AnswerLog log, Out out) {
+    if (log.expiredThrough() == Time.NEVER || at.position >= log.outputs().size()) {
+      return at.inSameLog(Part.TOMBSTONES, 0, START);
+    }
+    Optional<byte[]> after =
+        Optional.of(at.key)
+            .filter(key -> key.length > 0)
+            .map(key -> Arrays.copyOfRange(key, 1, key.length));
+    Optional<byte[]> last = Optional.empty();
+    if (log.changesOf((int) at.position).isPresent()) {
+      StateExpiry.Census census = log.stateExpiry().census((int) at.position, after);
+      census.write(out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough()));
+      last = census.last();
+    }
+    return last.map(
+            tuple -> at.inSameLog(at.part, at.position, new Out().octet(0).raw(tuple).toBytes()))
+        .orElseGet(() -> at.inSameLog(at.part, at.position + 1, START));
   }
 
   /** Those that leave for the log meanwhile are before its end, which is taken afterwards. */
   private static Cursor writeParked(Cursor at, AnswerLog log, Out out) {
     List<Disk.Item> items = log.parkedAfter(at.key);
     if (items.isEmpty()) {
-      return new Cursor(Part.ANSWERS, at.origin, 0, log.length(), log.progress(), log.intact(), START);
+      return new Cursor(
+          Part.ANSWERS, at.origin, 0, log.length(), log.progress(), log.intact(), START);
     }
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     out.list(items.stream().map(ParkedAnswers::entryOf).toList(), AnswerLog.Entry::writeCopy);
@@ -219,11 +250,16 @@ out.natural(rows.isEmpty() ? at.intact : 0);
             Optional<AnswerLog> log = logAt(in, logs);
             List<byte[]> rows = in.list(In::bytes);
             long progress = in.signed();
-int intact = in.index();
-            log.ifPresent(it -> it.addTombstones(rows));
+            int intact = in.index();
+            log.ifPresent(it -> it.addCopiedTombstones(rows));
             // A log that was not in this lane when its first piece came has not been given all.
             log.filter(it -> !skipped.contains(it.program()))
                 .ifPresent(it -> takeProgress(it, progress, intact));
+          }
+          case CENSUS -> {
+            Optional<AnswerLog> log = logAt(in, logs);
+            var census = StateExpiry.Census.read(in);
+            log.ifPresent(it -> it.stateExpiry().follow(census));
           }
           case PARKED -> {
             Optional<AnswerLog> log = logAt(in, logs);
@@ -247,7 +283,7 @@ int intact = in.index();
 
     /** It is saved at once, since no twin states the progress of a program that is suspended. */
     private void takeProgress(AnswerLog log, long progress, int intact) {
-log.noteIntact(intact);
+      log.noteIntact(intact);
       log.progressed(progress);
       log.save();
     }

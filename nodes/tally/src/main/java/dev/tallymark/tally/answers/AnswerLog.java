@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -21,16 +20,19 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.answers.StateChanges.Change;
+import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.tally.replace.RunCoverage;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -98,7 +100,7 @@ final class AnswerLog {
 
   static final int MILESTONES = 5;
   private static final int EARLY = 16;
-private static final int INTACT = 25;
+  private static final int INTACT = 25;
 
   private final Disk disk;
   private final long origin;
@@ -113,6 +115,11 @@ private static final int INTACT = 25;
 
   private final VersionGate gate;
   private final StateDifferences differences;
+  private final StateExpiry stateExpiry = new StateExpiry(this);
+
+  /** For each version that still runs. They are made when they are first needed. */
+  private List<LastChance> chances = List.of();
+
   private final Alarm releasing;
 
   private final AnswerWriter writer;
@@ -128,11 +135,11 @@ private static final int INTACT = 25;
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private long lastWriteOffRound;
   private Optional<RunCoverage> coverage = Optional.empty();
-private Optional<Deployment> program = Optional.empty();
-private List<Overrun> overruns = List.of();
+  private Optional<Deployment> program = Optional.empty();
+  private List<Overrun> overruns = List.of();
 
-/** It has the rows of each {@link Overrun} that a version up to this one has stopped, or will. */
-private int intact;
+  /** It has the rows of each {@link Overrun} that a version up to this one has stopped, or will. */
+  private int intact;
 
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
@@ -167,8 +174,9 @@ private int intact;
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
             : Time.NEVER;
-    intact = disk.get(keyOf(INTACT).toBytes()) instanceof byte[] version ? new In(version).index() : 0;
-if (!isIndexed()) {
+    intact =
+        disk.get(keyOf(INTACT).toBytes()) instanceof byte[] version ? new In(version).index() : 0;
+    if (!isIndexed()) {
       writer.indexUpgrade.add(this);
     }
   }
@@ -241,10 +249,11 @@ if (!isIndexed()) {
   void runsAs(Deployment program, Supplier<Planned> itsPlan) {
     plan = itsPlan;
     planned = null;
+    chances = List.of();
     starts = VersionStarts.of(program);
     this.program = Optional.of(program);
-overruns = Overrun.allOf(program);
-findGaps();
+    overruns = Overrun.allOf(program);
+    findGaps();
     gate.follow(program);
     differences.follow(program);
     offered = Time.NEVER; // a new version may have begun before it
@@ -268,7 +277,8 @@ findGaps();
 
   /** A change may be about to stop its program, and it has the rows which that cuts off. */
   void expectChange() {
-    if (overruns.stream().allMatch(one -> one.stoppedBy() <= intact || progress() >= one.tenure().until())) {
+    if (overruns.stream()
+        .allMatch(one -> one.stoppedBy() <= intact || progress() >= one.tenure().until())) {
       program.ifPresent(it -> noteIntact(it.tenure().version() + 1));
     }
   }
@@ -286,17 +296,25 @@ findGaps();
   /** For a row of a rerun. Says whether it was new. To be followed by {@link #wake()}. */
   boolean addAgain(Entry answer, Overrun overrun) {
     Relation output = outputs().get(answer.output);
-    return !StateOutput.is(output) && !overrun.isReport(output.name()) && !hasExpired(answer.tuple.stamp()) && append(answer);
+    return !StateOutput.is(output)
+        && !overrun.isReport(output.name())
+        && !hasExpired(answer.tuple.stamp())
+        && append(answer);
   }
 
-/** The earlier versions that still run, and so could derive an expired answer again. */
+  /** The earlier versions that still run, and so could derive an expired answer again. */
   void runsBeside(Supplier<List<Planned>> theirPlans) {
     earlierPlans = theirPlans;
+    chances = List.of();
   }
 
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
   boolean add(Entry answer) {
-    return !hasExpired(answer.tuple.stamp()) && !isSecondGuess(answer.tuple) && offer(answer);
+    // A copy that broke off may have told it of an expiry beyond the changes that it has.
+    boolean isPast =
+        hasExpired(answer.tuple.stamp())
+            && (changesOf(answer.output).isEmpty() || stateExpiry.hasHad(answer));
+    return !isPast && !isSecondGuess(answer.tuple) && offer(answer);
   }
 
   VersionGate gate() {
@@ -305,6 +323,10 @@ findGaps();
 
   StateDifferences differences() {
     return differences;
+  }
+
+  StateExpiry stateExpiry() {
+    return stateExpiry;
   }
 
   /** Empty unless that output is a state. */
@@ -320,6 +342,17 @@ findGaps();
         .filter(one -> one.program().tenure().version() == version && !one.program().isCatchUp())
         .findFirst()
         .map(one -> new LastChance(one.plan()));
+  }
+
+  /** The latest stamp that any version which still runs could give that row. */
+  long lastChanceOf(int output, byte[] row) {
+    if (chances.isEmpty() || planned().unusable().isPresent()) {
+      chances =
+          Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
+              .map(one -> new LastChance(one.plan()))
+              .toList();
+    }
+    return chances.stream().mapToLong(one -> one.of(output, row)).max().orElseThrow();
   }
 
   /** The insertion of a state's tuple does not expire while that holds. */
@@ -411,7 +444,10 @@ findGaps();
   void addCopies(List<Entry> copies) {
     for (Entry copy : copies) {
       // That node has held its totals against all the earlier ones.
-      var _ = copy.tuple.stamp() == Time.NEVER ? offer(copy) : append(copy);
+      var _ =
+          copy.tuple.stamp() == Time.NEVER
+              ? offer(copy)
+              : !stateExpiry.hasHad(copy) && append(copy);
     }
     tail.write();
     writer.keepUp();
@@ -430,6 +466,18 @@ findGaps();
     tail.write();
     writer.keepUp();
     wake();
+  }
+
+  /** From another node's log, after its answers. */
+  void addCopiedTombstones(List<byte[]> rows) {
+    if (!rows.isEmpty()) {
+      tail.index();
+      addTombstones(rows.stream().filter(row -> !isForgotten(new In(row))).toList());
+    }
+  }
+
+  private boolean isForgotten(In tombstone) {
+    return stateExpiry.isForgotten(tombstone.index(), tombstone.rest());
   }
 
   void addTombstones(List<byte[]> rows) {
@@ -506,37 +554,52 @@ findGaps();
   private void erase(List<Entry> expired) {
     tail.index();
     var batch = new Batch();
-    var erased = new ArrayList<Entry>();
-    List<LastChance> chances =
-        Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
-            .map(one -> new LastChance(one.plan()))
-            .toList();
+    var erased = new TreeMap<Long, Entry>();
     for (Entry entry : expired) {
-      if (stillHolds(entry.output, entry.tuple)) {
-        continue;
-      }
-      // A node that has missed it may still have the insertion that it ends.
-      boolean deletes =
-          changesOf(entry.output)
-              .filter(all -> !all.of(entry.tuple.values()).inserts())
-              .isPresent();
-      long last =
-          chances.stream()
-              .mapToLong(one -> one.of(entry.output, entry.tuple.values()))
-              .max()
-              .orElseThrow();
-      if (deletes || last == Time.FOR_EVER || last < entry.tuple.stamp()) {
-        Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
-        erased.add(entry);
-        batch.put(tombstone.toBytes(), new byte[0]);
+      long last = lastChanceOf(entry.output, entry.tuple.values());
+      if (last != Time.FOR_EVER
+          && changesOf(entry.output).orElse(null) instanceof StateChanges changes) {
+        Change change = changes.of(entry.tuple.values());
+        if (!change.inserts()) {
+          forget(
+              entry.output,
+              stateExpiry.forgettable(entry.output, changes.ofTuple(change.tuple())),
+              erased,
+              batch);
+        }
+      } else if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
+        if (!stillHolds(entry.output, entry.tuple)) {
+          Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
+          erased.put(entry.position, entry);
+          batch.put(tombstone.toBytes(), new byte[0]);
+        }
       } else if (last <= expiredThrough) {
-        erased.add(entry);
+        erased.put(entry.position, entry);
         batch.delete(tail.identityOf(entry));
         gate.totals().forget(entry, batch);
       }
     }
-    tail.stored().erase(erased, batch);
+    tail.stored().erase(List.copyOf(erased.values()), batch);
     disk.write(batch);
+  }
+
+  /** Leaves no trace of these changes of a state. All of the log must be indexed. */
+  void forget(int output, List<Change> changes) {
+    var batch = new Batch();
+    var erased = new TreeMap<Long, Entry>();
+    forget(output, changes, erased, batch);
+    tail.stored().erase(List.copyOf(erased.values()), batch);
+    disk.write(batch);
+  }
+
+  private void forget(int output, List<Change> changes, Map<Long, Entry> erased, Batch batch) {
+    for (Change change : changes) {
+      batch.delete(keyOf(BY_IDENTITY).natural(output).raw(change.row()).toBytes());
+      batch.delete(keyOf(TOMBSTONES).natural(output).raw(change.row()).toBytes());
+      change
+          .position()
+          .ifPresent(at -> tail.stored().at(at).ifPresent(entry -> erased.put(at, entry)));
+    }
   }
 
   private boolean offer(Entry answer) {
@@ -633,10 +696,12 @@ findGaps();
 
   /** The same, beside the answers of a log that is intact up to that version. */
   long endOfGapWith(int version) {
-    return program.map(it -> new RunCoverage(it, Math.max(intact, version)).endOfGapAt(progress())).orElse(progress());
+    return program
+        .map(it -> new RunCoverage(it, Math.max(intact, version)).endOfGapAt(progress()))
+        .orElse(progress());
   }
 
-/** Whether its gap is only that of versions which the catalog has had no room to keep. */
+  /** Whether its gap is only that of versions which the catalog has had no room to keep. */
   boolean lacksOnlyForgottenVersions() {
     return coverage.filter(runs -> endOfGap() <= runs.forgottenUntil()).isPresent();
   }

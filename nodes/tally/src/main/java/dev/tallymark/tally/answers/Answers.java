@@ -165,7 +165,7 @@ public final class Answers {
     for (long origin : origins) {
       if (byOrigin.get(origin) instanceof AnswerLog log) {
         log.giveParkedAnswers();
-log.expectChange();
+        log.expectChange();
         log.save();
         marks.add(new LogMark(log.progress(), log.highWater()));
       } else {

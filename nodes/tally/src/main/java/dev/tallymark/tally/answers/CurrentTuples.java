@@ -41,8 +41,11 @@ final class CurrentTuples {
   static Optional<Tally.Current> read(
       AnswerLog log, Tally.CurrentQuery query, Function<AnswerLog.Stored, Optional<String>> seals) {
     Place place = placeOf(query, log);
-    if (log.progress() < place.through) {
+    if (log.progress() < Math.max(place.through, log.expiredThrough())) {
       return Optional.empty();
+    }
+    if (place.through < log.expiredThrough()) {
+      throw new IllegalArgumentException("the changes since this reading began have expired");
     }
     log.save();
     int output = log.outputs().stream().map(Relation::name).toList().indexOf(query.relation());

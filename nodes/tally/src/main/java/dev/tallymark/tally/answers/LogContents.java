@@ -11,7 +11,8 @@ import dev.tallymark.seal.Out;
  */
 public record LogContents(long progress, long highWater, long sum, int intact) {
   static LogContents of(AnswerLog log) {
-    return new LogContents(log.progress(), log.highWater(), log.sumOfFirst(log.length()), log.intact());
+    return new LogContents(
+        log.progress(), log.highWater(), log.sumOfFirst(log.length()), log.intact());
   }
 
   public boolean isBehind(LogContents other) {

@@ -1,12 +1,12 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.Overrun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -152,7 +152,7 @@ final class ProgramRun {
 
   private void addToLog(List<Item.Derived> answers) {
     boolean added = false;
-Overrun overrun = log.overrunOf(program).orElse(null);
+    Overrun overrun = log.overrunOf(program).orElse(null);
     for (Item.Derived answer : answers) {
       Tuple derived = answer.tuple();
       boolean catchesUp = program.isCatchUp() && tenure.isCatchingUp(derived.stamp());
@@ -163,8 +163,11 @@ Overrun overrun = log.overrunOf(program).orElse(null);
       }
       int output = planned().outputOf(answer.stage(), answer.send());
       if (overrun != null && catchesUp) {
- added |= log.addAgain(new AnswerLog.Entry(output, tuple, tenure.version(), overrun.isOfCatchUp()), overrun);
- } else if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
+        added |=
+            log.addAgain(
+                new AnswerLog.Entry(output, tuple, tenure.version(), overrun.isOfCatchUp()),
+                overrun);
+      } else if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
         checkIsAboveProgress(tuple);
         added = true;
       }

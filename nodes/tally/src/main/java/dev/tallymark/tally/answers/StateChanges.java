@@ -89,11 +89,12 @@ final class StateChanges {
     return tuples.stream().map(StateChanges::latestFirst).toList();
   }
 
-  /** Whether it is an insertion that no deletion has followed. */
+  /** Whether it is an insertion that the log still has, and that no deletion has followed. */
   boolean stillHolds(Change change) {
     return change.inserts
         && ofTuple(change.tuple).stream()
-            .noneMatch(other -> !other.inserts && other.at > change.at);
+            .takeWhile(Change::inserts)
+            .anyMatch(other -> other.at == change.at);
   }
 
   static boolean holdsBefore(long time, List<Change> latestFirst) {

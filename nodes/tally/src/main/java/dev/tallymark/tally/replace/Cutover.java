@@ -1,7 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.node.fleet.ProgramVersion;
-import dev.tallymark.node.fleet.Handover;
 import static java.util.function.Predicate.not;
 
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -14,7 +12,9 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
@@ -320,7 +320,10 @@ final class Cutover {
       plan(first, at, _ -> finish(new ReplaceOutcome.Done(at, List.of())));
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
-      plan(first, at, schedules -> fence(limitFor(at, schedules), (fence, _) -> commit(fence, at, schedules)));
+      plan(
+          first,
+          at,
+          schedules -> fence(limitFor(at, schedules), (fence, _) -> commit(fence, at, schedules)));
     } else if (planningMillis.isPresent() && (revision.wallClock() || advances.size() > 1)) {
       planAhead(first, planningMillis.getAsLong());
     } else {
@@ -364,7 +367,9 @@ final class Cutover {
 
   /** {@code earliest} is the time that would have done when the planning began. */
   private void commitUnlessPassed(long earliest, long at, List<Change.Schedule> schedules) {
-    fence(limitFor(at, schedules), (fence, replies) -> {
+    fence(
+        limitFor(at, schedules),
+        (fence, replies) -> {
           if (chosenTime(replies) <= at) {
             commit(fence, at, schedules);
           } else {
@@ -705,7 +710,8 @@ final class Cutover {
                 FENCED_POLL_MILLIS,
                 replies -> {
                   if (highWater(replies).allMatch(reached -> reached <= at)) {
-                    propose(fence, at, withReached(schedules, replies)); } else {
+                    propose(fence, at, withReached(schedules, replies));
+                  } else {
                     retry();
                   }
                 });
@@ -715,7 +721,10 @@ final class Cutover {
 
   /** A program that is stopped early may give no answer at all after its last reply. */
   private long limitFor(long at, List<Change.Schedule> schedules) {
-    return IntStream.range(0, programs.size()).anyMatch(i -> stopper(i, schedules.get(i)).isPresent()) ? Time.NEVER : at;
+    return IntStream.range(0, programs.size())
+            .anyMatch(i -> stopper(i, schedules.get(i)).isPresent())
+        ? Time.NEVER
+        : at;
   }
 
   /** The program's first new version, if the earlier ones stop before its time. */
@@ -727,7 +736,8 @@ final class Cutover {
   }
 
   /** Notes what bounds each {@link Overrun}. */
-  private List<Change.Schedule> withReached(List<Change.Schedule> schedules, LogPoll.Replies replies) {
+  private List<Change.Schedule> withReached(
+      List<Change.Schedule> schedules, LogPoll.Replies replies) {
     long[] highWater = highWater(replies).toArray();
     var noted = new ArrayList<>(schedules);
     for (int i = 0; i < noted.size(); i++) {
@@ -735,15 +745,19 @@ final class Cutover {
         Deployment draft = noted.get(i).draft();
         var history = new ArrayList<>(draft.history());
         var reached = new Handover.Reached(progress(replies, i), highWater[i]);
-        history.set(history.indexOf(first), first.with(first.handover().withReached(Optional.of(reached))));
+        history.set(
+            history.indexOf(first), first.with(first.handover().withReached(Optional.of(reached))));
         int tables = draft.options().versions().tablesKnown();
-        noted.set(i, new Change.Schedule(noted.get(i).basis(), Deployment.of(draft.versionRuns(), history, tables)));
+        noted.set(
+            i,
+            new Change.Schedule(
+                noted.get(i).basis(), Deployment.of(draft.versionRuns(), history, tables)));
       }
     }
     return noted;
   }
 
-private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+  private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
     proposed = true;
     proposedAt = OptionalLong.of(at);
     catalog.propose(

@@ -61,10 +61,12 @@ record NewRuns(
   private static final String HOW_TO_GIVE_UP_WAITS =
       ". To give such rows up, make this call with `handover=false`";
 
-  /** A rerun's facts are bounded, and it is of rules that may have been suspended for their cost. */
+  /**
+   * A rerun's facts are bounded, and it is of rules that may have been suspended for their cost.
+   */
   private static final int RERUN_QUOTAS = 100;
 
-/** The run that gives a version's answers after a time. */
+  /** The run that gives a version's answers after a time. */
   Deployment ofVersion(Timeline.Period period, long from) {
     ProgramVersion version = period.version();
     long until = period.tenure().until();
@@ -152,15 +154,20 @@ record NewRuns(
             : plan(
                 version,
                 startOf(version, overrun.after(), overrun.through()),
-                compiler(version, List.of(Overrun.class), start -> analyses.rerun(version, start, layoutOf(version))),
+                compiler(
+                    version,
+                    List.of(Overrun.class),
+                    start -> analyses.rerun(version, start, layoutOf(version))),
                 () -> false,
                 () -> false,
-                "version %d must be evaluated again up to %d".formatted(version.number(), overrun.through()),
+                "version %d must be evaluated again up to %d"
+                    .formatted(version.number(), overrun.through()),
                 "");
-    return run.map(it -> it.withTenure(overrun.tenure()).withQuotas(Math.max(RERUN_QUOTAS, it.quotas())));
+    return run.map(
+        it -> it.withTenure(overrun.tenure()).withQuotas(Math.max(RERUN_QUOTAS, it.quotas())));
   }
 
-/** True also if that has no bound, since then no retention could have been long enough. */
+  /** True also if that has no bound, since then no retention could have been long enough. */
   private boolean hasItsLookBack(ProgramVersion version, long at) {
     long first = analyses.firstFactOfChange(version, at);
     return first >= firstKept() || readsAll(first);

@@ -219,11 +219,12 @@ public record NewSource(
     StartPoint asked = program.requestedStart();
     var widened = new StartPoint(Math.min(asked.start(), next.from()), asked.since());
     var timeline = new Timeline(program.history());
- List<Overrun> overruns = Overrun.allOf(program);
- if (!handover && program.earlierRuns().stream().anyMatch(run -> Overrun.of(run, overruns).isPresent())) {
-   timeline = timeline.map(one -> one.with(one.handover().withReached(Optional.empty())));
- }
- long stop = timeline.stopFor(next.from(), stopsAtProgress ? subject.progress() : Time.FOR_EVER);
+    List<Overrun> overruns = Overrun.allOf(program);
+    if (!handover
+        && program.earlierRuns().stream().anyMatch(run -> Overrun.of(run, overruns).isPresent())) {
+      timeline = timeline.map(one -> one.with(one.handover().withReached(Optional.empty())));
+    }
+    long stop = timeline.stopFor(next.from(), stopsAtProgress ? subject.progress() : Time.FOR_EVER);
     return planner.plan(
         program.with(program.options().withRequested(widened)),
         timeline.with(

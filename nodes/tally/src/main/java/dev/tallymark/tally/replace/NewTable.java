@@ -166,7 +166,10 @@ public record NewTable(
     var timeline = new Timeline(program.history());
     var made =
         new ArrayList<>(
-            timeline.versionsFor(table, version -> planner.reads(version).contains(relation())));
+            timeline.versionsFor(
+                table,
+                program.requestedStart().start(),
+                version -> planner.reads(version).contains(relation())));
     long progress = stopsAtProgress ? subject.progress() : Time.FOR_EVER;
     if (!made.isEmpty()) {
       ProgramVersion first = made.getFirst();

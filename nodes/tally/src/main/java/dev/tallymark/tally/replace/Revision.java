@@ -79,7 +79,9 @@ interface Revision {
     /** Whether a run has stopped that would have to go on, up to a change at this time. */
     boolean isSuspendedBefore(long at) {
       List<Overrun> overruns = Overrun.allOf(program);
-return program.versionRuns().stream().filter(run -> Overrun.of(run, overruns).isEmpty()).anyMatch(
+      return program.versionRuns().stream()
+          .filter(run -> Overrun.of(run, overruns).isEmpty())
+          .anyMatch(
               run ->
                   !healthy.contains(run)
                       && run.tenure().from() < at

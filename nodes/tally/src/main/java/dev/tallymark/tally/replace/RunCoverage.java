@@ -50,9 +50,13 @@ public final class RunCoverage {
     var byVersion = new HashMap<Integer, List<Deployment>>();
     var catchUps = new HashMap<Integer, List<Deployment>>();
     List<Overrun> overruns = Overrun.allOf(timeline, start);
-    program.restartable()
+    program
+        .restartable()
         .filter(run -> Overrun.of(run, overruns).isEmpty())
-        .forEach(run -> (run.isCatchUp() ? catchUps : byVersion).put(run.tenure().version(), withPrevious(run)));
+        .forEach(
+            run ->
+                (run.isCatchUp() ? catchUps : byVersion)
+                    .put(run.tenure().version(), withPrevious(run)));
     for (Timeline.Period period : timeline.periods()) {
       int number = period.version().number();
       add(period.tenure(), start, byVersion.getOrDefault(number, List.of()));
@@ -62,10 +66,16 @@ public final class RunCoverage {
         add(
             new Tenure(number, stop, Tenure.ofCatchUp(period.version()).until()),
             start,
-            catchUps.getOrDefault(number, List.of())); } }
+            catchUps.getOrDefault(number, List.of()));
+      }
+    }
     for (Overrun overrun : overruns) {
       List<Deployment> reruns =
-          program.restartable().filter(overrun::isGivenBy).flatMap(run -> withPrevious(run).stream()).toList();
+          program
+              .restartable()
+              .filter(overrun::isGivenBy)
+              .flatMap(run -> withPrevious(run).stream())
+              .toList();
       if (!reruns.isEmpty() || overrun.stoppedBy() > intact) {
         long until = reruns.isEmpty() ? overrun.tenure().until() : overrun.through();
         add(new Tenure(overrun.version().number(), overrun.after(), until), start, reruns);

@@ -1,7 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.node.fleet.Tenure;
-import java.util.Comparator;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ExactStamps;
@@ -25,10 +23,12 @@ import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableVersions;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -208,7 +208,8 @@ final class RunPlanner {
             Collections.unmodifiableSortedMap(dividedAt),
             analyses.keys(version),
             program.runs().anyMatch(Deployment::mayWaitLonger),
-            Handover.Overlap.NONE, version.handover().reached()));
+            Handover.Overlap.NONE,
+            version.handover().reached()));
   }
 
   /**
@@ -245,10 +246,10 @@ final class RunPlanner {
     var timeline = new Timeline(program.fullHistory(fleet.revisions()));
     NewRuns fresh = newRuns(program, fleet, new VersionAnalyses(genesis, fleet.revisions()));
     try {
- if (Overrun.of(lost, Overrun.allOf(program)).orElse(null) instanceof Overrun overrun) {
-   return fresh.rerun(timeline, overrun);
- }
- return timeline.versions().stream()
+      if (Overrun.of(lost, Overrun.allOf(program)).orElse(null) instanceof Overrun overrun) {
+        return fresh.rerun(timeline, overrun);
+      }
+      return timeline.versions().stream()
           .filter(version -> version.number() == lost.tenure().version())
           .findAny()
           .flatMap(version -> fresh.catchUp(timeline, version));
@@ -374,12 +375,17 @@ final class RunPlanner {
         new LinkedHashSet<>());
   }
 
-  /** Each {@link Overrun} from before {@code lastLost} gets a rerun. Others keep any that they have. */
+  /**
+   * Each {@link Overrun} from before {@code lastLost} gets a rerun. Others keep any that they have.
+   */
   private Verdict planRuns(
       NewRuns fresh,
       Timeline timeline,
       List<Timeline.Period> owing,
-      List<Deployment> running, long start, long lastLost) { var runs = new ArrayList<Deployment>();
+      List<Deployment> running,
+      long start,
+      long lastLost) {
+    var runs = new ArrayList<Deployment>();
     var withoutCatchUp = new HashSet<Integer>();
     try {
       for (Timeline.Period period : owing) {
@@ -401,14 +407,19 @@ final class RunPlanner {
               .or(() -> fresh.catchUp(timeline, version))
               .ifPresentOrElse(runs::add, () -> withoutCatchUp.add(version.number()));
         }
-        runs.add(own); }
+        runs.add(own);
+      }
       for (Overrun overrun : Overrun.allOf(timeline, fresh.program().requestedStart().start())) {
         if (start < overrun.tenure().until()) {
           running.stream()
               .filter(overrun::isGivenBy)
               .findFirst()
               .map(run -> run.forDepots().withTenure(overrun.tenure()))
-              .or(() -> overrun.after() < lastLost ? fresh.rerun(timeline, overrun) : Optional.empty())
+              .or(
+                  () ->
+                      overrun.after() < lastLost
+                          ? fresh.rerun(timeline, overrun)
+                          : Optional.empty())
               .ifPresent(runs::addFirst);
         }
       }

@@ -162,12 +162,18 @@ public record Timeline(List<ProgramVersion> versions) {
     return with(all);
   }
 
-  /** The versions that a new table makes. There is none if no version from then on reads it. */
-  List<ProgramVersion> versionsFor(StaticTable table, Predicate<ProgramVersion> readsIt) {
+  /**
+   * The versions that a new table makes. There is none if no version from then on reads it.
+   *
+   * @param start of the program. A text that was replaced by then has never been in force.
+   */
+  List<ProgramVersion> versionsFor(
+      StaticTable table, long start, Predicate<ProgramVersion> readsIt) {
     var made = new ArrayList<ProgramVersion>();
     for (Period period : periods()) {
       ProgramVersion old = period.version;
-      if (period.replacedAt > table.from() && (!made.isEmpty() || readsIt.test(old))) {
+      if (period.replacedAt > Math.max(start, table.from())
+          && (!made.isEmpty() || readsIt.test(old))) {
         var tables = new ArrayList<>(old.tables().values());
         if (readsIt.test(old)) {
           tables.add(table.rows().name());

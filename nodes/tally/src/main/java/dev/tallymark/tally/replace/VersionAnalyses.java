@@ -74,10 +74,12 @@ public final class VersionAnalyses {
 
   /** Plans the rerun of an {@link Overrun}, within the caller's budget. */
   Result<Optional<Compiler.Compiled>> rerun(ProgramVersion version, StartPoint run, Layout layout) {
-    return check(version).then(rules -> Changes.rerun(rules, run, layout)).then(made -> Result.of(Optional.of(made), List.of()));
+    return check(version)
+        .then(rules -> Changes.rerun(rules, run, layout))
+        .then(made -> Result.of(Optional.of(made), List.of()));
   }
 
-private static boolean mayHaveWaitedLonger(ProgramVersion old, Timeline timeline) {
+  private static boolean mayHaveWaitedLonger(ProgramVersion old, Timeline timeline) {
     return timeline.versions().stream()
         .anyMatch(later -> later.number() > old.number() && later.handover().followsLongerWaits());
   }

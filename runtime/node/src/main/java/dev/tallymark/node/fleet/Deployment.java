@@ -265,7 +265,7 @@ public record Deployment(
     return new Deployment(id, name, source, since, origin, multiple, author, reign, options);
   }
 
-Deployment withId(long newId, long newReign) {
+  Deployment withId(long newId, long newReign) {
     return new Deployment(newId, name, source, since, origin, quotas, author, newReign, options);
   }
 

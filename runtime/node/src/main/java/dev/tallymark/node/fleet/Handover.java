@@ -1,12 +1,12 @@
 package dev.tallymark.node.fleet;
 
-import java.util.Optional;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -59,7 +59,7 @@ public record Handover(
   private static final int KEYS_TAG = 3;
   private static final int OVERLAP_TAG = 4;
   private static final int LONGER_WAITS_TAG = 5;
-private static final int REACHED_TAG = 8;
+  private static final int REACHED_TAG = 8;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -69,7 +69,9 @@ private static final int REACHED_TAG = 8;
         false,
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
-        false, Overlap.NONE, Optional.empty());
+        false,
+        Overlap.NONE,
+        Optional.empty());
   }
 
   /** False for a first version, for one of formats 3 to 9, and for one that was not stored. */
@@ -78,10 +80,14 @@ private static final int REACHED_TAG = 8;
   }
 
   public Handover withCatchUpRun(boolean has) {
-    return new Handover(stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached); }
+    return new Handover(
+        stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached);
+  }
 
-public Handover withReached(Optional<Reached> found) {
-return new Handover(stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, followsLongerWaits, overlap, found); }
+  public Handover withReached(Optional<Reached> found) {
+    return new Handover(
+        stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, followsLongerWaits, overlap, found);
+  }
 
   void write(Out out) {
     new TaggedFields()
@@ -101,7 +107,7 @@ return new Handover(stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, follow
                             .list(one.getValue(), (column, last) -> last.natural(column))))
         .put(OVERLAP_TAG, overlap, (it, o) -> o.signed(it.previousUntil).signed(it.olderUntil))
         .put(LONGER_WAITS_TAG, followsLongerWaits, (follows, o) -> o.flag(follows))
-.putIfPresent(REACHED_TAG, reached, (it, o) -> o.signed(it.progress).signed(it.highWater))
+        .putIfPresent(REACHED_TAG, reached, (it, o) -> o.signed(it.progress).signed(it.highWater))
         .write(out);
   }
 
@@ -122,7 +128,8 @@ return new Handover(stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, follow
         fields.get(LONGER_WAITS_TAG, In::flag).orElse(false),
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
-            .orElse(Overlap.NONE), fields.get(REACHED_TAG, one -> new Reached(one.signed(), one.signed())));
+            .orElse(Overlap.NONE),
+        fields.get(REACHED_TAG, one -> new Reached(one.signed(), one.signed())));
   }
 
   /** From the division of formats 4 to 9. What follows these fields served only to plan it. */
@@ -136,7 +143,9 @@ return new Handover(stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, follow
         false,
         clocks,
         NONE.keys,
-        false, overlap, Optional.empty());
+        false,
+        overlap,
+        Optional.empty());
   }
 
   private static <T> SortedMap<String, T> byOutput(In in, Function<In, T> read) {
