@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.ir;
 
+import dev.tallymark.language.core.PinnedZones;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.PinnedZone;
@@ -124,6 +125,8 @@ public final class Printer {
           call(
               infix(functor).symbol(),
               List.of(parts.get(0), parts.get(1), new Term.Symbol(PinnedZone.nameOf(zone))));
+      case Term.Call call when call.functor() == Functor.IN_ZONE ->
+          call(infix(PinnedZones.functorOf(call)).symbol(), call.arguments().subList(0, 3));
       case Term.Call call -> operation(call, context);
     };
   }

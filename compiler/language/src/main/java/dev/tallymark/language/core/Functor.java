@@ -91,7 +91,12 @@ public enum Functor {
    * The blinded value whose token is its argument, a constant in Base64. No program can spell it,
    * and a depot puts the value in its place before an engine sees it.
    */
-  REVEAL;
+  REVEAL,
+  /**
+   * One of the four calls that read the calendar, in a zone that is no constant. See {@link
+   * PinnedZones#call}. No program can spell it.
+   */
+  IN_ZONE;
 
   /** The comparison that this makes into a number, if it is one of those. */
   public Optional<Literal.Operator> comparison() {

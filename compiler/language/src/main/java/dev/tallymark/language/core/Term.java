@@ -32,7 +32,7 @@ public sealed interface Term {
 
     @Override
     public String value() {
-      return CompileBudget.read(value);
+      return PinnedZones.areKnownAs(value) ? value : CompileBudget.read(value);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.PinnedZones;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Functor;
@@ -18,21 +20,26 @@ final class CalendarCalls {
 
   private CalendarCalls() {}
 
-  /** The arguments as they go into a plan. After an error they are of no use. */
-  static List<Term> pinned(Expr.Call call, List<Term> arguments, Findings findings) {
+  /** The call as it goes into a plan. After an error it is of no use. */
+  static Term pinned(Expr.Call call, List<Term> arguments, Type type, Findings findings) {
     problem(call.functor(), arguments.get(1))
         .ifPresent(
             help ->
                 findings.add(
                     error("this does not say what is wanted of the time", call, 1).help(help)));
-    Optional<String> zone = constant(arguments.get(2)).flatMap(PinnedZone::pin);
+    if (!(arguments.get(2) instanceof Term.Symbol(String name))) {
+      return PinnedZones.call(call.functor(), arguments, type);
+    }
+    Optional<String> zone = PinnedZone.pin(name);
     if (zone.isEmpty()) {
       findings.add(
           error("this is not the name of a time zone", call, 2)
-              .help(
-                  "write a constant such as `\"Europe/London\"` or `\"+05:30\"`, and one rule for each zone"));
+              .help("write one such as `\"Europe/London\"` or `\"+05:30\"`"));
     }
-    return List.of(arguments.get(0), arguments.get(1), new Term.Symbol(zone.orElse("")));
+    return new Term.Call(
+        call.functor(),
+        List.of(arguments.get(0), arguments.get(1), new Term.Symbol(zone.orElse(""))),
+        type);
   }
 
   private static Optional<String> problem(Functor functor, Term wanted) {

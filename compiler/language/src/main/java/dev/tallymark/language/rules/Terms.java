@@ -64,13 +64,10 @@ record Terms(Typing typing, Findings findings) {
     Type type = result(call.functor(), arguments);
     Functor functor =
         call.functor() == Functor.ADD && type == Type.SYMBOL ? Functor.CAT : call.functor();
-    var term =
-        new Term.Call(
-            functor,
-            functor.readsCalendar()
-                ? CalendarCalls.pinned(call, arguments, findings)
-                : List.copyOf(arguments),
-            type);
+    if (functor.readsCalendar()) {
+      return CalendarCalls.pinned(call, arguments, type, findings);
+    }
+    var term = new Term.Call(functor, List.copyOf(arguments), type);
     UndefinedConstants.check(term, call.span()).ifPresent(findings::add);
     if ((type == Type.NUMBER || type == Type.TIME)
         && arguments.getFirst() instanceof Term.Numeric a

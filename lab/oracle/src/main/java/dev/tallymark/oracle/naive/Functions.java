@@ -1,5 +1,6 @@
 package dev.tallymark.oracle.naive;
 
+import java.time.DateTimeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.language.core.Functor;
@@ -89,8 +90,13 @@ final class Functions {
     };
   }
 
-  static Object calendar(Functor functor, long time, String wanted, String zone) {
-    ZonedDateTime local = Instant.ofEpochMilli(time).atZone(ZoneId.of(zone));
+  static @Nullable Object calendar(Functor functor, long time, String wanted, String zone) {
+    ZonedDateTime local;
+    try {
+      local = Instant.ofEpochMilli(time).atZone(ZoneId.of(zone));
+    } catch (DateTimeException unknown) {
+      return null;
+    }
     if (functor == Functor.FORMAT_TIME) {
       return String.format(Locale.US, wanted.replace("%", "%1$t"), local);
     }

@@ -1,5 +1,7 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.language.core.PinnedZones;
+import java.util.HashMap;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.NumberText;
@@ -18,6 +20,8 @@ final class Functors {
 
   /** The rules of a zone, with the years that they cache. */
   private static final int ZONE_BYTES = 32 << 10;
+
+  private static final int ALL_ZONES_BYTES = 512 << 10;
 
   private final Machine machine;
   private final Term.Call call;
@@ -112,7 +116,8 @@ final class Functors {
       case REPLACE -> r -> put(r, texts.replace(r[a], r[b], r[arguments[2]]));
       case INDEX_OF -> binary(texts::indexOf);
       case SPLIT_PART -> r -> put(r, texts.splitPart(r[a], r[b], r[arguments[2]]));
-      case START_OF, END_OF, PART_OF, FORMAT_TIME -> costly(unary(calendar(texts)));
+      case START_OF, END_OF, PART_OF, FORMAT_TIME -> costly(unary(calendar(call, texts)));
+      case IN_ZONE -> costly(inZone(texts));
       case SHARD_OF -> binary((symbol, shards) -> texts.shardOf(symbol, (int) shards));
       case BIT_NOT -> unary(x -> ~x);
       case BIT_AND -> binary((x, y) -> x & y);
@@ -176,7 +181,22 @@ final class Functors {
     };
   }
 
-  private LongUnaryOperator calendar(Texts texts) {
+  /** A name that is no zone's has no value. */
+  private Check inZone(Texts texts) {
+    machine.countCode(ALL_ZONES_BYTES);
+    var zones = new PinnedZones(call);
+    var byName = new HashMap<String, LongUnaryOperator>();
+    return r -> {
+      machine.charge(machine.symbols().length(r[arguments[2]]) / Texts.BYTES_PER_FUEL);
+      LongUnaryOperator function =
+          byName.computeIfAbsent(
+              machine.symbols().text(r[arguments[2]]),
+              name -> zones.in(name).map(named -> calendar(named, texts)).orElse(null));
+      return function == null ? machine.noValue() : put(r, function.applyAsLong(r[a]));
+    };
+  }
+
+  private LongUnaryOperator calendar(Term.Call call, Texts texts) {
     machine.countCode(ZONE_BYTES);
     if (call.functor() != Functor.FORMAT_TIME) {
       return TimeFields.function(call);
