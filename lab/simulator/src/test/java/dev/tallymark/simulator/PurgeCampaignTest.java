@@ -35,11 +35,13 @@ class PurgeCampaignTest {
 
   private static final Map<Integer, Long> READS_AT = Map.of(11, 9_000L, 12, 11_000L);
 
-  /** A booking may come for a parcel of any age, so this one may always read as of any time. */
-  private static final int NEVER_DONE = 1;
+  /**
+   * These names come back after the retention, which stops such a reader. See {@link PurgeTest}.
+   */
+  private static final List<Integer> READING_LATE = List.of(1, 34);
 
-  /** Two show every customer, and one finds them by a value, in a copy of its own. */
-  private static final List<Integer> LISTING = List.of(10, 11, 26);
+  /** Their answers show customers who have no booking. */
+  private static final List<Integer> LISTING = List.of(10, 11, 32, 33);
 
   static LongStream seeds() {
     long first = Long.getLong("references.firstSeed", 0);
@@ -54,7 +56,7 @@ class PurgeCampaignTest {
 
   /** These look back for less than the retention. */
   static IntStream shapesOfShortLookBack() {
-    return IntStream.of(0, 3, 4, 7, 8, 9, 10, 12, 13, 15, 25);
+    return IntStream.of(0, 3, 4, 7, 8, 9, 10, 12, 13, 15, 25, 26, 27, 28);
   }
 
   @ParameterizedTest
@@ -113,7 +115,7 @@ class PurgeCampaignTest {
 
     private void deployOrBeRefused() {
       int shape = random.nextInt(SHAPES.size());
-      if (!mayKeepRows && (shape == NEVER_DONE || LISTING.contains(shape))) {
+      if (READING_LATE.contains(shape) || (!mayKeepRows && LISTING.contains(shape))) {
         shape = 0;
       }
       long purged = fleet.purgedThrough();

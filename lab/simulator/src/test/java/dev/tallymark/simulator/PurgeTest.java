@@ -26,6 +26,17 @@ class PurgeTest {
       o(p, "unknown") :- booked{parcel: p, customer: c, at: t}, !account{customer: c} @ t.
       """;
 
+  /** A booking may come for a parcel of any age. */
+  private static final String ALERT =
+      """
+      .decl missing(p: symbol, t: time)
+      missing(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2s }.
+      .decl o(p: symbol, k: symbol)
+      .output o
+      o(p, k) :- missing(p, t), booked{parcel: p, customer: c}, account{customer: c, tier: k} @ t.
+      o(p, "unknown") :- missing(p, t), booked{parcel: p, customer: c}, !account{customer: c} @ t.
+      """;
+
   private final OfficeFleet fleet = new OfficeFleet(1, 3, 2, 1).withOffice();
 
   PurgeTest() {
@@ -187,6 +198,74 @@ class PurgeTest {
     rest();
 
     assertThat(fleet.rows(reader)).containsExactly(List.of("p"));
+  }
+
+  @Test
+  void readersByAConstantKeyOrByAValueKeepNoCopy() {
+    var three = new OfficeFleet(1, 2, 3, 3).withOffice();
+    three.retain(RETENTION);
+    three.change("account", false, "ann", Reference.BEGINNING, "a secret tier", 1L);
+    three.change("account", false, "one who leaves", Reference.BEGINNING, "gold", 2L);
+    three.change("account", false, "bob", Reference.BEGINNING, "gold", 3L);
+    String start =
+        ".decl o(p: symbol, z: number) .output o o(p, z) :- scan{parcel: p, at: t, status: s}, ";
+    Deployment byConstant =
+        three.deploy(
+            "constant", start + "account{customer: \"ann\", tier: k} @ t, z = strlen(k), s != k.");
+    Deployment byValue = three.deploy("value", start + "account{tier: s, zone: z} @ t.");
+    three.change("account", false, "ann", 5_000L, "basic", 1L);
+    three.change("account", true, "one who leaves", 10_000L, "", 0L);
+    three.send("scan", "early", "d000", 4_000L, "gold");
+    three.close(4_000, "d000", "d001", OFFICE);
+    three.nodes.world.run(90_000);
+    assertThat(three.nodesWith("a secret tier")).contains("t0");
+    three.close(100_000, "d000", "d001", OFFICE);
+    three.nodes.world.run(180_000);
+    three.send("scan", "late", "d000", 100_001L, "gold");
+    three.close(100_001, "d000", "d001", OFFICE);
+
+    assertThat(three.nodesWith("a secret tier")).isEmpty();
+    assertThat(three.nodesWith("one who leaves")).isEmpty();
+    assertThat(three.rows(byConstant))
+        .containsExactlyInAnyOrder(List.of("early", 13L), List.of("late", 5L));
+    assertThat(three.rows(byValue))
+        .containsExactlyInAnyOrder(List.of("early", 2L), List.of("early", 3L), List.of("late", 3L));
+  }
+
+  @Test
+  void aReaderWhoseTimeHasNoBoundLetsThePurgeGoOn() {
+    Deployment alert = fleet.deploy("alert", ALERT);
+    deleteTheLeaver();
+    fleet.send("booked", "p", "d000", 1_000L, "ann");
+    fleet.send("scan", "p", "d000", 2_000L, "arrive");
+    fleet.send("scan", "q", "d001", 99_000L, "arrive");
+    closeAll(100_000);
+    rest();
+    fleet.send("booked", "q", "d000", 110_000L, "ann");
+    closeAll(110_000);
+    rest();
+
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+    assertThat(fleet.nodesWith("one who leaves")).isEmpty();
+    assertThat(fleet.rows(alert))
+        .containsExactlyInAnyOrder(List.of("p", "gold and more"), List.of("q", "gold and more"));
+  }
+
+  @Test
+  void itIsSuspendedBeforeItReadsAsOfAPurgedTime() {
+    Deployment alert = fleet.deploy("alert", ALERT);
+    deleteTheLeaver();
+    fleet.send("scan", "p", "d000", 2_000L, "arrive");
+    closeAll(100_000);
+    rest();
+
+    fleet.send("booked", "p", "d000", 110_000L, "one who leaves");
+    closeAll(110_000);
+    rest();
+
+    assertThat(fleet.rows(alert)).as("the customer was not unknown then").isEmpty();
+    assertThat(fleet.nodes.tally("t0").node().suspended(alert).orElseThrow())
+        .contains("a time that the retention has purged");
   }
 
   private Deployment deploy(String name, long since) {

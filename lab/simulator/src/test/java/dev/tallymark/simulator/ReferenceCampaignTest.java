@@ -96,7 +96,32 @@ class ReferenceCampaignTest {
               "o(w, c) :- tick(3s, w), account{customer: c, tier: \"gold\"} @ w + 1, !account{customer: c, tier: \"gold\"} @ w + 2s."),
           program(
               "p: symbol, z: number",
-              "o(p, z) :- scan{parcel: p, status: s, at: t}, account{tier: s, zone: z} @ t."));
+              "o(p, z) :- scan{parcel: p, status: s, at: t}, account{tier: s, zone: z} @ t."),
+          program(
+              "p: symbol, k: symbol",
+              "o(p, k) :- scan{parcel: p, at: t}, account{customer: \"c1\", tier: k} @ t."),
+          program(
+              "p: symbol, t: time",
+              "o(p, t) :- scan{parcel: p, at: t, status: s}, !account{tier: s} @ t."),
+          program(
+              "p: symbol, t: time, n: number",
+              "o(p, t, n) :- scan{parcel: p, at: t, status: s}, n = count : { account{tier: s} @ t }."),
+          program(
+              "p: symbol, r: symbol",
+              "o(p, r) :- scan{parcel: p, at: t}, holiday{day: 1, depot: \"d000\", reason: r} @ t."),
+          program(
+              "p: symbol, x: number",
+              "o(p, x) :- scan{parcel: p, at: t}, rate{zone: 1, cents: x} @ t."),
+          program(
+              "p: symbol, c: symbol",
+              "o(p, c) :- booked{parcel: p, customer: e, at: t}, account{customer: e, zone: z} @ t, account{customer: c, zone: z} @ t."),
+          program(
+              "p: symbol, c: symbol",
+              "o(p, c) :- scan{parcel: p, at: t}, account{customer: c, at: t} @ t + 1."),
+          program(
+              "p: symbol, z: number",
+              MISSING
+                  + "o(p, z) :- missing(p, t), scan{parcel: p, status: s}, account{tier: s, zone: z} @ t."));
 
   private static String program(String columns, String rules) {
     return ".decl o(" + columns + ")\n.output o\n" + rules + "\n";

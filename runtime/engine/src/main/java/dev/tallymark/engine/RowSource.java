@@ -33,6 +33,9 @@ public interface RowSource {
   /** Whether a plan may read it with no key, as one that lists a reference does. */
   boolean mayBeListed();
 
+  /** A read of its reference as of an earlier time may miss rows, which have been purged. */
+  long firstRead();
+
   /** No row has an earlier clock. */
   long leastClock();
 

@@ -141,20 +141,7 @@ final class PlanReports {
               .arranged()
               .filter(spec -> plan.schema().isReference(spec.stream()))
               .isPresent()) {
-            state.add(
-                holdsPurgeBack(name, plan.stages().get(stage))
-                    ? new Kept(
-                        name,
-                        columns(table),
-                        where,
-                        "for ever, replaced and deleted rows too, since a later fact may read them",
-                        true)
-                    : new Kept(
-                        name,
-                        columns(table),
-                        where,
-                        "as long as the reference has the row",
-                        false));
+            state.add(keptOfReference(table, where, plan.stages().get(stage)));
             continue;
           }
           state.add(
@@ -218,14 +205,24 @@ final class PlanReports {
                     List.of(Linear.of(clock).plus(delay.millis()).toTerm())));
   }
 
-  private static boolean holdsPurgeBack(String table, Stage stage) {
-    return stage.compactions().stream()
-        .anyMatch(
-            one ->
-                one instanceof Compaction.Purged(var relation, var time, var after)
-                    && relation.equals(table)
-                    && RetentionLag.of(after, time).stream()
-                        .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED));
+  private static Kept keptOfReference(Table table, String where, Stage stage) {
+    String name = table.relation().name();
+    for (Compaction one : stage.compactions()) {
+      if (one instanceof Compaction.Purged(var relation, var time, var after, var lateReads)
+          && relation.equals(name)) {
+        if (RetentionLag.of(after, time).stream()
+            .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED)) {
+          String ever = "for ever, replaced and deleted rows too, since a later fact may read them";
+          return new Kept(name, columns(table), where, ever, true);
+        } else if (!lateReads.isEmpty()) {
+          String risk =
+              "as long as the reference has the row. The time of this read has no bound, so the"
+                  + " program is suspended if a fact makes it read from before the retention";
+          return new Kept(name, columns(table), where, risk, false);
+        }
+      }
+    }
+    return new Kept(name, columns(table), where, "as long as the reference has the row", false);
   }
 
   /** A table in which each key's latest row stays for ever still counts as growing without end. */

@@ -1,9 +1,9 @@
 package dev.tallymark.analyzer.ir;
 
-import dev.tallymark.language.core.PinnedZones;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.PinnedZone;
+import dev.tallymark.language.core.PinnedZones;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;

@@ -18,14 +18,12 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Makes shards read a stream from an arrangement, which all programs share, wherever they search it
@@ -39,12 +37,11 @@ final class ArrangeInputs {
   /** The name that a selection had, and the table that takes its place in one stage. */
   record Arranged(String selection, String table, ArrangementSpec spec) {}
 
-  /** A selection that one stage receives, and the column of it that would be the key. */
-  private record Input(Send.ByKey send, StreamSelection selection, int key) {
-    ArrangementSpec spec() {
-      return selection.spec(key);
-    }
-
+  /**
+   * A selection that one stage receives, and the column of it that would be the key. That is -1 for
+   * a reference, whose key it may lack.
+   */
+  private record Input(Send.ByKey send, StreamSelection selection, int key, ArrangementSpec spec) {
     boolean isGathered() {
       return send.key().isEmpty();
     }
@@ -95,25 +92,17 @@ final class ArrangeInputs {
     var taken = new HashSet<>(excluded);
     arranged.forEach(counted -> taken.add(counted.table()));
     var inputs = new ArrayList<Input>();
+    var chosen = new ArrayList<Input>();
     for (Send send : pass.depots.sends) {
       if (send instanceof Send.ByKey byKey && !taken.contains(send.relation())) {
         pass.input(byKey).ifPresent(inputs::add);
+        pass.referenceInput(byKey).ifPresent(chosen::add);
       }
     }
-    List<Input> references =
-        inputs.stream()
-            .filter(input -> input.selection.stream().isReference() && pass.isSearched(input))
-            // A key's changes must lie together, or a purge could not tell which of them holds.
-            .filter(input -> input.selection.isOfReferenceKey(input.key))
-            .toList();
-    inputs.removeIf(input -> input.selection.stream().isReference());
-    List<Input> chosen =
-        Stream.concat(
-                references.stream(),
-                (layout.localWork().offloads() ? pass.searched(inputs) : pass.worthwhile(inputs))
-                    .stream())
-            .limit(Math.max(0, MAX_TABLES - arranged.size()))
-            .toList();
+    (layout.localWork().offloads() ? pass.searched(inputs) : pass.worthwhile(inputs))
+        .stream()
+            .limit(Math.max(0, MAX_TABLES - arranged.size() - chosen.size()))
+            .forEach(chosen::add);
     Optional<Integer> home =
         chosen.stream()
             .filter(input -> layout.shards() > 1 && input.isGathered())
@@ -155,6 +144,7 @@ final class ArrangeInputs {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
+        .filter(selection -> !selection.stream().isReference())
         .filter(
             selection ->
                 selection.hasClock()
@@ -166,11 +156,39 @@ final class ArrangeInputs {
             selection ->
                 selection.possibleKeys().stream()
                     .filter(key -> send.key().isEmpty() || send.key().contains(key))
-                    .filter(key -> isAlwaysKnown(send, key) || isListed(send, selection, key))
+                    .filter(key -> isAlwaysKnown(send, key))
                     .findFirst()
-                    .map(key -> new Input(send, selection, key)))
+                    .map(key -> new Input(send, selection, key, selection.spec(key))))
         .filter(input -> input.selection.worksOnTokens(input.spec()))
         .filter(input -> input.selection.isUsualKey(input.key) || !isSearchedForAFirst(send));
+  }
+
+  /**
+   * Rows of a reference that a step searches are always arranged, since no purge reaches an
+   * engine's tables. The key is a column that the step knows, or one that a constant gives. With
+   * none, the step goes through all rows.
+   */
+  private Optional<Input> referenceInput(Send.ByKey send) {
+    if (!comesOnlyFromDepots(send, outlines)
+        || !(StreamSelection.of(send.relation(), depots.steps, feeds, names).orElse(null)
+            instanceof StreamSelection rows)
+        || !rows.stream().isReference()) {
+      return Optional.empty();
+    }
+    List<Integer> known =
+        send.key().isEmpty()
+            ? rows.possibleKeys().stream().filter(key -> isAlwaysKnown(send, key)).toList()
+            : send.key();
+    return known.stream()
+        .filter(rows::isOfReferenceKey)
+        .findFirst()
+        .map(rows::spec)
+        .or(rows::specByConstantKey)
+        .or(() -> known.stream().findFirst().map(rows::spec))
+        .or(rows::specBySubject)
+        .filter(rows::worksOnTokens)
+        .map(spec -> new Input(send, rows, -1, spec))
+        .filter(this::isSearched);
   }
 
   private boolean isSearchedForAFirst(Send.ByKey send) {
@@ -213,30 +231,6 @@ final class ArrangeInputs {
       }
     }
     return true;
-  }
-
-  /**
-   * Whether steps that lack a reference's key may go through all its shared rows. One that looks
-   * for a value of each of a stream's facts needs an index by that value, and so a copy of its own.
-   */
-  private boolean isListed(Send.ByKey send, StreamSelection selection, int key) {
-    return selection.stream().isReference()
-        && selection.subjectInHead() == key
-        && outlines.get(send.stage()).steps.stream()
-            .noneMatch(step -> looksForAValue(step, send.relation(), key));
-  }
-
-  private boolean looksForAValue(Step step, String relation, int key) {
-    List<Atom> atoms = Steps.atoms(step);
-    return atoms.stream()
-        .filter(atom -> atom.relation().equals(relation))
-        .anyMatch(
-            row ->
-                atoms.stream()
-                    .filter(other -> feeds.feed(other.relation()) == Feeds.Feed.STREAMS)
-                    .filter(other -> !other.arguments().contains(row.arguments().get(key)))
-                    .anyMatch(
-                        other -> !Collections.disjoint(Variables.of(other), Variables.of(row))));
   }
 
   private boolean mayBeArranged(String relation) {

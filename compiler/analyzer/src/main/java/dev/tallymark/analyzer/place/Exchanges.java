@@ -42,7 +42,7 @@ final class Exchanges {
     this.division = division;
     this.feeds = division.feeds();
     this.names = names;
-    this.partitioner = new Partitioner(feeds, names, spread);
+    this.partitioner = new Partitioner(division, names, spread);
   }
 
   static List<Outline> lay(Division division, List<String> outputs, Namespace names) {

@@ -83,6 +83,10 @@ final class Lifetimes {
     return needs.settle(body, new LinkedHashSet<>(row));
   }
 
+  List<Wait> settled(List<Literal> body, Set<Variable> known) {
+    return needs.settle(body, known);
+  }
+
   private int ownClockIn(ArrangementSpec spec) {
     return spec.columns()
         .indexOf(names.schema().ownClockOf(names.schema().streams().get(spec.stream())));

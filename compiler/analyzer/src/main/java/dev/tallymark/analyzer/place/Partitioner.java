@@ -31,14 +31,16 @@ final class Partitioner {
   private final Feeds feeds;
   private final Namespace names;
   private final SubjectColumns subjects;
+  private final ReferenceKeys references;
   private final boolean spread;
   private final Map<String, List<Integer>> keys = new HashMap<>();
   private final Set<String> small = new HashSet<>();
 
   /** Unless it is to {@code spread}, every key is empty. */
-  Partitioner(Feeds feeds, Namespace names, boolean spread) {
+  Partitioner(Division division, Namespace names, boolean spread) {
     this.spread = spread;
-    this.feeds = feeds;
+    feeds = division.feeds();
+    references = new ReferenceKeys(division, names);
     this.names = names;
     subjects = new SubjectColumns(feeds, names);
   }
@@ -96,8 +98,9 @@ final class Partitioner {
       List<Atom> large = atoms.stream().filter(atom -> !copiable(step, atom)).toList();
       common = large.isEmpty() ? common : common(step, large);
     }
+    common.removeIf(variable -> !references.allow(List.of(variable), atoms));
     for (Atom atom : atoms) {
-      Optional<List<Variable>> present = lyingBy(atom);
+      Optional<List<Variable>> present = lyingBy(atom).filter(key -> references.allow(key, atoms));
       if (present.isPresent() && !present.get().isEmpty() && common.containsAll(present.get())) {
         return present;
       }
@@ -114,6 +117,7 @@ final class Partitioner {
     return key.stream()
         .filter(variable -> atoms.stream().anyMatch(atom -> subjects.isSubject(variable, atom)))
         .findFirst()
+        .or(() -> key.stream().findFirst().filter(_ -> references.areIn(atoms)))
         .map(List::of)
         .orElse(key);
   }
@@ -124,10 +128,12 @@ final class Partitioner {
     boolean strays = steps.stream().anyMatch(this::unanchored);
     boolean everywhere = strays && steps.stream().anyMatch(Step.Decide.class::isInstance);
     List<Step> anchored = steps.stream().filter(step -> !unanchored(step)).toList();
-    Map<String, Integer> pivots =
+    Map<String, Integer> found =
         everywhere || !spread
             ? Map.of()
             : Pivots.find(component, anchored, this::mustCarryKey, names);
+    Map<String, Integer> pivots =
+        anchored.stream().allMatch(step -> keepsChangesTogether(step, found)) ? found : Map.of();
     var entries = new HashMap<String, Route>();
     var lies = new HashMap<String, List<Integer>>();
     for (String relation : component) {
@@ -154,6 +160,11 @@ final class Partitioner {
       routed.add(new Unit.Routed(step, routes));
     }
     return new Unit(component, routed, entries, strays ? Map.of() : lies);
+  }
+
+  private boolean keepsChangesTogether(Step step, Map<String, Integer> pivots) {
+    return !(pivots.get(step.head().relation()) instanceof Integer column)
+        || references.allow(List.of((Variable) step.head().arguments().get(column)), moving(step));
   }
 
   private Map<Atom, Route> routes(Step step, Optional<List<Variable>> key, List<String> own) {

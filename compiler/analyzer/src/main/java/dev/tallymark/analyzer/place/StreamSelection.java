@@ -172,6 +172,16 @@ record StreamSelection(
         .map(this::specByStreamColumn);
   }
 
+  /** Empty unless it selects from a reference, and gives an open column of the key a constant. */
+  Optional<ArrangementSpec> specByConstantKey() {
+    return constants().stream()
+        .map(Guard::column)
+        .filter(column -> Reference.of(stream).key().contains(column))
+        .filter(column -> roleOf(column) != Column.Role.BLINDED)
+        .min(Comparator.comparing(column -> column != Subjects.columnOf(stream)))
+        .map(this::specByStreamColumn);
+  }
+
   /** The facts and columns that its own tuples show. The clock stands in for a key. */
   ArrangementSpec shown() {
     int clock = stream.indexOf(Column.Role.CLOCK);
@@ -418,9 +428,10 @@ record StreamSelection(
 
   /** A reference has none, so that all its readers share one copy. */
   private List<Guard> guards() {
-    if (stream.isReference()) {
-      return List.of();
-    }
+    return stream.isReference() ? List.of() : constants();
+  }
+
+  private List<Guard> constants() {
     var guards = new ArrayList<Guard>();
     for (int column = 0; column < fact.arguments().size(); column++) {
       if (isExactConstant(fact.arguments().get(column))) {

@@ -247,7 +247,8 @@ public final class ReferenceReads {
 
   /**
    * For a read whose key nothing binds: the body with one atom for what binds its time, and for the
-   * subjects that have had such a row. Only those then leave the shared copy.
+   * subjects that have had such a row. Only those then leave the shared copy. If it looks for a
+   * value, the atom is only for what binds that and the time.
    */
   private Optional<List<Literal>> listing(
       Read read, List<Read> reads, Clause clause, List<Literal> body) {
@@ -259,6 +260,12 @@ public final class ReferenceReads {
             .filter(one -> one instanceof Atom && !one.equals(read.row))
             .filter(one -> !isRowOf(one, reads))
             .anyMatch(one -> !Collections.disjoint(Variables.of(one), Variables.of(read.row)));
+    if (isFoundByAValue && Literals.atoms(asking).size() > 1) {
+      var rest = new ArrayList<Literal>();
+      rest.add(derive(clause, "asked", schedule.live(Variables.of(clause.rule().head())), asking));
+      rest.addAll(schedule.rest());
+      return Optional.of(rest);
+    }
     if (!(subject instanceof Variable listed)
         || isFoundByAValue
         || schedule.bound().contains(listed)

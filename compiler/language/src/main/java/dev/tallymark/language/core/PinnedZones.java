@@ -107,7 +107,8 @@ public final class PinnedZones {
             zone ->
                 new Term.Call(
                     functorOf(call),
-                    List.of(call.arguments().get(0), call.arguments().get(1), new Term.Symbol(zone)),
+                    List.of(
+                        call.arguments().get(0), call.arguments().get(1), new Term.Symbol(zone)),
                     call.type()));
   }
 
@@ -127,7 +128,8 @@ public final class PinnedZones {
 
   private static String inflated(String text) {
     try (var in =
-        new InflaterInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(text.substring(MARK.length()))))) {
+        new InflaterInputStream(
+            new ByteArrayInputStream(Base64.getDecoder().decode(text.substring(MARK.length()))))) {
       return new String(in.readNBytes(MOST_BYTES), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

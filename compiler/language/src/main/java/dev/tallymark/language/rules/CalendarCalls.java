@@ -1,13 +1,13 @@
 package dev.tallymark.language.rules;
 
-import dev.tallymark.language.core.PinnedZones;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.PinnedZone;
+import dev.tallymark.language.core.PinnedZones;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.TimeFields;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.syntax.Expr;
 import dev.tallymark.language.text.Findings;
 import java.util.List;

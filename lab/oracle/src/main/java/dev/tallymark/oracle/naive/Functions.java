@@ -1,11 +1,11 @@
 package dev.tallymark.oracle.naive;
 
-import java.time.DateTimeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.language.core.Functor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,6 +238,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   public final void awaitPurge(List<RetentionLag> lags, long time) {
     purgeLags = lags;
     purgeTime = time;
+  }
+
+  /** Tells it the earliest time as of which its arrangement still has a reference's rows. */
+  public final void setFirstRead(LongSupplier time) {
+    table.setFirstRead(time);
   }
 
   private int streamOf(RetentionLag lag) {

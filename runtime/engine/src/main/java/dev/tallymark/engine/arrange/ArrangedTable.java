@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.key.ClockIndex;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class ArrangedTable implements RowSource {
   private long skippedBefore = Long.MAX_VALUE;
   private long lastSkip = Long.MAX_VALUE;
   private boolean leavesKeysOut;
+  private LongSupplier firstRead = () -> Time.NEVER;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
   private long prefetched;
@@ -253,6 +256,15 @@ final class ArrangedTable implements RowSource {
   @Override
   public boolean mayBeListed() {
     return isReference;
+  }
+
+  @Override
+  public long firstRead() {
+    return firstRead.getAsLong();
+  }
+
+  void setFirstRead(LongSupplier time) {
+    firstRead = time;
   }
 
   @Override

@@ -3,19 +3,24 @@ package dev.tallymark.engine.arrange;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * Finds the rows of a reference's arrangement that no read after some time can find: those with a
  * later change of their key up to that time, and the deletions up to it. The arrangement must have
- * all changes through that time.
+ * all changes of its keys through that time, but may link them by any column.
+ *
+ * <p>A first pass finds the keys that may have several rows, with two bits for each hash. So the
+ * second needs memory only for those.
  */
 public final class EndedRows {
-  /** A set of positions, most of which come in runs. */
+  /** A set of numbers, most of which come in runs. */
   private static final class Positions {
     private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
 
@@ -28,22 +33,26 @@ public final class EndedRows {
     }
   }
 
+  /** One key in about this many is looked at again, though it has one row. */
+  private static final int HASHES_PER_ROW = 64;
+
   private final Arrangement rows;
   private final long through;
   private final int deleted;
-
-  /** The columns of the reference's key, but for the one by which the rows are linked. */
-  private final int[] restOfKey;
+  private final int[] key;
 
   /** Rows from here on came after the search began. */
   private final long end;
 
-  private final Positions visited = new Positions();
+  private final int hashes;
+  private final BitSet seen = new BitSet();
+  private final BitSet seenAgain = new BitSet();
+
+  /** For each key that was seen again, its latest row so far, and the repeats of that. */
+  private final Map<ByteBuffer, LongArrayList> latest = new HashMap<>();
+
   private final Positions ended = new Positions();
-
-  /** The starts of the segments that it has yet to finish. It goes backwards. */
-  private final LongArrayList segments = new LongArrayList();
-
+  private boolean isFirstPass = true;
   private long position;
 
   public EndedRows(Arrangement rows, Schema schema, long through) {
@@ -51,16 +60,9 @@ public final class EndedRows {
     this.through = through;
     Reference reference = Reference.of(schema.streams().get(rows.spec().stream()));
     deleted = rows.spec().columns().indexOf(reference.deleted());
-    restOfKey =
-        reference.key().stream()
-            .filter(column -> column != rows.spec().key())
-            .mapToInt(rows.spec().columns()::indexOf)
-            .toArray();
+    key = reference.key().stream().mapToInt(rows.spec().columns()::indexOf).toArray();
     end = rows.head();
-    for (long at = rows.tail(); at < end; at = rows.segmentEnd(at)) {
-      segments.add(at);
-    }
-    position = end;
+    hashes = Math.clamp(rows.rows() * HASHES_PER_ROW, 1, 1 << 28);
   }
 
   public long through() {
@@ -69,21 +71,22 @@ public final class EndedRows {
 
   /** Looks at about so many rows, and says whether that was all. */
   public boolean search(int count) {
-    for (int left = count; left > 0 && !segments.isEmpty(); ) {
-      long start = segments.topLong();
-      position =
-          start < rows.tail() ? start : Math.min(position, start + rows.segmentAt(start).size());
-      for (; left > 0 && position > start; left--) {
-        position--;
-        if (!visited.has(position) && (hasEarlierRow(position) || isDeletion(position))) {
-          left -= searchKeyOf(position);
+    for (int left = count; left > 0; left--) {
+      position = Math.max(position, rows.tail());
+      if (position >= end) {
+        if (!isFirstPass) {
+          latest.clear();
+          return true;
         }
-      }
-      if (position == start) {
-        segments.popLong();
+        isFirstPass = false;
+        position = 0;
+      } else if (rows.rowOf(position) >= rows.segmentAt(position).size()) {
+        position = rows.segmentEnd(position);
+      } else {
+        lookAt(position++);
       }
     }
-    return segments.isEmpty();
+    return false;
   }
 
   public boolean areAny() {
@@ -95,42 +98,51 @@ public final class EndedRows {
     return row < end ? ended.has(row) : clockOf(row) <= through;
   }
 
-  /** Returns how many rows are linked to this one, which is the last of them. */
-  private int searchKeyOf(long last) {
-    Map<ByteBuffer, Long> latest = new HashMap<>();
-    var closed = new LongArrayList();
-    int count = 0;
-    for (long row = last; row >= rows.tail(); row = rows.previous(row), count++) {
-      visited.add(row);
-      if (clockOf(row) <= through) {
-        closed.add(row);
-        latest.merge(restOfKey(row), clockOf(row), Math::max);
-      }
+  private void lookAt(long row) {
+    if (clockOf(row) > through) {
+      return;
     }
-    for (int i = 0; i < closed.size(); i++) {
-      long row = closed.getLong(i);
-      if (isDeletion(row) || clockOf(row) < latest.getOrDefault(restOfKey(row), through)) {
-        ended.add(row);
-      }
+    int hash = hashOf(row);
+    if (isFirstPass) {
+      (seen.get(hash) ? seenAgain : seen).set(hash);
+      return;
     }
-    return count;
+    if (rows.get(row, deleted) != 0) {
+      ended.add(row);
+    }
+    if (seenAgain.get(hash)) {
+      compareWithLatest(row, latest.computeIfAbsent(keyOf(row), _ -> new LongArrayList(1)));
+    }
   }
 
-  private boolean hasEarlierRow(long row) {
-    return rows.previous(row) >= rows.tail();
+  private void compareWithLatest(long row, LongArrayList others) {
+    long later = others.isEmpty() ? 0 : clockOf(row) - clockOf(others.getLong(0));
+    if (later < 0) {
+      ended.add(row);
+      return;
+    }
+    if (later > 0) {
+      others.forEach(ended::add);
+      others.clear();
+    }
+    others.add(row);
   }
 
-  private boolean isDeletion(long row) {
-    return rows.get(row, deleted) != 0;
+  private int hashOf(long row) {
+    long hash = 0;
+    for (int column : key) {
+      hash = HashCommon.murmurHash3(hash + rows.get(row, column));
+    }
+    return Math.floorMod(hash, hashes);
   }
 
   private long clockOf(long row) {
     return rows.get(row, rows.clockColumn());
   }
 
-  private ByteBuffer restOfKey(long row) {
+  private ByteBuffer keyOf(long row) {
     var out = new Out();
-    rows.write(row, restOfKey, out);
+    rows.write(row, key, out);
     return ByteBuffer.wrap(out.toBytes());
   }
 }

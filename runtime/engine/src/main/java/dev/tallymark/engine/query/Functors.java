@@ -1,14 +1,14 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.language.core.PinnedZones;
-import java.util.HashMap;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.NumberText;
 import dev.tallymark.language.core.PinnedZone;
+import dev.tallymark.language.core.PinnedZones;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.TimeFields;
 import dev.tallymark.language.core.Type;
+import java.util.HashMap;
 import java.util.OptionalLong;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
