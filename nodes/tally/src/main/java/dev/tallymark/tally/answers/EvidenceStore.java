@@ -17,35 +17,65 @@ import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
 final class EvidenceStore {
   private record Close(Mark mark, List<String> joined) {}
 
+  /**
+   * The closes of one stream, by one depot or by one set of them. Its keys end with their times.
+   */
+  private record Series(String depot, int stream, long depots) {}
+
+  /** Stands for the depot in the key of a {@link Item.BulkEvidence}. */
+  private static final String BULK = "";
+
   private static final int BYTES_A_READ = 256 << 10;
 
   private final Disk disk;
   private final Supplier<Schema> schemas;
+  private final Map<Series, Long> lastWritten = new HashMap<>();
 
   EvidenceStore(Disk disk, Supplier<Schema> schemas) {
     this.disk = disk;
     this.schemas = schemas;
   }
 
-  void add(Item.Evidence evidence, Batch batch) {
-    Mark mark = evidence.mark();
-    batch.put(
-        keyOf(evidence.depot(), evidence.stream(), mark.through()),
-        new Out()
-            .natural(mark.count())
-            .list(evidence.joined(), (name, out) -> out.text(name))
-            .toBytes());
+  /** Writes the closes among the items, unless another twin has just shown the same. */
+  synchronized void addAmong(List<Item> items) {
+    var batch = new Batch();
+    for (Item item : items) {
+      if (item instanceof Item.Evidence(String depot, int stream, Mark mark, List<String> joined)
+          && isNew(new Series(depot, stream, 0), mark.through())) {
+        batch.put(
+            keyOf(prefixOf(depot, stream), mark.through()),
+            new Out().natural(mark.count()).list(joined, (name, out) -> out.text(name)).toBytes());
+      } else if (item instanceof Item.BulkEvidence bulk
+          && isNew(new Series(BULK, bulk.stream(), bulk.depots()), bulk.through())) {
+        batch.put(
+            keyOf(prefixOf(BULK, bulk.stream()).fixed(bulk.depots()), bulk.through()),
+            bulk.items());
+      }
+    }
+    if (!batch.edits().isEmpty()) {
+      disk.write(batch);
+    }
+  }
+
+  private boolean isNew(Series series, long through) {
+    return !Long.valueOf(through).equals(lastWritten.put(series, through));
   }
 
   /** The next closes after a key, or from the start, as they are on disk. */
@@ -76,7 +106,7 @@ final class EvidenceStore {
         int prefix = last[0].length - Long.BYTES;
         boolean hasLater =
             next.length == last[0].length && Arrays.equals(last[0], 0, prefix, next, 0, prefix);
-        if (hasLater && (ByteBuffer.wrap(last[0]).getLong(prefix) ^ Long.MIN_VALUE) <= through) {
+        if (hasLater && throughOf(last[0]) <= through) {
           batch.delete(last[0]);
         }
       }
@@ -102,10 +132,13 @@ final class EvidenceStore {
       String stream = schema.streams().get(part.stream()).name();
       var depots = new ArrayList<>(depotsOf(part, fleet));
       depots.removeAll(seal.need().writtenOff());
+      var inBulk = new BulkCloses(part);
       for (int next = 0; next < depots.size(); next++) {
         String depot = depots.get(next);
         Optional<Close> close =
-            firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
+            Stream.concat(firstCovering(depot, part).stream(), inBulk.of(depot).stream())
+                .min(Comparator.comparingLong(one -> one.mark.through()))
+                .or(() -> birthCovering(fleet.sites().get(depot), part));
         if (close.isEmpty()) {
           return new Tally.NotHereYet();
         }
@@ -147,24 +180,59 @@ final class EvidenceStore {
   }
 
   private Optional<Close> firstCovering(String depot, Need.Part part) {
-    byte[] prefix = prefixOf(depot, part.stream()).toBytes();
-    return disk
-        .scan(keyOf(depot, part.stream(), part.through()), Space.after(prefix), 1, 1)
-        .stream()
-        .findFirst()
+    return firstFrom(prefixOf(depot, part.stream()).toBytes(), part.through())
         .map(
             item -> {
-              long through = ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE;
               var in = new In(item.value());
-              return new Close(new Mark(through, in.natural()), in.list(In::text));
+              return new Close(new Mark(throughOf(item.key()), in.natural()), in.list(In::text));
             });
+  }
+
+  private Optional<Disk.Item> firstFrom(byte[] series, long through) {
+    return first(keyOf(new Out().raw(series), through), Space.after(series));
+  }
+
+  private Optional<Disk.Item> first(byte[] from, byte[] to) {
+    return disk.scan(from, to, 1, 1).stream().findFirst();
   }
 
   private static Out prefixOf(String depot, int stream) {
     return Space.EVIDENCE.key().text(depot).natural(stream);
   }
 
-  private static byte[] keyOf(String depot, int stream, long through) {
-    return prefixOf(depot, stream).fixed(through ^ Long.MIN_VALUE).toBytes();
+  private static byte[] keyOf(Out series, long through) {
+    return series.fixed(through ^ Long.MIN_VALUE).toBytes();
+  }
+
+  private static long throughOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) ^ Long.MIN_VALUE;
+  }
+
+  /** The first bulk of each series that covers a need. They are read in order, as far as asked. */
+  private final class BulkCloses {
+    private final Queue<Disk.Item> unread =
+        new PriorityQueue<>(Comparator.comparingLong(item -> throughOf(item.key())));
+    private final Map<String, Close> read = new HashMap<>();
+
+    BulkCloses(Need.Part part) {
+      byte[] all = prefixOf(BULK, part.stream()).toBytes();
+      byte[] from = all;
+      while (first(from, Space.after(all)).orElse(null) instanceof Disk.Item oldest) {
+        byte[] series = Arrays.copyOf(oldest.key(), all.length + Long.BYTES);
+        firstFrom(series, part.through()).ifPresent(unread::add);
+        from = Space.after(series);
+      }
+    }
+
+    Optional<Close> of(String depot) {
+      while (!read.containsKey(depot) && unread.poll() instanceof Disk.Item next) {
+        for (Item item : Item.readAll(next.value())) {
+          if (item instanceof Item.Evidence close) {
+            read.putIfAbsent(close.depot(), new Close(close.mark(), close.joined()));
+          }
+        }
+      }
+      return Optional.ofNullable(read.get(depot));
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.LineLimits;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.SiteRoster;
@@ -27,8 +28,8 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ final class DepotSource implements Inlink.Receiver {
         case Item.Derived derived -> fitsSchema(derived.tuple().need());
         case Item.Shared shared ->
             shared.tuples().stream().allMatch(tuple -> fitsSchema(tuple.need()));
-        case Item.Evidence _, Item.Gap _ -> true;
+        case Item.Evidence _, Item.BulkEvidence _, Item.Gap _ -> true;
       };
     }
 
@@ -237,16 +238,25 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   Mark newestMark(int stream) {
-    Stream<Mark> ahead =
-        context.switchedOff.logOf(depot).map(log -> Mark.of(log.marks(), stream)).stream();
-    return Stream.concat(coverage().reaches().map(reach -> reach.mark(stream)), ahead)
-        .max(Comparator.comparingLong(Mark::through))
-        .orElseThrow();
+    Mark newest = coverage().usual().mark(stream);
+    for (Reach place : coverage().places()) {
+      newest = later(newest, place.mark(stream));
+    }
+    return context.switchedOff.logOf(depot).orElse(null) instanceof ClosedAhead log
+        ? later(newest, Mark.of(log.marks(), stream))
+        : newest;
+  }
+
+  private static Mark later(Mark one, Mark other) {
+    return other.through() > one.through() ? other : one;
   }
 
   List<String> joined() {
-    Stream<String> ahead =
-        context.switchedOff.logOf(depot).stream().flatMap(log -> log.joined().stream());
+    Optional<ClosedAhead> log = context.switchedOff.logOf(depot);
+    if (log.isEmpty() && coverage().places().isEmpty()) {
+      return coverage().usual().joined();
+    }
+    Stream<String> ahead = log.stream().flatMap(one -> one.joined().stream());
     return Stream.concat(coverage().reaches().flatMap(reach -> reach.joined().stream()), ahead)
         .distinct()
         .toList();

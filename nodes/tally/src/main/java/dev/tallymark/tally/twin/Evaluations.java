@@ -258,7 +258,7 @@ final class Evaluations {
                   || derived.send()
                       < evaluation.planned().plan().stages().getFirst().sends().size());
       case Item.Shared _, Item.Rows _ -> true;
-      case Item.Evidence _, Item.Gap _ -> false;
+      case Item.Evidence _, Item.BulkEvidence _, Item.Gap _ -> false;
     };
   }
 

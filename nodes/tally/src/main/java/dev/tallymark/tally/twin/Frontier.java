@@ -419,7 +419,9 @@ final class Frontier implements DepotSource.Owner {
 
   /** The newest close that the twin has heard of, for any program. */
   Mark markOf(String depot, int stream) {
-    return sources.get(depot) instanceof DepotSource source ? source.newestMark(stream) : Mark.NONE;
+    return byName.computeIfAbsent(depot, sources::get) instanceof DepotSource source
+        ? source.newestMark(stream)
+        : Mark.NONE;
   }
 
   /** The depots whose news the twin has had from this one. */

@@ -7,14 +7,12 @@ import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -52,8 +50,6 @@ final class Notary {
   /** A program's held answers are packed when they take this much, which fills about a page. */
   private static final long MOST_LOOSE_BYTES = 1 << 20;
 
-  private record Close(String depot, int stream) {}
-
   private final Frontier frontier;
   private final WriteOffFence fence;
   private final Outbox answers;
@@ -75,10 +71,7 @@ final class Notary {
    */
   private final List<Item.Derived> abandoned = new ArrayList<>();
 
-  // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
-  private final Map<Close, Long> shown = new HashMap<>();
-  private final Map<Integer, Long> shownForAll = new HashMap<>();
-  private int rosterSize;
+  private final ShownCloses shown;
 
   /**
    * {@code reached} gives the progress that a program's engines had made when it was last stated.
@@ -96,6 +89,7 @@ final class Notary {
     this.reached = reached;
     this.frontier = frontier;
     this.answers = answers;
+    shown = new ShownCloses(frontier, answers);
   }
 
   void add(Item.Derived answer) {
@@ -189,16 +183,9 @@ final class Notary {
     abandoned.addAll(undisclosed.forget(program));
   }
 
-  /** Shows every newest close. What it has shown before may have been trimmed since. */
+  /** See {@link ShownCloses#showAll}. */
   void showAll(int streams) {
-    shown.clear();
-    for (String depot : frontier.roster().names()) {
-      for (int stream = 0; stream < streams; stream++) {
-        if (frontier.sites().holds(depot, stream)) {
-          show(depot, stream, frontier.markOf(depot, stream).through());
-        }
-      }
-    }
+    shown.showAll(streams);
   }
 
   void write(Out out) {
@@ -260,7 +247,7 @@ final class Notary {
               () -> abandoned.add(answer));
       return true;
     }
-    need.parts().forEach(this::show);
+    need.parts().forEach(shown::cover);
     answers.add(labeled(answer));
     return true;
   }
@@ -283,43 +270,5 @@ final class Notary {
             answer.stage(),
             answer.send(),
             new Tuple(tuple.values(), tuple.stamp(), need));
-  }
-
-  private void show(Need.Part part) {
-    if (part.depots() instanceof Depots.Named(var names)) {
-      names.forEach(depot -> show(depot, part.stream(), part.through()));
-      return;
-    }
-    if (rosterSize != frontier.roster().size()) {
-      rosterSize = frontier.roster().size();
-      shownForAll.clear();
-    }
-    if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
-      long least = Time.FOR_EVER;
-      for (String depot : frontier.sites().depots().names()) {
-        long shownThrough = show(depot, part.stream(), part.through());
-        // A depot that is written off has no later close to show.
-        least =
-            Math.min(
-                least,
-                frontier.cuts().isWrittenOff(depot) && shownThrough < part.through()
-                    ? Time.FOR_EVER
-                    : shownThrough);
-      }
-      shownForAll.put(part.stream(), least);
-    }
-  }
-
-  /** Returns how far the depot's evidence goes now. */
-  private long show(String depot, int stream, long through) {
-    var close = new Close(depot, stream);
-    long known = shown.getOrDefault(close, Time.NEVER);
-    Mark mark = known >= through ? Mark.NONE : frontier.markOf(depot, stream);
-    if (mark.through() <= known) {
-      return known;
-    }
-    answers.add(new Item.Evidence(depot, stream, mark, frontier.joinedVia(depot)));
-    shown.put(close, mark.through());
-    return mark.through();
   }
 }

@@ -4,6 +4,8 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +16,8 @@ public sealed interface Item {
    * fewer.
    */
   int ROWS = 16_383;
+
+  int BULK_EVIDENCE = ROWS - 1;
 
   /** A tuple, named by the send of the program's plan that it left through. */
   record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
@@ -53,6 +57,27 @@ public sealed interface Item {
   record Evidence(String depot, int stream, Mark mark, List<String> joined) implements Item {}
 
   /**
+   * Many depots' {@link Evidence} of one stream. Every node gets that from every twin at each
+   * close, and stores it unread.
+   *
+   * @param depots a hash of their names
+   * @param through the earliest of their closes
+   */
+  record BulkEvidence(int stream, long depots, long through, byte[] items) implements Item {
+    public static BulkEvidence of(List<Evidence> closes) {
+      var items = new Out();
+      long depots = 0;
+      long through = Time.FOR_EVER;
+      for (Evidence close : closes) {
+        close.write(items);
+        depots = HashCommon.murmurHash3(depots + close.depot.hashCode());
+        through = Math.min(through, close.mark.through());
+      }
+      return new BulkEvidence(closes.getFirst().stream, depots, through, items.toBytes());
+    }
+  }
+
+  /**
    * Stands for tuples of programs that this version of the catalog had removed. A receiver waits
    * until it knows that version, or it might take their absence for a fact.
    */
@@ -68,6 +93,8 @@ public sealed interface Item {
         Rows.writeHead(out, arrangement, position, firstFact, count, rows.length);
         out.raw(rows);
       }
+      case BulkEvidence(int stream, long depots, long through, byte[] items) ->
+          out.natural(BULK_EVIDENCE).natural(stream).fixed(depots).signed(through).bytes(items);
       case Gap(long version) -> out.natural(1).natural(version);
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
         mark.write(out.natural(0).text(depot).natural(stream));
@@ -85,6 +112,7 @@ public sealed interface Item {
             case 0 -> new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text));
             case 1 -> new Gap(in.natural());
             case 2 -> new Shared(in.fixed(), in.list(Tuple::read));
+            case BULK_EVIDENCE -> new BulkEvidence(in.index(), in.fixed(), in.signed(), in.bytes());
             case ROWS -> new Rows(in.natural(), in.natural(), in.index(), in.index(), in.bytes());
             default -> new Derived(in.natural(), kind - 3, in.index(), Tuple.read(in));
           });
