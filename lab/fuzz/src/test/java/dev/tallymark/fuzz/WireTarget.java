@@ -18,6 +18,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
+import dev.tallymark.node.link.HeardPoints;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.node.lookup.LookupReply;
@@ -119,6 +120,7 @@ public final class WireTarget {
     readers.add(SeenPoints::decode);
     readers.add(
         body -> new LineEnd().receive(new Envelope("d000-a", "t0", Topic.LINE, body), _ -> {}));
+    readers.add(HeardPoints::decode);
     return readers;
   }
 

@@ -17,6 +17,7 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.disclose.DisclosureLimits;
+import dev.tallymark.tally.twin.KnownPoints;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.HashSet;
@@ -84,6 +85,7 @@ final class ShardThread {
       Genesis genesis,
       Function<Deployment, Planned> plans,
       MemoryPool pool,
+      KnownPoints points,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
       ShardHandover handover,
@@ -114,6 +116,7 @@ final class ShardThread {
                         fleet,
                         plans,
                         pool,
+                        points,
                         store,
                         suspendedEverywhere::contains,
                         disclosureLimits,

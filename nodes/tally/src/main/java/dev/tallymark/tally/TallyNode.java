@@ -45,6 +45,7 @@ import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.replace.Workers;
 import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.DrainCheck;
+import dev.tallymark.tally.twin.KnownPoints;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.SharedPoints;
 import dev.tallymark.tally.twin.Twin;
@@ -159,6 +160,7 @@ public final class TallyNode implements Tally {
             this::stopEverywhere,
             sites::timeOfDay);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
+    var knownPoints = new KnownPoints(host.disk());
     var replies = new ReplyBundles(host.threads().start("replies"));
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -174,6 +176,7 @@ public final class TallyNode implements Tally {
                 genesis,
                 this::planOf,
                 pool,
+                knownPoints,
                 propose,
                 this::resume,
                 handover,
@@ -222,7 +225,7 @@ public final class TallyNode implements Tally {
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
-    var points = new SharedPoints(machine, catalog, sites::committedAsReportedSince);
+    var points = new SharedPoints(machine, catalog, knownPoints, sites::committedAsReportedSince);
     new LostSitesVoucher(
             host,
             catalog,

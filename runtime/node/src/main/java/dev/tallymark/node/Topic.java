@@ -48,7 +48,7 @@ public enum Topic {
   OUTPUTS,
   /** Between a tally node and a depot's owner: questions about a few facts, and their tuples. */
   LOOKUP,
-  /** Between tally nodes, and with a depot's owner: how much of each log has been seen. */
+  /** Between a tally node and a depot's owner: how much of its log has been seen. */
   SEEN,
   /** Between tally nodes: long messages of {@link #RAFT} and {@link #CATALOG}, in parts. */
   PARTS,
@@ -56,5 +56,7 @@ public enum Topic {
    * From a depot's node, marks and the pieces of long messages. To it, the receipts. Both ways,
    * bundles of short messages.
    */
-  LINE
+  LINE,
+  /** Between tally nodes: how much of each log has been heard of. */
+  POINTS
 }

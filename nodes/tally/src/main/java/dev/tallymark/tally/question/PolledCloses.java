@@ -4,9 +4,10 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.HeardPoints;
 import dev.tallymark.node.link.LogEnd;
-import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.Mark;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +38,11 @@ final class PolledCloses {
   /** To be called before anybody gets them. */
   void tell(List<String> tallies) {
     if (!untold.isEmpty()) {
-      var points = new TreeMap<String, LogPoint>();
-      untold.keySet().forEach(depot -> points.put(depot, LogPoint.START));
-      byte[] news = SeenPoints.telling(SeenPoints.UNASKED, points).with(untold).encode();
-      tallies.forEach(node -> network.send(node, Topic.SEEN, news));
+      var points = new ArrayList<HeardPoints.Point>();
+      untold.forEach(
+          (depot, closes) -> points.add(new HeardPoints.Point(depot, LogPoint.START, closes)));
+      byte[] news = HeardPoints.telling(points).encode();
+      tallies.forEach(node -> network.send(node, Topic.POINTS, news));
       untold.clear();
     }
   }

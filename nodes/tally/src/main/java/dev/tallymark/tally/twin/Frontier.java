@@ -122,6 +122,7 @@ final class Frontier implements DepotSource.Owner {
       Genesis genesis,
       RowIntake rows,
       SwitchedOffDepots switchedOff,
+      KnownPoints points,
       Receiver receiver) {
     this.switchedOff = switchedOff;
     this.rows = rows;
@@ -131,7 +132,7 @@ final class Frontier implements DepotSource.Owner {
 
     fleet = genesis.fleet();
     schemas = genesis.schemas();
-    furthest = new FurthestPoints(host, () -> fleet.tallies());
+    furthest = new FurthestPoints(host, points, () -> fleet.tallies());
     pacer =
         new RowPacer(
             host.clock(),

@@ -54,7 +54,7 @@ final class Outboxes {
     countedFrom = toShards.stream().mapToLong(Outbox::length).toArray();
     toAnswers =
         new Outbox(
-            points.behindCloses(host), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
+            points.behindCloses(), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
   }
 
   void write(Out out) {

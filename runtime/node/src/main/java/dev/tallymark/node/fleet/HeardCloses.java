@@ -4,8 +4,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,18 +19,20 @@ public record HeardCloses(long horizon, List<Integer> endedStreams, boolean hasL
   public static final HeardCloses NONE = new HeardCloses(Time.NEVER, List.of(), false);
 
   public static HeardCloses of(long horizon, List<Mark> marks) {
-    List<Integer> ended =
-        IntStream.range(0, marks.size())
-            .filter(stream -> marks.get(stream).through() == Time.FOR_EVER)
-            .boxed()
-            .toList();
-    return new HeardCloses(horizon, ended, !ended.isEmpty() && ended.size() == marks.size());
+    var ended = new ArrayList<Integer>(0);
+    for (int stream = 0; stream < marks.size(); stream++) {
+      if (marks.get(stream).through() == Time.FOR_EVER) {
+        ended.add(stream);
+      }
+    }
+    return new HeardCloses(
+        horizon, List.copyOf(ended), !ended.isEmpty() && ended.size() == marks.size());
   }
 
   public HeardCloses and(HeardCloses other) {
     return new HeardCloses(
         Math.max(horizon, other.horizon),
-        endedStreams.containsAll(other.endedStreams)
+        other.endedStreams.isEmpty() || endedStreams.containsAll(other.endedStreams)
             ? endedStreams
             : Stream.concat(endedStreams.stream(), other.endedStreams.stream())
                 .distinct()

@@ -1,6 +1,5 @@
 package dev.tallymark.node.link;
 
-import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -19,31 +18,24 @@ import java.util.TreeMap;
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
  * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
  *     has run without a break since, so it was told what others saw later.
- * @param closes among tally nodes, what those parts of the logs have closed
  */
 public record SeenPoints(
     boolean asks,
     long round,
     SortedMap<String, LogPoint> points,
     List<String> tallies,
-    Optional<Long> watchedFrom,
-    SortedMap<String, HeardCloses> closes) {
+    Optional<Long> watchedFrom) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
   private static final int WATCHED_TAG = 0;
-  private static final int CLOSES_TAG = 7;
 
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of(), Optional.empty(), new TreeMap<>());
-  }
-
-  public SeenPoints with(SortedMap<String, HeardCloses> heard) {
-    return new SeenPoints(asks, round, points, tallies, watchedFrom, heard);
+    this(asks, round, points, List.of(), Optional.empty());
   }
 
   public SeenPoints toSite(List<String> nodes, Optional<Long> watched) {
-    return new SeenPoints(asks, round, points, nodes, watched, closes);
+    return new SeenPoints(asks, round, points, nodes, watched);
   }
 
   public static SeenPoints question(long round) {
@@ -67,10 +59,6 @@ public record SeenPoints(
             .list(tallies, (node, out) -> out.text(node));
     new TaggedFields()
         .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
-        .putIfPresent(
-            CLOSES_TAG,
-            Optional.of(closes.entrySet()).filter(all -> !all.isEmpty()),
-            (all, field) -> field.list(all, (one, o) -> one.getValue().write(o.text(one.getKey()))))
         .write(bytes);
     return bytes.toBytes();
   }
@@ -83,7 +71,6 @@ public record SeenPoints(
     }
     List<String> tallies = in.list(In::text);
     TaggedFields fields = TaggedFields.read(in);
-    return seen.toSite(tallies, fields.get(WATCHED_TAG, In::natural))
-        .with(fields.get(CLOSES_TAG, field -> field.byName(HeardCloses::read)).orElse(seen.closes));
+    return seen.toSite(tallies, fields.get(WATCHED_TAG, In::natural));
   }
 }
