@@ -55,9 +55,8 @@ final class Sweeper {
     }
   }
 
-  /** What to write together with that body. */
-  Batch listed(long position) {
-    var batch = new Batch();
+  /** Adds what is to be written together with that body. */
+  void list(long position, Batch batch) {
     inBody.forEach(
         (program, bytes) -> {
           if (bytes >= MANY_BYTES) {
@@ -66,7 +65,6 @@ final class Sweeper {
           }
         });
     inBody.clear();
-    return batch;
   }
 
   /** What to write together with the trimming of those bodies. */

@@ -58,7 +58,7 @@ final class Outboxes {
   }
 
   void write(Out out) {
-    all().forEach(outbox -> out.natural(outbox.length()));
+    all().forEach(outbox -> out.natural(outbox.save()));
   }
 
   void follow(Fleet fleet) {
