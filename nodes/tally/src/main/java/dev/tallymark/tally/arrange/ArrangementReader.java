@@ -33,6 +33,7 @@ final class ArrangementReader {
   final List<RowSelection.Equality> equalities;
   final long windowMillis;
   final int windowClass;
+  final boolean streams;
   SharedArrangement current;
 
   /** Its floor when the checkpoint began that is under way. A restart may go back to that. */
@@ -65,6 +66,7 @@ final class ArrangementReader {
     this.engine = engine;
     this.input = input;
     this.owner = owner;
+    streams = owner.streams();
     this.current = current;
     this.table = table;
     equalities = table.equalities();

@@ -26,6 +26,17 @@ public final class ArrangementUpkeep {
   /** Answers that wait for no close wait for a poll. */
   private static final long LONGEST_POLL_MILLIS = 125;
 
+  /** Programs whose answers wait for closes are shown new rows after so long for each program. */
+  private static final long PUT_OFF_MILLIS_A_PROGRAM = 4;
+
+  private static final long LEAST_PUT_OFF_MILLIS = 40;
+
+  /**
+   * And at this point of each second. Depots close on the second, and the cut then leaves the
+   * programs only the last rows to sift.
+   */
+  private static final long BEFORE_CLOSE_MILLIS = 900;
+
   private static final int PROGRAMS_PER_REVIEW_MILLI = 2;
 
   /** How long a review gives way to programs that have work, as they have at a close. */
@@ -35,6 +46,7 @@ public final class ArrangementUpkeep {
   private final Clock clock;
   private final Alarm turn;
   private long pollDue;
+  private long fullPollDue;
   private long reviewDue;
   private long dropDue = Long.MIN_VALUE;
   private boolean dropping;
@@ -48,11 +60,17 @@ public final class ArrangementUpkeep {
 
   public void step(int programs, boolean areAtRest) {
     long now = clock.steadyMillis();
-    if (arrangements.intake().hasNewRows() && now >= pollDue) {
+    boolean hasNewRows = arrangements.intake().hasNewRows();
+    if ((hasNewRows || arrangements.hasPutOffReaders()) && now >= fullPollDue) {
       poll(programs);
+    } else if (hasNewRows && now >= pollDue) {
+      arrangements.pollStreaming();
+      pollDue = clock.steadyMillis() + pollMillis(programs);
     }
     if (arrangements.intake().hasNewRows()) {
-      turn.by(pollDue);
+      turn.by(Math.min(pollDue, fullPollDue));
+    } else if (arrangements.hasPutOffReaders()) {
+      turn.by(fullPollDue);
     }
     if (now >= reviewDue + (areAtRest ? 0 : PATIENCE_MILLIS)) {
       arrangements.review();
@@ -71,7 +89,13 @@ public final class ArrangementUpkeep {
   /** Shows the readers all rows so far: see {@link Arrangements#poll}. */
   public void poll(int programs) {
     arrangements.poll();
-    pollDue = clock.steadyMillis() + pollMillis(programs);
+    long now = clock.steadyMillis();
+    pollDue = now + pollMillis(programs);
+    long untilBeforeClose = 1_000 - Math.floorMod(clock.wallMillis() - BEFORE_CLOSE_MILLIS, 1_000);
+    fullPollDue =
+        now
+            + Math.min(
+                LEAST_PUT_OFF_MILLIS + PUT_OFF_MILLIS_A_PROGRAM * programs, untilBeforeClose);
   }
 
   /** The least time between two polls that no cut asks for. */

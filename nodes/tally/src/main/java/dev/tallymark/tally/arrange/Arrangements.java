@@ -25,7 +25,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.Workers;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,12 +60,6 @@ public final class Arrangements {
   /** How much is arranged. */
   public record Census(int arrangements, int readers, long rows, long bytes) {}
 
-  /** A resting program may sift about a thousand new rows without being woken. */
-  private static final long POLL_FUEL = 1_000;
-
-  /** Most polls take a few microseconds. */
-  private static final int POLLS_A_TASK = 32;
-
   /** To stay whole, an arrangement may keep this fraction of its window beyond that window. */
   private static final long SPARE_PART = 4;
 
@@ -89,6 +82,7 @@ public final class Arrangements {
   private final Gathering gathering;
   private final ArrangementChoice choice;
   private final Rewrites rewrites;
+  private final ReaderPolls polls;
 
   private final TreeMap<Long, List<ArrangementReader>> byProgram = new TreeMap<>();
 
@@ -129,6 +123,7 @@ public final class Arrangements {
     this.limits = limits;
     batches = new RowBatch[workers().count()];
     gathering = new Gathering(host.clock(), supplyLimits, intake);
+    polls = new ReaderPolls(workers(), this::batchOf);
     choice = new ArrangementChoice(store, intake, gathering);
     rewrites = new Rewrites(store, intake, schema, supplyLimits);
   }
@@ -230,6 +225,7 @@ public final class Arrangements {
       reader.current.readers.remove(reader);
       reader.current.readerIndex.clear();
       reader.engine.close();
+      polls.forget(reader);
       if (store.isSaving() && savedChoices.containsKey(reader.name)) {
         readByRemoved.add(reader.current);
       }
@@ -246,7 +242,22 @@ public final class Arrangements {
    * must be called before they are taken to have finished a cut that covers those rows.
    */
   public void poll() {
-    pollReaders();
+    polls.pollAll(intake.takeGrown());
+    makeRoom();
+  }
+
+  /** The same, but only for the programs whose answers may follow from a row without any close. */
+  void pollStreaming() {
+    polls.pollStreaming(intake.takeGrown());
+    makeRoom();
+  }
+
+  /** Whether {@link #pollStreaming} has left some readers for the next {@link #poll}. */
+  boolean hasPutOffReaders() {
+    return polls.hasPutOff();
+  }
+
+  private void makeRoom() {
     store.makeRoom();
     if (store.isOutOfMemory()) {
       requireNonNull(store.get(store.ids().last()))
@@ -277,40 +288,6 @@ public final class Arrangements {
       BooleanSupplier mustStop = () -> host.clock().steadyMillis() >= end;
       workers().run(offers.size(), (i, worker) -> offers.get(i).run(batchOf(worker), mustStop));
     }
-  }
-
-  private void pollReaders() {
-    var resting = new Long2ObjectLinkedOpenHashMap<List<ArrangementReader>>();
-    for (SharedArrangement grown : intake.takeGrown()) {
-      for (ArrangementReader reader : grown.readerIndex.concernedAmong(grown.readers)) {
-        if (!reader.input.hasNewRows()) {
-          continue;
-        }
-        if (reader.owner.isAtRest()) {
-          resting.computeIfAbsent(reader.name.program(), _ -> new ArrayList<>(2)).add(reader);
-        } else {
-          // A program that is busy may be so in another stage, and this one must not sleep on.
-          reader.owner.wake();
-        }
-      }
-    }
-    var programs = new ArrayList<>(resting.values());
-    List<Boolean> haveWork = workers().map(programs, POLLS_A_TASK, this::pollProgram);
-    for (int i = 0; i < programs.size(); i++) {
-      if (haveWork.get(i)) {
-        programs.get(i).getFirst().owner.wake();
-      }
-    }
-  }
-
-  private boolean pollProgram(List<ArrangementReader> readers, int worker) {
-    for (ArrangementReader reader : readers) {
-      reader.engine.useBatch(batchOf(worker));
-      if (reader.input.hasNewRows() && reader.owner.poll(reader.engine, POLL_FUEL)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Moves readers to better arrangements, and lets go of what nobody can read any more. */

@@ -13,6 +13,11 @@ public interface InputOwner extends ArrangedEngine.Listener {
 
   boolean isAtRest();
 
+  /** Whether a new row may give it an answer that waits for no close. */
+  default boolean streams() {
+    return true;
+  }
+
   /** Where its large state lies. */
   default Pages pages() {
     return Pages.HEAP;

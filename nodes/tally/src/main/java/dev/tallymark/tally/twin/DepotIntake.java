@@ -288,7 +288,7 @@ final class DepotIntake {
     backlog = 0;
     queued = 0;
     for (Evaluation evaluation : evaluations.backlogged()) {
-      long program = evaluation.program().id();
+      long program = evaluation.id();
       queued += evaluation.queuedFromDepots();
       if (isLive(program)) {
         // The live depots must not wait until a program has rested from its history.

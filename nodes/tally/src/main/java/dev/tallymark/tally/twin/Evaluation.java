@@ -61,6 +61,8 @@ final class Evaluation implements InputOwner {
   private static final long INPUT_BYTES_A_WEIGHING = 256 << 10;
 
   private final Planned planned;
+  private final long id;
+  private final boolean streams;
   private final Gauge gauge;
   private final RunawayGuard guard;
   private final Arrangements arrangements;
@@ -124,6 +126,8 @@ final class Evaluation implements InputOwner {
     this.ticks = ticks;
     this.planned = planned;
     this.guard = guard;
+    id = planned.id();
+    streams = StreamedAnswers.canFollowFromRows(planned.plan());
     gauge = Gauge.of(planned);
     oldTicks = new TicksFrom1970(planned);
     packedAnswers = new PackedAnswers(guard.pages());
@@ -195,6 +199,10 @@ final class Evaluation implements InputOwner {
   void discardEngines() {
     stages.clear();
     takenInPause = null;
+  }
+
+  long id() {
+    return id;
   }
 
   Deployment program() {
@@ -283,13 +291,18 @@ final class Evaluation implements InputOwner {
   }
 
   @Override
+  public boolean streams() {
+    return streams;
+  }
+
+  @Override
   public Pages pages() {
     return guard.pages();
   }
 
   @Override
   public boolean isAtRest() {
-    return keeper.isAtRest(planned.id());
+    return keeper.isAtRest(id);
   }
 
   @Override

@@ -300,11 +300,11 @@ final class Evaluations {
                     requireNonNull(running.get((long) program)).gauge().lastStage(),
                     newer.of(program));
     List<Long> toFile = unfiled.stream().filter(isMoved).toList();
-    askResting(toFile, Evaluation::dues, (one, dues) -> sleepers.file(one.program().id(), dues));
+    askResting(toFile, Evaluation::dues, (one, dues) -> sleepers.file(one.id(), dues));
     toFile.forEach(unfiled::remove);
     askResting(
         sleepers.reachedBy(newer).stream().filter(program -> !unfiled.contains(program)).toList(),
-        one -> one.awaits(newer.of(one.program().id())),
+        one -> one.awaits(newer.of(one.id())),
         (one, awaits) -> {
           if (awaits) {
             rouse(one);
@@ -367,7 +367,7 @@ final class Evaluations {
 
   /** The program's {@link ReadWindow} has been reviewed. */
   void followReadWindow(Evaluation evaluation) {
-    if (evaluation.applyCeiling() && !isDrained(evaluation.program().id())) {
+    if (evaluation.applyCeiling() && !isDrained(evaluation.id())) {
       rouse(evaluation);
       again.run();
     }
@@ -511,7 +511,7 @@ final class Evaluations {
   long backlog() {
     return backlogged.stream()
         .filter(one -> !one.guard().strains())
-        .mapToLong(one -> isCatchingUp(one.program().id()) ? one.queuedTuples() : one.backlog())
+        .mapToLong(one -> isCatchingUp(one.id()) ? one.queuedTuples() : one.backlog())
         .sum();
   }
 
@@ -572,7 +572,7 @@ final class Evaluations {
     for (Evaluation one : all()) {
       if (!one.packedAnswers().isEmpty()) {
         out.writeBoolean(true);
-        out.writeLong(one.program().id());
+        out.writeLong(one.id());
         one.packedAnswers().write(out);
       }
     }
@@ -674,7 +674,7 @@ final class Evaluations {
   }
 
   private void rouse(Evaluation evaluation) {
-    long program = evaluation.program().id();
+    long program = evaluation.id();
     if (evaluation.backlog() > 0) {
       backlogged.add(evaluation);
     }
@@ -712,7 +712,7 @@ final class Evaluations {
 
   private void afterSlice(Slice slice) {
     Evaluation evaluation = slice.evaluation;
-    long program = evaluation.program().id();
+    long program = evaluation.id();
     if (atRest(program).isPresent()) {
       backlogged.remove(evaluation);
       unfiled.add(program);
@@ -728,9 +728,9 @@ final class Evaluations {
 
   private void noteReadWindow(Evaluation evaluation) {
     if (evaluation.isHeldBack()) {
-      heldBack.add(evaluation.program().id());
+      heldBack.add(evaluation.id());
     } else {
-      heldBack.remove(evaluation.program().id());
+      heldBack.remove(evaluation.id());
     }
     if (evaluation.readWindow().isLimited()) {
       limitedReaders.add(evaluation);
@@ -741,7 +741,7 @@ final class Evaluations {
     @Override
     public void rouse(Evaluation evaluation) {
       // One that is being made is roused when it is.
-      if (running.containsKey(evaluation.program().id())) {
+      if (running.containsKey(evaluation.id())) {
         Evaluations.this.rouse(evaluation);
       }
     }

@@ -40,7 +40,7 @@ final class ProgramSaves {
     this.folder = folder;
     this.draft = draft;
     this.clock = clock;
-    evaluations.all().forEach(one -> left.put(one.program().id(), one));
+    evaluations.all().forEach(one -> left.put(one.id(), one));
   }
 
   /** Those that have yet to be saved, as of the last {@link #setAsideGone}. */
@@ -104,7 +104,7 @@ final class ProgramSaves {
   /** Saves some more, and starts nothing new after this time. */
   void step(long untilMillis) {
     Workers workers = evaluations.arrangements().workers();
-    Stream<Evaluation> begun = left.values().stream().filter(one -> isWriting(one.program().id()));
+    Stream<Evaluation> begun = left.values().stream().filter(one -> isWriting(one.id()));
     Stream<Evaluation> resting =
         left.keySet().stream()
             .filter(program -> !isWriting(program))
@@ -129,7 +129,7 @@ final class ProgramSaves {
     }
     long waiting = left.values().stream().filter(Evaluation::isPaused).count();
     left.values().stream()
-        .filter(one -> !one.isAtRest() && !one.isPausing() && !isWriting(one.program().id()))
+        .filter(one -> !one.isAtRest() && !one.isPausing() && !isWriting(one.id()))
         .limit(Math.max(0, startsPerStep() - waiting))
         .forEach(Evaluation::pause);
   }
@@ -153,7 +153,7 @@ final class ProgramSaves {
   /** On a worker. */
   private ProgramSave saveSome(Evaluation evaluation) {
     ProgramSave save =
-        writing.get(evaluation.program().id()) instanceof ProgramSave begun
+        writing.get(evaluation.id()) instanceof ProgramSave begun
             ? begun
             : new ProgramSave(evaluation, folder);
     save.step();
