@@ -281,10 +281,16 @@ class AnswersTest {
             .seal()
             .orElseThrow();
 
-    assertThat(fleet.tally("t2").node().evidence(seal)).isEqualTo(new Tally.NotHereYet());
+    // The answer has brought that close again, with those of all depots.
+    var whole =
+        new Tally.Marks(
+            List.of(
+                new Tally.Witness("d000", "scan", new Mark(30 * HOUR, 1)),
+                new Tally.Witness("d001", "scan", new Mark(30 * HOUR, 0))));
+    assertThat(fleet.tally("t2").node().evidence(seal)).isEqualTo(whole);
     mend.run();
     fleet.settle();
-    assertThat(((Tally.Marks) fleet.tally("t2").node().evidence(seal)).marks()).hasSize(2);
+    assertThat(fleet.tally("t2").node().evidence(seal)).isEqualTo(whole);
   }
 
   private static String sealOfAnotherFleet() {

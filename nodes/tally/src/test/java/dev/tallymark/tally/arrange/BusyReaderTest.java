@@ -69,6 +69,34 @@ class BusyReaderTest {
   /** Its work may be in another stage than the one that reads the rows. */
   @Test
   void aProgramThatIsNotAtRestIsToldOfNewRowsToo() throws IOException {
+    var owner = new BusyOwner();
+
+    withNewRowFor(owner).poll();
+
+    assertThat(owner.woken).isTrue();
+  }
+
+  @Test
+  void oneThatAnswersOnlyAtClosesIsLeftAloneUntilAFullPoll() throws IOException {
+    var owner =
+        new BusyOwner() {
+          @Override
+          public boolean streams() {
+            return false;
+          }
+        };
+    Arrangements arrangements = withNewRowFor(owner);
+
+    arrangements.pollStreaming();
+    assertThat(owner.woken).isFalse();
+    assertThat(arrangements.hasPutOffReaders()).isTrue();
+
+    arrangements.poll();
+    assertThat(owner.woken).isTrue();
+    assertThat(arrangements.hasPutOffReaders()).isFalse();
+  }
+
+  private static Arrangements withNewRowFor(InputOwner owner) throws IOException {
     Host host = new World(1).start("twin", made -> made).node();
     var memory = new ArrangementMemory(Long.MAX_VALUE);
     var arrangements =
@@ -78,7 +106,6 @@ class BusyReaderTest {
             new LaneShard(Lane.founding(Priority.NORMAL), 0),
             memory,
             ArrangementLimits.DEFAULT);
-    var owner = new BusyOwner();
     var planned =
         Planned.of(new Deployment(1, "p", SILENT, 0), SmallFleet.genesis(SCHEMA, 1, 0, 1, 1));
     var _ =
@@ -90,8 +117,6 @@ class BusyReaderTest {
 
     var rows = new Item.Rows(id, 0, 0, 1, Values.encode(List.of("P1", 3L)));
     assertThat(arrangements.intake().take("d000", List.of(rows))).isTrue();
-    arrangements.poll();
-
-    assertThat(owner.woken).isTrue();
+    return arrangements;
   }
 }
