@@ -15,6 +15,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.copy.TwinStore;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,9 @@ final class Checkpoints {
 
   private static final long MOST_UNSYNCED_BYTES = 1 << 20;
 
+  /** A look at the room visits every unsaved program, so it holds for a millisecond for so many. */
+  private static final int PROGRAMS_PER_ROOM_MILLI = 50;
+
   /** Of the free room. Files that only the last checkpoint needs should not take more. */
   private static final int DROPPED_PART = 4;
 
@@ -130,6 +134,7 @@ final class Checkpoints {
   private boolean mustEnd;
   private boolean isHurried;
 
+  private long roomFoundAt = Long.MIN_VALUE;
   private long dueAt;
   private long putOffUntil = Long.MIN_VALUE;
 
@@ -373,9 +378,16 @@ final class Checkpoints {
   }
 
   private boolean hasRoom() {
-    return saving == null
-        ? room.admitsCheckpoint(evaluations.all(), 0)
-        : room.admitsCheckpoint(saving.programs.left(), saving.programs.bytesWritten());
+    if (saving == null) {
+      return room.admitsCheckpoint(evaluations.all(), 0);
+    }
+    Collection<Evaluation> left = saving.programs.left();
+    if (now() < roomFoundAt + left.size() / PROGRAMS_PER_ROOM_MILLI) {
+      return true;
+    }
+    boolean fits = room.admitsCheckpoint(left, saving.programs.bytesWritten());
+    roomFoundAt = fits ? now() : roomFoundAt;
+    return fits;
   }
 
   private Saving begin() {

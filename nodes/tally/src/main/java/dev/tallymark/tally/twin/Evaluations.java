@@ -133,6 +133,7 @@ final class Evaluations {
   private long urgentUntil = Long.MIN_VALUE;
   private boolean hasUrgentCut;
   private long version;
+  private long drops;
   private boolean changed = true;
 
   /** Null until the first, which may differ from a checkpoint in any way. */
@@ -176,6 +177,11 @@ final class Evaluations {
 
   long version() {
     return version;
+  }
+
+  /** How many programs have stopped running. */
+  long drops() {
+    return drops;
   }
 
   ProgramSet ids() {
@@ -753,6 +759,7 @@ final class Evaluations {
   }
 
   private void drop(long program) {
+    drops++;
     sleepers.forget(program);
     unfiled.remove(program);
     stepping.remove(program);

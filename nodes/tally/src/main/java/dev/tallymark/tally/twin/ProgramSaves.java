@@ -31,6 +31,7 @@ final class ProgramSaves {
   private final List<Deployment> saved = new ArrayList<>();
   private final List<Long> gone = new ArrayList<>();
   private final List<StoredFile> files = new ArrayList<>();
+  private long dropsSeen;
   private long savedBytes;
   private long savedStateBytes;
 
@@ -40,6 +41,7 @@ final class ProgramSaves {
     this.folder = folder;
     this.draft = draft;
     this.clock = clock;
+    dropsSeen = evaluations.drops();
     evaluations.all().forEach(one -> left.put(one.id(), one));
   }
 
@@ -92,6 +94,10 @@ final class ProgramSaves {
 
   /** A program that has gone cannot be saved, so it must not run again from this checkpoint. */
   void setAsideGone() {
+    if (dropsSeen == evaluations.drops()) {
+      return;
+    }
+    dropsSeen = evaluations.drops();
     for (long program : left.keySet().stream().filter(id -> !isRunning(id)).toList()) {
       gone.add(program);
       left.remove(program);
@@ -104,7 +110,7 @@ final class ProgramSaves {
   /** Saves some more, and starts nothing new after this time. */
   void step(long untilMillis) {
     Workers workers = evaluations.arrangements().workers();
-    Stream<Evaluation> begun = left.values().stream().filter(one -> isWriting(one.id()));
+    Stream<Evaluation> begun = writing.keySet().stream().map(id -> requireNonNull(left.get(id)));
     Stream<Evaluation> resting =
         left.keySet().stream()
             .filter(program -> !isWriting(program))

@@ -1,7 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.node.fleet.Transition;
-import dev.tallymark.node.fleet.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.SmallFleet;
@@ -11,7 +9,9 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Mark;
@@ -28,7 +28,10 @@ class EvidenceStoreTest {
       Language.schema(new Source("schema", ".stream scan(depot: symbol owner, at: time clock)"))
           .orElseThrow();
   private static final Fleet FLEET =
-      Transition.of(SmallFleet.fleet(List.of("a", "b", "c"), 0, 1, 1), new Change.AddProgram("p", "", 0, true)).fleet();
+      Transition.of(
+              SmallFleet.fleet(List.of("a", "b", "c"), 0, 1, 1),
+              new Change.AddProgram("p", "", 0, true))
+          .fleet();
 
   private final Disk disk = new World(1).start("t", host -> host).node().disk();
   private final EvidenceStore store = new EvidenceStore(disk, () -> SCHEMA);
