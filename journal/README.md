@@ -26,6 +26,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 18. [Seeded bugs test the tests](seeded-bugs-test-the-tests.md)
 19. [The whole target in its steady state](the-whole-target-in-its-steady-state.md)
 20. [Flink and the baseline still take less CPU to evaluate](flink-and-the-baseline-still-take-less-cpu.md)
+21. [Where the time goes at the full size](where-the-time-goes-at-the-full-size.md)
 
 ## Language and analysis
 - [Reading rules, and lowering them to one small form](reading-and-lowering-rules.md): every construct becomes one of five literals, and no text can hang the front end.

@@ -118,7 +118,7 @@ public final class CloseSteps {
                   peak.isTimedApartAt(due, timetable) ? name + ", peak" : name,
                   _ -> new HashMap<>())
               .computeIfAbsent(due, _ -> new HashMap<>())
-              .merge(node.name(), step.get("at_us").get(i).asLong() + shift - due, Math::max);
+              .merge(node.name(), step.get("at_us").get(i).asLong() + shift - due, Math::min);
         }
       }
     }
