@@ -43,6 +43,6 @@ public interface RowSource {
 
   Search newSearch();
 
-  /** Brings into the cache what searches for these keys will read. Only a hint. */
+  /** Prepares the searches for these keys. Only a hint. The keys must not be changed. */
   default void prefetch(List<byte[]> keys) {}
 }

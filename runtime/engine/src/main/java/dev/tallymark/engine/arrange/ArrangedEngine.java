@@ -51,6 +51,7 @@ public final class ArrangedEngine implements Engine {
     private final Setup setup;
     private final Map<String, ArrangedTable> tables = new LinkedHashMap<>();
     private final List<ArrangedRead> reads;
+    private final FoundKeys foundKeys = new FoundKeys();
     private long start = Time.NEVER;
     private Pages pages = Pages.HEAP;
 
@@ -63,7 +64,8 @@ public final class ArrangedEngine implements Engine {
                 plain.schema(),
                 read.spec(),
                 read.since(plain.schema(), plain.since()),
-                choice.apply(read));
+                choice.apply(read),
+                foundKeys);
         if (UnusedKeys.isUnused(read, plain.stage())) {
           table.leaveKeysOut();
         }
@@ -329,6 +331,7 @@ public final class ArrangedEngine implements Engine {
         runEngine(fuel) && handedAll && inputs.stream().noneMatch(ArrangedInput::hasNewRows);
     if (isDone) {
       inputs.forEach(input -> input.table().foundRows().rest());
+      wiring.foundKeys.clear();
     }
     return isDone;
   }
@@ -653,7 +656,7 @@ public final class ArrangedEngine implements Engine {
   }
 
   private long inputBytes() {
-    long bytes = history.bytes();
+    long bytes = history.bytes() + wiring.foundKeys.bytes();
     for (ArrangedInput input : inputs) {
       bytes += input.bytes();
     }

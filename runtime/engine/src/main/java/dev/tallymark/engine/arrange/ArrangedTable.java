@@ -14,9 +14,11 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.key.ClockIndex;
+import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * arrangement may have rows that fail the view's guards. The plan's steps test those again.
  */
 final class ArrangedTable implements RowSource {
-  /** So many rows of a key are loaded ahead of a search. */
+  /** At most so many rows of a key are loaded ahead of a search. */
   private static final int PREFETCHED_ROWS = 12;
 
   private final ArrangementSpec spec;
@@ -44,6 +46,7 @@ final class ArrangedTable implements RowSource {
   private final Out out = new Out();
   private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
   private final FoundRows foundRows = new FoundRows();
+  private final FoundKeys foundKeys;
   private long droppedRows;
   private Arrangement arrangement;
   private int[] columns = {};
@@ -52,10 +55,25 @@ final class ArrangedTable implements RowSource {
   private boolean leavesKeysOut;
   private LongSupplier firstRead = () -> Time.NEVER;
 
+  // Of all its searches: how many there were, the links that they followed, and the rows they gave.
+  private long searches = 1;
+  private long linksFollowed;
+  private long rowsGiven;
+
   @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
   private long prefetched;
 
   ArrangedTable(Schema schema, ArrangementSpec spec, long since, Arrangement arrangement) {
+    this(schema, spec, since, arrangement, new FoundKeys());
+  }
+
+  ArrangedTable(
+      Schema schema,
+      ArrangementSpec spec,
+      long since,
+      Arrangement arrangement,
+      FoundKeys foundKeys) {
+    this.foundKeys = foundKeys;
     this.spec = spec;
     this.since = since;
     isReference = schema.isReference(spec.stream());
@@ -166,13 +184,22 @@ final class ArrangedTable implements RowSource {
   /** How many of some rows {@link #tuples} should be asked for at once. It is at least one. */
   int rowsThatFit(IntToLongFunction positions, int count, RowBatch batch) {
     int fitting = 0;
+    long plainUntil = Arrangement.NONE;
+    long plainFrom = 0;
     for (long bytes = 0; fitting < count && bytes < batch.limits.batchBytes(); fitting++) {
       long position = positions.applyAsLong(fitting);
+      if (plainFrom <= position && position < plainUntil) {
+        continue;
+      }
+      Segment segment = arrangement.segmentAt(position);
+      plainFrom = segment.start();
+      plainUntil = arrangement.segmentEnd(position);
       for (int column : columns) {
-        if (column != arrangement.keyColumn()
-            && arrangement.hasSymbols(column)
-            && Symbols.isHash(arrangement.get(position, column))) {
-          bytes += arrangement.text(position, column).length;
+        if (arrangement.hasSymbols(column) && segment.mayHaveHashes(column)) {
+          plainUntil = Arrangement.NONE;
+          if (Symbols.isHash(arrangement.get(position, column))) {
+            bytes += arrangement.text(position, column).length;
+          }
         }
       }
     }
@@ -196,6 +223,8 @@ final class ArrangedTable implements RowSource {
     var tuples = new ArrayList<Tuple>(count);
     for (int i = 0; i < count; i++) {
       long position = positions.getLong(i);
+      int keyStart = 0;
+      int keyEnd = 0;
       out.clear();
       for (int column : columns) {
         if (column != arrangement.keyColumn()) {
@@ -203,11 +232,18 @@ final class ArrangedTable implements RowSource {
         } else if (leavesKeysOut) {
           out.raw(blankKey);
         } else {
+          keyStart = out.size();
           batch.probe.writeText(i, out);
+          keyEnd = out.size();
         }
       }
+      byte[] values = out.toBytes();
+      if (keyEnd > 0 && foundKeys.isWanted()) {
+        byte[] key = Arrays.copyOfRange(values, keyStart, keyEnd);
+        foundKeys.put(arrangement, key, arrangement.keyIn(batch.probe, i));
+      }
       long clock = arrangement.get(position, arrangement.clockColumn());
-      tuples.add(new Tuple(out.toBytes(), clock, Need.NOTHING));
+      tuples.add(new Tuple(values, clock, Need.NOTHING));
     }
     return tuples;
   }
@@ -224,8 +260,17 @@ final class ArrangedTable implements RowSource {
 
   @Override
   public void prefetch(List<byte[]> keys) {
-    long[] rows = arrangement.guessLastRows(keys);
-    for (int step = 0, count = rows.length; step < PREFETCHED_ROWS && count > 1; step++) {
+    List<byte[]> unknown =
+        keys.stream().filter(key -> foundKeys.get(arrangement, key) == null).toList();
+    List<Arrangement.Key> found = unknown.isEmpty() ? List.of() : arrangement.findKeys(unknown);
+    long[] rows = new long[found.size()];
+    for (int i = 0; i < rows.length; i++) {
+      foundKeys.put(arrangement, unknown.get(i), found.get(i));
+      rows[i] = found.get(i).lastRow();
+    }
+    // It loads what the searches so far have read on average.
+    long steps = Math.clamp(Math.ceilDiv(linksFollowed, searches), 1, PREFETCHED_ROWS);
+    for (int step = 0, count = rows.length; step < steps && count > 1; step++) {
       int kept = 0;
       long sum = 0;
       for (int i = 0; i < count; i++) {
@@ -236,8 +281,8 @@ final class ArrangedTable implements RowSource {
       }
       prefetched += sum;
       count = kept;
-      touchColumns(rows, count);
-      for (int i = 0; i < count; i++) {
+      touchColumns(rows, 2 * rowsGiven > linksFollowed ? count : 0);
+      for (int i = 0; i < count && step + 1 < steps; i++) {
         rows[i] = arrangement.previous(rows[i]);
       }
     }
@@ -309,7 +354,12 @@ final class ArrangedTable implements RowSource {
     public void start(byte[] wanted, long earliest, long latest) {
       listing = null;
       searchListeners.forEach(listener -> listener.accept(wanted));
-      Arrangement.Key found = arrangement.findKey(wanted);
+      Arrangement.Key found = foundKeys.get(arrangement, wanted);
+      if (found == null) {
+        found = arrangement.findKey(wanted);
+        foundKeys.put(arrangement, wanted, found);
+      }
+      searches++;
       key = wanted;
       from = Math.max(earliest, since);
       through = latest;
@@ -345,10 +395,12 @@ final class ArrangedTable implements RowSource {
     private byte @Nullable [] nextByLink() {
       while (position >= Math.max(firstPosition, arrangement.tail())) {
         steps++;
+        linksFollowed++;
         long current = position;
         long clock = arrangement.get(current, arrangement.clockColumn());
         position = arrangement.previous(current);
         if (from <= clock && clock <= through) {
+          rowsGiven++;
           return rowOfKey(current);
         }
       }

@@ -18,11 +18,11 @@ import dev.tallymark.storage.row.Symbols;
 import dev.tallymark.storage.table.RowTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The rows of one stream, kept once for all the programs that read them by one key, in a {@link
@@ -342,8 +342,21 @@ public final class Arrangement {
 
   Key findKey(byte[] encoded) {
     var probe = new KeyProbe(1);
-    long state = probe.find(table.keys(), encoded);
-    return new Key(probe.foundId(), KeyIds.lastRow(state), table.isHot(state));
+    var _ = probe.find(table.keys(), encoded);
+    return keyIn(probe, 0);
+  }
+
+  /** The same for several, whose cache misses overlap. */
+  List<Key> findKeys(List<byte[]> encoded) {
+    var probe = new KeyProbe(encoded.size());
+    probe.findEach(table.keys(), encoded);
+    return IntStream.range(0, encoded.size()).mapToObj(slot -> keyIn(probe, slot)).toList();
+  }
+
+  /** What a probe's last search here has found. */
+  Key keyIn(KeyProbe probe, int slot) {
+    long state = probe.foundState(slot);
+    return new Key(probe.foundId(slot), KeyIds.lastRow(state), table.isHot(state));
   }
 
   boolean isHot(long key) {
@@ -367,15 +380,6 @@ public final class Arrangement {
 
   void findTexts(long[] keys, int count, KeyProbe probe) {
     probe.findTexts(table.keys(), keys, count);
-  }
-
-  /** The last row of each key, or of another with its hash. */
-  long[] guessLastRows(List<byte[]> keys) {
-    long[] found = new long[keys.size()];
-    Arrays.setAll(found, i -> firstIdOf(keys.get(i)));
-    new KeyProbe(found.length).guessStates(table.keys(), found, found.length);
-    Arrays.setAll(found, i -> KeyIds.lastRow(found[i]));
-    return found;
   }
 
   ArrangementContext context() {

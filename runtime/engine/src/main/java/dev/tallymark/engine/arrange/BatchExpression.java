@@ -185,6 +185,43 @@ sealed interface BatchExpression {
     }
   }
 
+  /** The earliest or the latest clock that the rows can have whose sketches are their partners. */
+  record NextClock(boolean latest) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] values = batch.vector(depth);
+      for (int i = 0; i < selection.size; i++) {
+        values[i] = NextRows.clockOf(batch.partners[selection.slots[i]], latest);
+      }
+      return values;
+    }
+  }
+
+  /** A column of those rows, which the sketches have. */
+  record NextSymbol(NextRows sketches, int column) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] values = batch.vector(depth);
+      int field = sketches.fieldOf(column);
+      SymbolCodes codes = sketches.codesOf(field);
+      for (int i = 0; i < selection.size; i++) {
+        values[i] = codes.wordOf(NextRows.codeOf(batch.partners[selection.slots[i]], field));
+      }
+      return values;
+    }
+
+    @Override
+    public boolean isSymbol() {
+      return true;
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      int field = sketches.fieldOf(column);
+      return sketches.codesOf(field).textOf(NextRows.codeOf(batch.partners[slot], field));
+    }
+  }
+
   /** In a nested lookup, a term of the row and of its partner in the enclosing one. */
   record Joined(BatchExpression term) implements BatchExpression {
     @Override

@@ -176,7 +176,7 @@ sealed interface BatchOperator {
       ONLY_BACK,
       /** A few that came just before the row, which need no search for its key, and then all. */
       PREVIOUS_FIRST,
-      /** The same with its {@link NextRows}. */
+      /** The next one, as far as {@link NextRows} has a sketch of it, and then all. */
       NEXT_FIRST
     }
 
@@ -209,11 +209,12 @@ sealed interface BatchOperator {
         selection.keepWhere(batch.settled, !negated);
         return;
       }
-      boolean goesForward = walk == Walk.NEXT_FIRST && !own.nextRows().isEmpty();
-      if (own == searched && (goesForward || walk == Walk.PREVIOUS_FIRST)) {
+      if (own == searched && walk == Walk.NEXT_FIRST && !own.nextRows().isEmpty()) {
+        SketchTests.of(conditions).ifPresent(tests -> trySketches(batch, tests));
+      } else if (own == searched && walk == Walk.PREVIOUS_FIRST) {
         startAtOwnRows(batch);
-        stepOn(batch, goesForward);
-        tryPartners(batch, Math.min(steps, NEIGHBOUR_STEPS), goesForward);
+        stepBack(batch);
+        tryPartners(batch, Math.min(steps, NEIGHBOUR_STEPS));
         searching.copy(selection);
         searching.keepWhere(batch.settled, false);
       }
@@ -223,7 +224,7 @@ sealed interface BatchOperator {
         recallLastRows(batch, searching);
         dropExhausted(batch, searching);
       }
-      tryPartners(batch, steps, false);
+      tryPartners(batch, steps);
       if (!negated) {
         searching.mark(batch.settled, true);
       }
@@ -235,35 +236,42 @@ sealed interface BatchOperator {
       System.arraycopy(batch.positions, 0, batch.partners, 0, end);
     }
 
+    /** Settles the searching slots whose next rows are certain to match. */
+    private void trySketches(RowBatch batch, SketchTests tests) {
+      Selection matching = batch.matching;
+      matching.copy(batch.searching);
+      batch.work += matching.size;
+      own.nextRows().select(batch, matching, tests.columns());
+      keepMatching(batch, tests.filters());
+      matching.mark(batch.settled, true);
+      batch.searching.keepWhere(batch.settled, false);
+    }
+
+    private static void keepMatching(RowBatch batch, List<Filter> tests) {
+      for (int i = 0; i < tests.size() && batch.matching.size > 0; i++) {
+        tests.get(i).apply(batch, batch.matching);
+      }
+    }
+
     /** Settles the searching slots that find a match within so many steps. */
-    private void tryPartners(RowBatch batch, int steps, boolean forward) {
+    private void tryPartners(RowBatch batch, int steps) {
       Selection searching = batch.searching;
       Selection matching = batch.matching;
       for (int step = 0; step < steps && searching.size > 0; step++) {
         matching.copy(searching);
-        for (int i = 0; i < conditions.size() && matching.size > 0; i++) {
-          conditions.get(i).apply(batch, matching);
-        }
+        keepMatching(batch, conditions);
         if (step < NESTED_STEPS) {
           dropRefuted(batch, matching, Math.min(steps, NESTED_STEPS));
         }
         matching.mark(batch.settled, true);
         searching.keepWhere(batch.settled, false);
-        stepOn(batch, forward);
+        stepBack(batch);
       }
     }
 
-    private void stepOn(RowBatch batch, boolean forward) {
-      Selection searching = batch.searching;
-      if (forward) {
-        for (int i = 0; i < searching.size; i++) {
-          int slot = searching.slots[i];
-          batch.partners[slot] = searched.nextRows().after(batch.partners[slot]);
-        }
-      } else {
-        batch.stepBack(searched, searching);
-      }
-      dropExhausted(batch, searching);
+    private void stepBack(RowBatch batch) {
+      batch.stepBack(searched, batch.searching);
+      dropExhausted(batch, batch.searching);
     }
 
     private void dropRefuted(RowBatch batch, Selection matching, int steps) {

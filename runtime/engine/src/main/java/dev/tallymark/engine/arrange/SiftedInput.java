@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -64,8 +65,7 @@ final class SiftedInput extends ArrangedInput {
   private @Nullable JoinedKeys joinedKeys;
   private @Nullable SummarySift summary;
   private DueRows dueRows;
-  private final LongSupplier firstUnsifted = this::firstUnsifted;
-  private @Nullable NextRows followed;
+  private Runnable leaveNextRows = () -> {};
 
   /** The time of day affects only how early rows are sifted. */
   SiftedInput(
@@ -171,9 +171,8 @@ final class SiftedInput extends ArrangedInput {
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
     }
-    if (cursor != null && cursor.filter().followsNextRows()) {
-      followed = table.arrangement().nextRows();
-      followed.addUser(firstUnsifted);
+    if (cursor != null) {
+      cursor.filter().sketchedColumns().ifPresent(this::useNextRows);
     }
     List<Trigger> joined = triggers(true);
     if (!joined.isEmpty()) {
@@ -185,12 +184,17 @@ final class SiftedInput extends ArrangedInput {
     }
   }
 
+  private void useNextRows(Set<Integer> columns) {
+    NextRows sketches = table.arrangement().nextRows();
+    var user = new NextRows.User(this::firstUnsifted, columns);
+    sketches.addUser(user);
+    leaveNextRows = () -> sketches.removeUser(user);
+  }
+
   @Override
   void close() {
-    if (followed != null) {
-      followed.removeUser(firstUnsifted);
-      followed = null;
-    }
+    leaveNextRows.run();
+    leaveNextRows = () -> {};
     if (cursor != null) {
       cursor.close();
       cursor = null;

@@ -77,7 +77,7 @@ final class Thresholds {
   }
 
   /** Whether it has a value in every row, whichever small numbers its thresholds are. */
-  private static boolean isSmall(BatchExpression term) {
+  static boolean isSmall(BatchExpression term) {
     return switch (term) {
       case Constant(long value) -> -SMALL <= value && value <= SMALL;
       case OwnColumn(Arrangement rows, int column) -> column == rows.clockColumn();

@@ -261,14 +261,22 @@ final class TriggerFilter {
     return isDelayed ? KeyLookup.Walk.NEXT_FIRST : KeyLookup.Walk.PREVIOUS_FIRST;
   }
 
-  boolean followsNextRows() {
-    return whole.pipelines().stream()
-        .flatMap(List::stream)
-        .anyMatch(
-            one ->
-                one instanceof KeyLookup lookup
-                    && lookup.walk() == KeyLookup.Walk.NEXT_FIRST
-                    && lookup.searched() == sifted);
+  /** The columns that it wants in the sketches of {@link NextRows}, if it can use those. */
+  Optional<Set<Integer>> sketchedColumns() {
+    List<SketchTests> tests =
+        whole.pipelines().stream()
+            .flatMap(List::stream)
+            .flatMap(
+                one ->
+                    one instanceof KeyLookup lookup
+                            && lookup.walk() == KeyLookup.Walk.NEXT_FIRST
+                            && lookup.searched() == sifted
+                        ? SketchTests.of(lookup.conditions()).stream()
+                        : Stream.empty())
+            .toList();
+    var columns = new HashSet<Integer>();
+    tests.forEach(one -> columns.addAll(one.columns()));
+    return tests.isEmpty() ? Optional.empty() : Optional.of(columns);
   }
 
   /**

@@ -64,21 +64,12 @@ public final class Query {
 
   /** Brings into the cache what the first loop will read for these rows. Not while it runs. */
   public void fetch(int[] rows, int from, int to) {
-    fetch(rows, from, to, null);
-  }
-
-  /** The same for rows that have waited, so that tables outside the engine are cold too. */
-  public void fetchAfterWait(int[] rows, int from, int to) {
-    fetch(rows, from, to, delta);
-  }
-
-  private void fetch(int[] rows, int from, int to, @Nullable Match known) {
     Level searched = null;
     for (int i = from; i < to && (i == from || searched != null); i++) {
       if (delta != null) {
         delta.take(rows[i], scope.registers());
       }
-      searched = expect(known);
+      searched = expect(delta);
     }
     if (searched != null) {
       searched.fetchExpected();

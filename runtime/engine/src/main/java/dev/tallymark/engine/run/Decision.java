@@ -151,8 +151,7 @@ final class Decision implements Holder {
               }
             });
     for (int from = 0; open == null && from + 1 < woken.size(); from += FETCHED_TOGETHER) {
-      verdict.fetchAfterWait(
-          woken.elements(), from, Math.min(woken.size(), from + FETCHED_TOGETHER));
+      verdict.fetch(woken.elements(), from, Math.min(woken.size(), from + FETCHED_TOGETHER));
     }
     return done;
   }

@@ -8,15 +8,17 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.storage.MemoryFiles;
 import dev.tallymark.storage.Workers;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Ten keys take turns, in segments of 16 rows. */
+/** Ten keys take turns, two minutes apart, in segments of 16 rows. */
 class NextRowsTest implements HintRoom {
   private static final int SEGMENT_BYTES = 16 * Integer.BYTES;
 
-  private final LongSupplier user = () -> Time.NEVER;
+  private static final long STEP = 120_000;
+
+  private final NextRows.User user = new NextRows.User(() -> Time.NEVER, Set.of());
   private final Arrangement rows =
       new Arrangement(
           ArrangedRig.SCHEMA,
@@ -72,7 +74,7 @@ class NextRowsTest implements HintRoom {
   void linksGoWithTheirRows() {
     addUsers();
     append(160);
-    while (rows.dropOldestBelow(130)) {}
+    while (rows.dropOldestBelow(130 * STEP)) {}
     append(0);
 
     assertThat(linkedRows()).hasSize(22);
@@ -87,18 +89,24 @@ class NextRowsTest implements HintRoom {
 
   private void append(int count) {
     for (int i = 0; i < count; i++) {
-      rows.append(Values.encode(List.of("p" + rows.head() % 10, rows.head())));
+      rows.append(Values.encode(List.of("p" + rows.head() % 10, rows.head() * STEP)));
     }
     while (rows.compactSome()) {}
   }
 
   private List<Long> linkedRows() {
-    List<Long> linked =
-        LongStream.range(rows.tail(), rows.head())
-            .filter(row -> rows.nextRows().after(row) != Arrangement.NONE)
-            .boxed()
-            .toList();
-    assertThat(linked).allMatch(row -> rows.nextRows().after(row) == row + 10);
-    return linked;
+    return LongStream.range(rows.tail(), rows.head()).filter(this::isSketched).boxed().toList();
+  }
+
+  private boolean isSketched(long row) {
+    var batch = new RowBatch(rows.context().limits);
+    var _ = batch.selectRange(row, row + 1);
+    rows.nextRows().select(batch, batch.rows, Set.of());
+    if (batch.rows.size > 0) {
+      long sketch = batch.partners[0];
+      assertThat((row + 10) * STEP)
+          .isBetween(NextRows.clockOf(sketch, false), NextRows.clockOf(sketch, true));
+    }
+    return batch.rows.size > 0;
   }
 }

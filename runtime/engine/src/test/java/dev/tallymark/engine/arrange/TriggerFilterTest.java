@@ -16,11 +16,17 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.MemoryFiles;
 import dev.tallymark.storage.row.Symbols;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -194,6 +200,91 @@ class TriggerFilterTest {
     assertThat(survivorsOf(moved)).as("in a file").containsExactly(0L, 1L);
   }
 
+  /** A candidate or its witness. */
+  record Scan(String depot, long at, long weight) {}
+
+  record Negation(String conditions, boolean isSketched, BiPredicate<Scan, Scan> model) {}
+
+  private static Stream<Negation> negations() {
+    BiPredicate<Scan, Scan> inTime = (a, b) -> a.at < b.at && b.at <= a.at + 600_000;
+    return Stream.of(
+        new Negation("t < u, u <= t + 10m", true, inTime),
+        new Negation("u > t, 10m >= u - t", true, inTime),
+        new Negation("t - u < 0, t - u >= 0 - 10m, u <= t + 1h", true, inTime),
+        new Negation(
+            "t < u, u <= t + 10m, d != e", true, inTime.and((a, b) -> !a.depot.equals(b.depot))),
+        new Negation(
+            "t < u, u <= t + 10m, d = e", true, inTime.and((a, b) -> a.depot.equals(b.depot))),
+        new Negation(
+            "t < u, u <= t + 10m, u != t + 5m",
+            false,
+            inTime.and((a, b) -> b.at != a.at + 300_000)),
+        new Negation(
+            "t < u, u <= t + 10m, u % 4m < 2m",
+            false, inTime.and((_, b) -> b.at % 240_000 < 120_000)),
+        new Negation(
+            "t < u, u <= t + 10m, x > w", false, inTime.and((a, b) -> b.weight > a.weight)));
+  }
+
+  /** Gaps lie about both ends of the window. Two depots have one hash, and many have no code. */
+  @Test
+  void aSketchOfTheNextRowRefutesOnlyWhatThatRowDoes() {
+    negations().forEach(negation -> new TriggerFilterTest().siftWithSketches(negation));
+  }
+
+  private void siftWithSketches(Negation negation) {
+    TriggerFilter filter =
+        filterOf(
+            "scan{parcel: p, at: t, depot: d, weight: w}, !{ scan{parcel: p, at: u, depot: e, weight: x}, %s }"
+                .formatted(negation.conditions),
+            0,
+            LocalWork.ALL_ON_SHARDS);
+    var random = new SplittableRandom(3);
+    List<String> alike = Collisions.of(Symbols::wordOf);
+    long[] gaps = {-1, 0, 1, 300_000, 300_000, 300_000, 599_999, 600_000, 600_001, 630_000};
+    var expected = new ArrayList<Long>();
+    for (int parcel = 0; parcel < 4_000; parcel++) {
+      List<String> depots = parcel % 2 == 0 ? alike : List.of("d" + parcel, "e" + parcel);
+      long at = 3_600_000 + random.nextInt(3_600_000);
+      List<Scan> scans =
+          LongStream.of(at, at + gaps[random.nextInt(gaps.length)])
+              .mapToObj(time -> new Scan(depots.get(random.nextInt(2)), time, random.nextInt(2)))
+              .toList();
+      for (Scan one : scans) {
+        if (scans.stream().noneMatch(other -> negation.model.test(one, other))) {
+          expected.add(rows.head());
+        }
+        scan("p" + parcel, one.depot, one.at, one.weight);
+      }
+    }
+    assertThat(survivorsOf(filter))
+        .as("%s, without sketches", negation.conditions)
+        .isEqualTo(expected);
+
+    assertThat(filter.sketchedColumns().isPresent())
+        .as(negation.conditions)
+        .isEqualTo(negation.isSketched);
+    var user = new NextRows.User(() -> Time.NEVER, Set.of(1));
+    IntStream.range(0, 4).forEach(_ -> rows.nextRows().addUser(user));
+    while (rows.compactSome()) {}
+    assertThat(rows.nextRows().isEmpty()).isFalse();
+    assertThat(survivorsOf(filter)).as(negation.conditions).isEqualTo(expected);
+  }
+
+  @Test
+  void aCandidateThatItsSketchRefutesReadsNoOtherRow() {
+    TriggerFilter filter =
+        filterOf(
+            "scan{parcel: p, at: t, depot: d}, !{ scan{parcel: p, at: u, depot: e}, d != e, t < u, u <= t + 1h }",
+            0);
+    var user = new NextRows.User(() -> Time.NEVER, filter.sketchedColumns().orElseThrow());
+    IntStream.range(0, 4).forEach(_ -> rows.nextRows().addUser(user));
+    LongStream.range(0, 100).forEach(step -> scan("a", "d" + step % 2, step * 600_000, 1));
+
+    // A walk from the key's last row would give up on most of them.
+    assertThat(survivorsOf(filter)).containsExactly(99L);
+  }
+
   private void scan(String parcel, String depot, long at, long weight) {
     rows.append(Values.encode(List.of(parcel, depot, at, weight)));
   }
@@ -214,14 +305,14 @@ class TriggerFilterTest {
   }
 
   private TriggerFilter filterOf(String body, long since) {
+    return filterOf(body, since, body.contains("ours") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS);
+  }
+
+  private TriggerFilter filterOf(String body, long since, LocalWork where) {
     String program =
         ".decl found(parcel: symbol, at: time) .output found\nfound(p, t) :- " + body + ".";
     Stage stage =
-        Compiler.compile(
-                SCHEMA,
-                new Source("p", program),
-                new Layout.Fleet(
-                    1, body.contains("ours") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS))
+        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1, where))
             .orElseThrow()
             .stages()
             .get(1);

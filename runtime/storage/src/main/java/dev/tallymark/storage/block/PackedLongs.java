@@ -242,6 +242,34 @@ public final class PackedLongs {
     }
   }
 
+  /** Marks the indexes of a range that have one number. It compares all in a word at once. */
+  public void markEqual(int from, int to, long value, BitSet marks) {
+    if (bits == 0 || bits > WIDEST_UNALIGNED || Long.compareUnsigned(value - least, mask) > 0) {
+      mark(from, to, own -> own == value, marks);
+      return;
+    }
+    int perWord = WIDEST_UNALIGNED / bits;
+    long lowest = ((1L << perWord * bits) - 1) / mask;
+    long highest = lowest << (bits - 1);
+    long pattern = (value - least) * lowest;
+    for (int index = from, number = lineNumberOf(from); index < to; number++) {
+      int line = offsetOf(number);
+      int first = number * perLine;
+      for (int end = Math.min(to, first + perLine); index < end; ) {
+        int count = Math.min(perWord, end - index);
+        long difference = wordAt(line, index - first) ^ pattern;
+        // The sum carries into the highest bit of each number that has any other bit set.
+        long unequal = ((difference & (highest - lowest)) + (highest - lowest)) | difference;
+        long equal = Long.compress(~unequal, highest) & ((1L << count) - 1);
+        for (; equal != 0; equal &= equal - 1) {
+          marks.set(index + Long.numberOfTrailingZeros(equal));
+        }
+        index += count;
+      }
+      block.check(line);
+    }
+  }
+
   /** How many numbers are less than this one. They must be in ascending order. */
   public int rank(long value) {
     int low = 0;
@@ -265,8 +293,13 @@ public final class PackedLongs {
   }
 
   private long extract(int line, int place) {
+    return least + (wordAt(line, place) & mask);
+  }
+
+  /** The bits from a number's first on: those of seven bytes, or all that are left of the line. */
+  private long wordAt(int line, int place) {
     int bit = place * bits;
     int at = Math.min(bit >>> 3, Lines.LAST_WORD);
-    return least + ((memory.getLong(line + at) >>> (bit - at * Byte.SIZE)) & mask);
+    return memory.getLong(line + at) >>> (bit - at * Byte.SIZE);
   }
 }

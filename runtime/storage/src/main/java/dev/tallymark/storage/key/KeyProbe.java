@@ -6,6 +6,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.block.Spans;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,15 @@ public final class KeyProbe {
   }
 
   public long foundId() {
-    return states[0] == KeyIds.NO_ROWS ? KeyIds.NONE : ids[0];
+    return foundId(0);
+  }
+
+  public long foundId(int slot) {
+    return states[slot] == KeyIds.NO_ROWS ? KeyIds.NONE : ids[slot];
+  }
+
+  public long foundState(int slot) {
+    return states[slot];
   }
 
   public long stateOf(KeyIndex index, long id) {
@@ -103,11 +112,17 @@ public final class KeyProbe {
     requireNonNull(hashOfFound).writeText(ids[slot], foundStems, spans[slot], out);
   }
 
-  /** Replaces the first ids of some keys by the states of keys with the same hashes. */
-  public void guessStates(KeyIndex index, long[] keys, int count) {
-    System.arraycopy(keys, 0, ids, 0, count);
-    search(index, count, BY_HASH, null);
-    System.arraycopy(states, 0, keys, 0, count);
+  /** Finds some keys by their texts, each in the slot of its place. */
+  public void findEach(KeyIndex index, List<byte[]> texts) {
+    int room = texts.stream().mapToInt(text -> text.length + KeyHash.MOST_EXTRA_BYTES).sum();
+    byte[] stems = new byte[room];
+    for (int slot = 0; slot < texts.size(); slot++) {
+      byte[] text = texts.get(slot);
+      int at = slot == 0 ? 0 : Spans.end(spans[slot - 1]);
+      ids[slot] = index.hash().firstIdOf(text, 0, text.length);
+      spans[slot] = index.hash().copyStem(text, Spans.of(0, text.length), stems, at);
+    }
+    search(index, texts.size(), BY_HASH, stems);
   }
 
   /** Replaces the ids that some keys have in one index by their states in another, or the same. */

@@ -64,8 +64,8 @@ final class PackedSegment implements Segment {
     return columns[column];
   }
 
-  @Nullable PackedLongs dictionaryOf(int column) {
-    return dictionaries[column] instanceof ColumnDictionary listed ? listed.words() : null;
+  @Nullable ColumnDictionary dictionaryOf(int column) {
+    return dictionaries[column];
   }
 
   BlockImage copy() {
@@ -116,6 +116,11 @@ final class PackedSegment implements Segment {
   @Override
   public byte[] text(int row, int column) {
     return requireNonNull(dictionaries[column]).text((int) columns[column].get(row));
+  }
+
+  @Override
+  public boolean mayHaveHashes(int column) {
+    return dictionaries[column] instanceof ColumnDictionary listed && listed.hasHashes();
   }
 
   @Override

@@ -37,6 +37,11 @@ public sealed interface Segment permits BufferedSegment, PackedSegment {
     return Symbols.isHash(word) ? text(row, column) : Symbols.textOf(word);
   }
 
+  /** False only if no symbol of the column has a hash for its word. */
+  default boolean mayHaveHashes(int column) {
+    return true;
+  }
+
   /** How many different words a column has, or zero if {@link #markAny} must look at each row. */
   int distinctWords(int column);
 

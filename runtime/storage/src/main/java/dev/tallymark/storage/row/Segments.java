@@ -87,7 +87,7 @@ public final class Segments {
    */
   public long getEach(int column, long[] positions, int count) {
     @Nullable PackedLongs[] stored = new PackedLongs[count];
-    @Nullable PackedLongs[] dictionaries = null;
+    @Nullable ColumnDictionary[] dictionaries = null;
     for (int i = 0; i < count; i++) {
       Segment segment = at(positions[i]);
       positions[i] = rowOf(positions[i]);
@@ -96,13 +96,15 @@ public final class Segments {
         continue;
       }
       stored[i] = packed.stored(column);
-      if (packed.dictionaryOf(column) instanceof PackedLongs words) {
-        dictionaries = dictionaries == null ? new PackedLongs[count] : dictionaries;
-        dictionaries[i] = words;
+      if (packed.dictionaryOf(column) instanceof ColumnDictionary listed) {
+        dictionaries = dictionaries == null ? new ColumnDictionary[count] : dictionaries;
+        dictionaries[i] = listed;
       }
     }
     long sum = PackedLongs.getEach(stored, positions);
-    return dictionaries == null ? sum : sum + PackedLongs.getEach(dictionaries, positions);
+    return dictionaries == null
+        ? sum
+        : sum + ColumnDictionary.translateEach(dictionaries, positions);
   }
 
   /** The place of a position within its segment. */

@@ -8,6 +8,7 @@ import dev.tallymark.storage.MemoryFiles;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -37,6 +38,13 @@ class PackedArraysTest {
         long last = values[size - 1];
         assertThat(IntStream.range(from, size).filter(i -> values[i] == last).findFirst())
             .hasValue(packed.find(from, size, last, last));
+        int to = from + random.nextInt(size - from + 1);
+        for (long wanted : new long[] {values[from], last, -77, -78, mask - 76}) {
+          var marks = new BitSet();
+          packed.markEqual(from, to, wanted, marks);
+          assertThat(marks.stream().toArray())
+              .isEqualTo(IntStream.range(from, to).filter(i -> values[i] == wanted).toArray());
+        }
       }
     }
   }
