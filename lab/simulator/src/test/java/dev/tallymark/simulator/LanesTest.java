@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import java.util.TreeSet;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
@@ -51,6 +52,28 @@ class LanesTest {
     fleet.close(HOUR, "d000");
     fleet.settle();
     assertThat(sealedAt.get(Priority.CRITICAL)).isLessThan(sealedAt.get(Priority.NORMAL));
+  }
+
+  @Test
+  void aLaneWithoutProgramsAsksNothingOfALargeFleet() {
+    var large = new ScriptedFleet(40, 2, 1);
+    large.deploy("normal", example("missing"));
+    large.settle();
+    var asking = new TreeSet<Priority>();
+    large
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.FLOW_REPLY && message.to().startsWith("d")) {
+                asking.add(Route.read(new In(message.body())).lane().priority());
+              }
+            });
+
+    large.deploy("another", example("missing"));
+    large.world.run(10_000);
+
+    assertThat(asking).containsExactly(Priority.NORMAL);
   }
 
   @Test

@@ -165,10 +165,12 @@ final class DepotSource implements Inlink.Receiver {
   private long readersDue = Long.MIN_VALUE;
 
   private @Nullable Inlink link;
+  private long unlinkedAt;
 
   DepotSource(Context context, String depot) {
     this.context = context;
     this.depot = depot;
+    unlinkedAt = now();
     closeAges = new CloseAges(context::streams, now());
   }
 
@@ -195,7 +197,12 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   boolean isSilent() {
-    return link().silentMillis() > PATIENCE_MILLIS;
+    return silentMillis() > PATIENCE_MILLIS;
+  }
+
+  /** It must not make a link, which would call the depot for ever if the lane is dormant. */
+  private long silentMillis() {
+    return link == null ? now() - unlinkedAt : link.silentMillis();
   }
 
   /** Hears nothing more from it. */
@@ -265,7 +272,7 @@ final class DepotSource implements Inlink.Receiver {
   TwinView.Depot view() {
     int programs = context.owner.ordered().size();
     return closeAges.describe(
-        depot, coverage(), programs, progress.countBehind(programs), link().silentMillis(), now());
+        depot, coverage(), programs, progress.countBehind(programs), silentMillis(), now());
   }
 
   Coverage coverage() {
@@ -282,6 +289,7 @@ final class DepotSource implements Inlink.Receiver {
   void disconnect() {
     if (link != null) {
       link.stop();
+      unlinkedAt = now();
     }
     link = null;
     heard = false;
@@ -298,12 +306,12 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   boolean isOutOfReach() {
-    return fenced || isSilent() || link().unservedMillis() > UNSERVED_PATIENCE_MILLIS;
+    return fenced || isSilent() || (link != null && link.unservedMillis() > UNSERVED_PATIENCE_MILLIS);
   }
 
   /** Also if it speaks but does not seem to hear. Pacing still waits for such a depot. */
   boolean isUnresponsive() {
-    return isOutOfReach() || link().unamendedMillis() > UNSERVED_PATIENCE_MILLIS;
+    return isOutOfReach() || (link != null && link.unamendedMillis() > UNSERVED_PATIENCE_MILLIS);
   }
 
   boolean isOffice() {
