@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import java.util.TreeSet;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
@@ -24,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Lanes wait for each other only where a copy of something could be lost. */

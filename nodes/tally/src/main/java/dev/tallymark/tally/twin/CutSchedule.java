@@ -32,6 +32,7 @@ final class CutSchedule {
   private boolean isUrgent;
   private long urgentUntil = Long.MIN_VALUE;
   private long madeAt = Long.MIN_VALUE / 2;
+  private long urgentAt = Long.MIN_VALUE / 2;
   private long routineDue = Long.MIN_VALUE / 2;
 
   /**
@@ -50,7 +51,9 @@ final class CutSchedule {
 
   /** When the cut that is owed should be made, by the steady clock. */
   long due() {
-    return Math.max(madeAt + LEAST_REST_MILLIS, isUrgent ? urgentCuts.due(true) : routineDue);
+    return isUrgent
+        ? Math.max(urgentAt + LEAST_REST_MILLIS, urgentCuts.due(true))
+        : Math.max(madeAt + LEAST_REST_MILLIS, routineDue);
   }
 
   /** {@code behind} counts the programs that are in a backfill. */
@@ -60,6 +63,7 @@ final class CutSchedule {
     // The clock has whole milliseconds, so the first may be next to nothing.
     long cost = Math.max(0, now - began - 1);
     if (isUrgent) {
+      urgentAt = now;
       urgentCuts.done(now, rests * Math.min(URGENT_REST * cost, LONGEST_REST_MILLIS));
     }
     routineDue =

@@ -31,7 +31,6 @@ import dev.tallymark.tally.view.TwinView;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -306,7 +305,9 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   boolean isOutOfReach() {
-    return fenced || isSilent() || (link != null && link.unservedMillis() > UNSERVED_PATIENCE_MILLIS);
+    return fenced
+        || isSilent()
+        || (link != null && link.unservedMillis() > UNSERVED_PATIENCE_MILLIS);
   }
 
   /** Also if it speaks but does not seem to hear. Pacing still waits for such a depot. */
@@ -319,8 +320,12 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   boolean hasLeft() {
-    return IntStream.range(0, context.streams())
-        .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);
+    for (int stream = context.streams() - 1; stream >= 0; stream--) {
+      if (coverage().usual().mark(stream).through() != Time.FOR_EVER) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

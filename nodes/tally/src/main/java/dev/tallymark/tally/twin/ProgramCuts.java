@@ -106,7 +106,8 @@ final class ProgramCuts {
                 made, ofRows.of(sites, depots.names().stream().map(rows::coverage).toList(), lost));
       }
       made = withUnlisted(context.switchedOff().raise(made), sites.depots());
-      cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made, silentDepots());
+      boolean mayLevel = depots.size() >= FEWEST_DEPOTS_LEVELLED && !made.listed().isEmpty();
+      cuts = mayLevel ? withLevelHistory(made, silentDepots()) : made;
       old = false;
       areNew = true;
     }

@@ -3,8 +3,8 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Time;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * How far a depot of which a twin has no news is known to have no facts (I7).
@@ -18,16 +18,23 @@ final class UnlistedDepots {
 
   /** {@code gone} are those that have left or are written off, and so can admit nobody unheard. */
   static long emptyThrough(List<Reach> open, List<Reach> gone) {
-    if (Stream.concat(open.stream(), gone.stream()).noneMatch(UnlistedDepots::hasPromised)) {
+    long[] ofOpen = new long[open.size()];
+    long[] ofAll = new long[open.size() + gone.size()];
+    boolean anyHasPromised = false;
+    for (int i = 0; i < ofAll.length; i++) {
+      Reach depot = i < ofOpen.length ? open.get(i) : gone.get(i - ofOpen.length);
+      if (i < ofOpen.length) {
+        ofOpen[i] = depot.horizon();
+      }
+      // The tally nodes may have no note of the closes of a site that was lost before formats 10.
+      ofAll[i] = hasPromised(depot) ? depot.horizon() : Time.NEVER;
+      anyHasPromised |= hasPromised(depot);
+    }
+    if (!anyHasPromised) {
       return Time.NEVER;
     }
-    long[] ofOpen = open.stream().mapToLong(Reach::horizon).sorted().toArray();
-    // The tally nodes may have no note of the closes of a site that was lost before formats 10.
-    long[] ofAll =
-        Stream.concat(open.stream(), gone.stream())
-            .mapToLong(depot -> hasPromised(depot) ? depot.horizon() : Time.NEVER)
-            .sorted()
-            .toArray();
+    Arrays.sort(ofOpen);
+    Arrays.sort(ofAll);
     long earliest = Time.FOR_EVER;
     for (Reach sponsor : open) {
       JoinQuorum quorum = sponsor.quorum();

@@ -26,6 +26,16 @@ class CutScheduleTest {
   }
 
   @Test
+  void theLastSealDoesNotWaitForTheRestAfterARoutineCut() {
+    schedule.sealed(false, 10);
+    schedule.made(10, 10, 8, 0);
+
+    schedule.sealed(true, 10);
+
+    assertThat(schedule.due()).isLessThanOrEqualTo(10);
+  }
+
+  @Test
   void closesThatKeepComingDoNotTakeTheWholeThread() {
     assertThat(millisOfCutsInTenSeconds(0)).isLessThan(3_000);
   }
