@@ -37,7 +37,10 @@ public enum Space {
   STAGED,
 
   /** What has left a depot, by program and author. */
-  LEDGER;
+  LEDGER,
+
+  /** The newest of that, before it is filed there. */
+  LEDGER_SHEETS;
 
   /** The first byte of a key has the space in its low bits, and the lane above them. */
   private static final int LANE_SHIFT = 6;

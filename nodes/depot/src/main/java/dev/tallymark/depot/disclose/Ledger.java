@@ -39,6 +39,7 @@ final class Ledger {
   private final Host host;
   private final LedgerStore store;
   private final LedgerReplication replication;
+  private final TrafficSheets traffic;
   private final Runnable collectTraffic;
   private final Runnable reserved;
   private final Alarm saving;
@@ -66,6 +67,7 @@ final class Ledger {
     store = new LedgerStore(host.disk(), Optional.empty());
     store.mergeDamagedStores();
     replication = new LedgerReplication(host, store, site, tallies, new FromPartner());
+    traffic = new TrafficSheets(host, store, replication);
     saving = new Alarm(host.clock(), this::save);
     sweep = new Alarm(host.clock(), this::sweep);
     readDeadline = new Alarm(host.clock(), this::answerReaders);
@@ -115,8 +117,7 @@ final class Ledger {
 
   /** Only once it {@link #isCaughtUp}. */
   void addTraffic(Account account, long tuples, long bytes) {
-    opened(account).addTraffic(tuples, bytes);
-    unsaved.add(account);
+    traffic.add(account, tuples, bytes);
     saving.within(0);
   }
 
@@ -134,6 +135,7 @@ final class Ledger {
   }
 
   private void save() {
+    traffic.save();
     if (pushingSince.isPresent() || unsaved.isEmpty()) {
       return;
     }

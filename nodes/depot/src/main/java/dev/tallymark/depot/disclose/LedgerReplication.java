@@ -6,6 +6,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.ledger.LedgerEntry;
 import dev.tallymark.node.ledger.LedgerMessage;
+import dev.tallymark.node.ledger.LedgerSheet;
 import dev.tallymark.node.ledger.LedgerStore;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,7 +59,11 @@ final class LedgerReplication {
     }
 
     void begin(LedgerMessage.Kind kind, List<LedgerEntry> entries, Consumer<LedgerMessage> then) {
-      request = new LedgerMessage(kind, ++lastId, site.epoch(), entries);
+      begin(new LedgerMessage(kind, ++lastId, site.epoch(), entries), then);
+    }
+
+    void begin(LedgerMessage message, Consumer<LedgerMessage> then) {
+      request = message;
       done = then;
       retryMillis = FIRST_RETRY_MILLIS;
       send();
@@ -87,6 +92,7 @@ final class LedgerReplication {
   private final Listener listener;
   private final Exchange push;
   private final Exchange pushOffSite;
+  private final Exchange pushSheet;
   private final String thisLife;
   private final Map<String, Exchange> pulls = new HashMap<>();
 
@@ -113,6 +119,7 @@ final class LedgerReplication {
     thisLife = host.name() + "/" + Long.toHexString(lastId);
     push = new Exchange(() -> List.of(partner()));
     pushOffSite = new Exchange(this::keepers);
+    pushSheet = new Exchange(() -> List.of(partner()));
   }
 
   /** This tally node is within reach. */
@@ -189,12 +196,32 @@ final class LedgerReplication {
       pushOffSite.begin(LedgerMessage.Kind.PUSH, reserving, _ -> onOneDisk.run());
     }
     push.begin(LedgerMessage.Kind.PUSH, entries, _ -> onOneDisk.run());
-    var copy = new LedgerMessage(LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), entries);
+    sendToSpares(new LedgerMessage(LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), entries));
+    store.merge(entries);
+    host.disk().sync(onOneDisk);
+  }
+
+  /** Nothing waits for it, and it takes the place of one that is still under way. */
+  void push(LedgerSheet sheet) {
+    pushSheet.begin(pushOf(sheet), _ -> {});
+    sendToSpares(pushOf(sheet)); // under another id, since a spare answers too
+    store.keep(host.name(), sheet);
+    host.disk().sync(() -> {});
+  }
+
+  private LedgerMessage pushOf(LedgerSheet sheet) {
+    return new LedgerMessage(
+        LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), List.of(), Optional.of(sheet));
+  }
+
+  boolean hasPushedSheet() {
+    return pushSheet.request == null;
+  }
+
+  private void sendToSpares(LedgerMessage copy) {
     others().stream()
         .filter(node -> !node.equals(partner()))
         .forEach(node -> host.network().send(node, Topic.LEDGER, copy.encode()));
-    store.merge(entries);
-    host.disk().sync(onOneDisk);
   }
 
   void receive(String from, LedgerMessage message) {
@@ -202,10 +229,14 @@ final class LedgerReplication {
       return;
     }
     switch (message.kind()) {
-      case SAVED -> (tallies.contains(from) ? pushOffSite : push).take(message);
+      case SAVED -> {
+        (tallies.contains(from) ? pushOffSite : push).take(message);
+        pushSheet.take(message);
+      }
       case PAGE -> pullFrom(from).take(message);
       case PUSH -> {
         store.merge(message.entries());
+        message.sheet().ifPresent(sheet -> store.keep(from, sheet));
         if (from.equals(partner())) {
           host.disk().sync(() -> reply(from, message, LedgerMessage.Kind.SAVED, List.of()));
         }

@@ -18,8 +18,6 @@ final class OpenAccount {
   private final String node;
   private long reserved;
   private long returned;
-  private long tuples;
-  private long bytes;
 
   /** The greatest {@link #reserved} that those are known to have saved. */
   private long confirmed;
@@ -36,14 +34,12 @@ final class OpenAccount {
     node = stored.node();
     reserved = stored.reserved();
     returned = stored.returned();
-    tuples = stored.tuples();
-    bytes = stored.bytes();
     disclosed = stored.values();
     wantedAt = now;
   }
 
   LedgerEntry entry() {
-    return new LedgerEntry(account, node, reserved, returned, tuples, bytes);
+    return new LedgerEntry(account, node, reserved, returned, 0, 0);
   }
 
   boolean covers(long values) {
@@ -96,10 +92,5 @@ final class OpenAccount {
 
   long wantedAt() {
     return wantedAt;
-  }
-
-  void addTraffic(long moreTuples, long moreBytes) {
-    tuples += moreTuples;
-    bytes += moreBytes;
   }
 }

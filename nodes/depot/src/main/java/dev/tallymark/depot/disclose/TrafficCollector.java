@@ -25,7 +25,7 @@ final class TrafficCollector {
   private static final long LEAST_PERIOD_MILLIS = 5_000;
   private static final long MOST_PERIOD_MILLIS = 60_000;
 
-  /** Each program that has had traffic costs a write on both members. */
+  /** Each collection visits every program. */
   private static final long PERIOD_MILLIS_PER_PROGRAM = 20;
 
   private final Clock clock;

@@ -19,6 +19,11 @@ public record LedgerEntry(
     return reserved - returned;
   }
 
+  public LedgerEntry withMoreTraffic(long moreTuples, long moreBytes) {
+    return new LedgerEntry(
+        account, node, reserved, returned, tuples + moreTuples, bytes + moreBytes);
+  }
+
   LedgerEntry merge(LedgerEntry other) {
     return new LedgerEntry(
         account,

@@ -19,6 +19,9 @@ public record LedgerStore(Disk disk, Optional<String> depot) {
 
   private static final int BYTES_PER_PAGE = 1 << 20;
 
+  private static final byte[] SHEETS = Space.LEDGER_SHEETS.key().toBytes();
+
+  /** It leaves out the sheets that have not been {@linkplain #fileSheets filed}. */
   public LedgerEntry get(Account account, String node) {
     return disk.get(keyOf(account, node)) instanceof byte[] stored
         ? LedgerEntry.read(new In(stored))
@@ -41,17 +44,46 @@ public record LedgerStore(Disk disk, Optional<String> depot) {
     }
   }
 
+  /** Keeps the newest sheet of a node of its own site. It is durable after the next sync. */
+  public void keep(String node, LedgerSheet sheet) {
+    byte[] key = Space.LEDGER_SHEETS.key().text(node).toBytes();
+    if (disk.get(key) instanceof byte[] stored) {
+      LedgerSheet held = LedgerSheet.read(new In(stored));
+      if (held.series() != sheet.series()) {
+        merge(held.entries());
+      } else if (held.serial() >= sheet.serial()) {
+        return;
+      }
+    }
+    disk.write(new Batch().put(key, sheet.write(new Out()).toBytes()));
+  }
+
+  /** Moves the entries of the sheets to their own keys. */
+  public void fileSheets() {
+    for (Disk.Item item :
+        disk.scan(SHEETS, Space.after(SHEETS), Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      merge(LedgerSheet.read(new In(item.value())).entries());
+      disk.write(new Batch().delete(item.key()));
+    }
+  }
+
   /** Takes what the node's damaged stores still have, since its partner's may be damaged too. */
   public void mergeDamagedStores() {
     for (DamagedStore damaged : disk.damagedStores()) {
       for (byte[] stored : damaged.readableUnder(prefix().toBytes())) {
         merge(List.of(LedgerEntry.read(new In(stored))));
       }
+      for (byte[] stored : damaged.readableUnder(SHEETS)) {
+        merge(LedgerSheet.read(new In(stored)).entries());
+      }
     }
   }
 
   /** The entries that follow this one, or the first ones. It is empty at the end. */
   public List<LedgerEntry> pageAfter(Optional<LedgerEntry> last) {
+    if (last.isEmpty() && depot.isEmpty()) {
+      fileSheets();
+    }
     byte[] prefix = prefix().toBytes();
     byte[] from =
         last.map(it -> new Out().raw(keyOf(it.account(), it.node())).octet(0).toBytes())
