@@ -41,6 +41,30 @@ class QuickFailoverTest {
   }
 
   @Test
+  void aCloseThatAFailoverHasDelayedWaitsForNoScannerThatIsInGoodTime() {
+    Rig rig = settledAt(950);
+    long closed = rig.history.closedThrough();
+    rig.a.pause();
+    var rows = List.of(scan("P1", rig.world.wallMillis()));
+    rig.world.run(50);
+    rig.spare().call(node -> node.append(Scans.SCAN, rows, false, _ -> {}));
+    rig.world.runUntil(() -> rig.history.closedThrough() > closed, 5000);
+    assertThat(rig.world.wallMillis() - (closed + 1000 + ALLOWANCE)).isLessThan(180);
+  }
+
+  @Test
+  void butItWaitsForTheNextBatchOfOneThatIsNearlyLate() {
+    for (int asked = 1; asked <= 2; asked++) {
+      Rig rig = settledAt(950);
+      long nearlyLate = rig.world.wallMillis() - ALLOWANCE + 20;
+      rig.a.pause();
+      assertThat(rig.append(rig.site.get(asked), scan("P1", nearlyLate))).isEqualTo(acked(1));
+      rig.world.run(15);
+      assertThat(rig.append(rig.site.get(asked), scan("P2", nearlyLate))).isEqualTo(acked(1));
+    }
+  }
+
+  @Test
   void aMemberThatStopsEarlyInASecondIsReplacedBeforeItsEnd() {
     for (int lost = 0; lost < 2; lost++) {
       for (int phase = 50; phase < 500; phase += 100) {
@@ -107,9 +131,9 @@ class QuickFailoverTest {
     var topics = new ArrayList<Topic>();
     rig.world.network().tap(message -> topics.add(message.topic()));
     rig.world.run(100_000);
-    // A close and its answer, two beats to the spare and two from it, a fetch and its answer, and
+    // A close and its answer, two beats to the spare and two from it, the spare's chunk, and
     // the replica's word between two closes.
-    assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(900);
+    assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(800);
   }
 
   @Test

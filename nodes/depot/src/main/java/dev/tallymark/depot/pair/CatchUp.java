@@ -71,6 +71,13 @@ final class CatchUp {
     }
   }
 
+  /** Whether it may take this as the reply to its first fetch, which it then need not send. */
+  boolean isJustWhatItLacks(Message.Chunk chunk) {
+    return chunk.from().equals(log.end())
+        && position < target.position()
+        && position + chunk.entries().size() == target.position();
+  }
+
   void receive(Message.Chunk chunk) {
     if (finished || chunk.from().position() != position) {
       return;

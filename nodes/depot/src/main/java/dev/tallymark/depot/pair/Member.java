@@ -84,6 +84,9 @@ public final class Member {
   private @Nullable Session session;
   private @Nullable String lost;
 
+  /** As a spare: what the owner has sent just ahead of its beat. */
+  private Message.@Nullable Chunk unasked;
+
   /** As a spare, it has found that its log cannot follow the serving owner's. */
   private boolean ofAnotherHistory;
 
@@ -486,6 +489,8 @@ public final class Member {
       }
     } else if (message.session() != Message.NO_SESSION) {
       self.send(from, new Message.Gone(message.session()));
+    } else if (message instanceof Message.Chunk chunk && from.equals(owner())) {
+      unasked = chunk;
     }
   }
 
@@ -556,8 +561,9 @@ public final class Member {
       self.markRestored(false);
       var warm = new Warm(self, owner, beat, this::warmed);
       enter(warm);
-      warm.start();
+      warm.start(Optional.ofNullable(unasked));
     }
+    unasked = null;
   }
 
   private void warmed(Warm.Outcome outcome) {
@@ -660,6 +666,9 @@ public final class Member {
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
       if (partner ? !inStep() || hasNews : everyone) {
+        if (!partner && session instanceof Lead && peer.runs()) {
+          feedOf(peer).sendWithBeat(peer.length);
+        }
         beat(peer);
       } else if (partner && session instanceof Follow && peers.includeSpares()) {
         self.send(peer.name, new Message.Pong());

@@ -29,6 +29,9 @@ final class SpareFeed {
   /** Whether the spare has taken a chunk since it last asked for something unexpected. */
   private boolean follows;
 
+  /** The end of what has been sent with beats since the last fetch. */
+  private long sentWithBeats = -1;
+
   /** A spare takes chunks only up to what {@code beat} has told it to be committed. */
   SpareFeed(Self self, String spare, Runnable beat) {
     this.self = self;
@@ -44,6 +47,23 @@ final class SpareFeed {
     }
   }
 
+  /**
+   * Just before a routine beat, sends a spare that keeps up what that beat would make it fetch.
+   *
+   * @param length as the spare last told it, which may be from before the last beat
+   */
+  void sendWithBeat(long length) {
+    while (!flights.isEmpty() && flights.element().end <= length) {
+      weightInFlight -= flights.remove().weight;
+      follows = true;
+    }
+    long committed = self.log.committed();
+    if (flights.size() <= 1 && Math.max(self.log.start(), wanted) <= sent && sent < committed) {
+      sendChunk(committed);
+      sentWithBeats = sent;
+    }
+  }
+
   void fetched(Message.Fetch fetch) {
     long from = fetch.from();
     if (from < self.log.start() || from >= fetch.to() || fetch.to() > self.log.committed()) {
@@ -55,6 +75,8 @@ final class SpareFeed {
             && flights.peek() instanceof Flight first
             && (flights.size() == 1
                 || self.host.clock().steadyMillis() - first.sentAt >= LOST_MILLIS);
+    lost |= from < sentWithBeats;
+    sentWithBeats = -1;
     follows = !lost && asked <= from && from <= sent;
     asked = from;
     sent = follows ? sent : from;

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.Point;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -49,8 +50,8 @@ final class Warm extends Session {
     return isStale;
   }
 
-  void start() {
-    catchUp.proceed();
+  void start(Optional<Message.Chunk> unasked) {
+    unasked.filter(catchUp::isJustWhatItLacks).ifPresentOrElse(catchUp::receive, catchUp::proceed);
   }
 
   @Override
