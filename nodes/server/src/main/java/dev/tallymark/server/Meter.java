@@ -2,8 +2,6 @@ package dev.tallymark.server;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.line.LineMessage;
-import dev.tallymark.node.link.LinkText;
 import dev.tallymark.server.host.MappedScratch;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -12,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,13 +22,14 @@ final class Meter {
   private final Vertx vertx;
   private final boolean atDepot;
   private final Path data;
+  private final LongSupplier seals;
   private final long started = System.currentTimeMillis();
   private long messages;
   private long bytes;
-  private long seals;
   private long bytesOffSite;
 
-  Meter(Vertx vertx, boolean atDepot, Path data) {
+  Meter(Vertx vertx, boolean atDepot, Path data, LongSupplier seals) {
+    this.seals = seals;
     this.data = data;
     this.vertx = vertx;
     this.atDepot = atDepot;
@@ -38,9 +38,6 @@ final class Meter {
   synchronized void sent(Envelope envelope, int frameBytes) {
     messages++;
     bytes += frameBytes;
-    for (Envelope one : LineMessage.Bundle.open(envelope)) {
-      seals += LinkText.isSeal(one.topic(), one.body()) ? 1 : 0;
-    }
     bytesOffSite += atDepot && envelope.topic() != Topic.PAIR ? frameBytes : 0;
   }
 
@@ -50,7 +47,7 @@ final class Meter {
             .put("started", started)
             .put("messages", messages)
             .put("bytes", bytes)
-            .put("seals", seals)
+            .put("seals", seals.getAsLong())
             .put("bytes_off_site", bytesOffSite);
     // On a worker, because the kernel walks every page to find the PSS.
     return vertx.executeBlocking(

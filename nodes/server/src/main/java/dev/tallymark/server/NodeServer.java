@@ -123,7 +123,7 @@ final class NodeServer {
     for (Switchboard board : boards) {
       board.heed(moves);
     }
-    meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
+    meter = new Meter(loop.vertx(), self.depot().isPresent(), data, closes::sealsSent);
     transport =
         new Transport(loop, boards, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }

@@ -31,6 +31,9 @@ public interface CloseTrace {
   /** Of several notes of one step and lane, the last counts. */
   void passed(Step step, Priority priority, long through);
 
+  /** A flow has handed a seal to the network, for the first time or again. */
+  default void sealSent() {}
+
   /** For the steps up to the commit, which all lanes share. */
   default void passed(Step step, long through) {
     passed(step, Priority.NORMAL, through);

@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
 /** A message as it crosses the network, under one checksum (I3). */
 public record Envelope(String from, String to, Topic topic, byte[] body) {
   private static final int VERSION = 1;
+  private static final Topic[] TOPICS = Topic.values();
 
   public byte[] encode() {
     // A body may be many megabytes, so it is copied only once.
@@ -30,8 +31,8 @@ public record Envelope(String from, String to, Topic topic, byte[] body) {
       String from = in.text();
       String to = in.text();
       int topic = in.octet();
-      return version == VERSION && topic < Topic.values().length
-          ? Optional.of(new Envelope(from, to, Topic.values()[topic], in.bytes()))
+      return version == VERSION && topic < TOPICS.length
+          ? Optional.of(new Envelope(from, to, TOPICS[topic], in.bytes()))
           : Optional.empty();
     } catch (In.Malformed _) {
       return Optional.empty();

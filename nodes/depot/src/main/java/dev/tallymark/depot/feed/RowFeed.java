@@ -241,6 +241,9 @@ final class RowFeed {
    * straight to the end. Says whether there was any such.
    */
   private boolean leaveBehind(long recent, long end) {
+    if (groups.isEmpty() || groups.firstKey().position >= Math.min(recent, end)) {
+      return false;
+    }
     var empty = new ArrayList<Cursor>(0);
     SortedMap<Place, List<Cursor>> old = groups.headMap(new Place(Math.min(recent, end), 0));
     old.forEach(

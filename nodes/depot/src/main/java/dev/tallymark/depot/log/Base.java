@@ -7,6 +7,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +63,15 @@ public record Base(
 
   public Point point() {
     return new Point(prefix.position(), prefix.digest());
+  }
+
+  /** What has expired of that news, and then the later. */
+  List<Entry.RosterNews> rosterNewsAnd(Collection<Entry.RosterNews> later) {
+    var all = new ArrayList<>(prefix.rosterNews());
+    for (Entry.RosterNews news : later) {
+      all.add(news);
+    }
+    return Collections.unmodifiableList(all);
   }
 
   /** Whether the log still has every fact that a program with this {@code since} reads. */

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,12 +273,7 @@ public final class Log {
         point(position).digest(),
         marks(position),
         horizon(position),
-        rosterNews.isEmpty()
-            ? base.prefix().rosterNews()
-            : Stream.concat(
-                    base.prefix().rosterNews().stream(),
-                    rosterNews.headMap(position).values().stream())
-                .toList());
+        base.rosterNewsAnd(rosterNews.headMap(position).values()));
   }
 
   /** As many of the entries in a range as suit one message: at least one, unless it is empty. */

@@ -5,11 +5,12 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the committed part of a {@link Log} on another thread than the one that writes it. It goes
@@ -39,6 +40,9 @@ public final class LogFollower {
   private States states;
   private Head head;
 
+  /** A turn asks about the log's end for each twin, and then about the next. */
+  private final CommittedLog.@Nullable Prefix[] lastPrefixes = new CommittedLog.Prefix[2];
+
   /** For one term of leadership, since between terms a log's uncommitted end may be replaced. */
   public LogFollower(Disk disk, Log writer, Head head) {
     this(disk, writer, head, new EntrySummaries(), new Recent());
@@ -62,6 +66,7 @@ public final class LogFollower {
   public void follow(Head newer) {
     if (!newer.base.equals(head.base)) {
       states = new States(disk);
+      Arrays.fill(lastPrefixes, null);
     }
     head = newer;
     // So a depot gives the memory back, some minutes after its last backfill.
@@ -120,6 +125,16 @@ public final class LogFollower {
 
   /** Position 0 is summed up even if it has expired. */
   public CommittedLog.Prefix prefix(long position) {
+    int slot = (int) (position & 1);
+    if (lastPrefixes[slot] instanceof CommittedLog.Prefix known && known.position() == position) {
+      return known;
+    }
+    CommittedLog.Prefix made = sumUp(position);
+    lastPrefixes[slot] = made;
+    return made;
+  }
+
+  private CommittedLog.Prefix sumUp(long position) {
     CommittedLog.Prefix expired = head.base.prefix();
     if (position == 0) {
       return Base.none(head.base.log(), expired.marks().size()).prefix();
@@ -135,12 +150,7 @@ public final class LogFollower {
             ? expired.marks()
             : ((Entry.Close) peek(last.closed() - 1)).marks(),
         last.horizon(),
-        head.rosterNews.isEmpty()
-            ? expired.rosterNews()
-            : Stream.concat(
-                    expired.rosterNews().stream(),
-                    head.rosterNews.headMap(position).values().stream())
-                .toList());
+        head.base.rosterNewsAnd(head.rosterNews.headMap(position).values()));
   }
 
   private Stored summary(long position) {

@@ -190,7 +190,7 @@ final class Failover {
 
   /** The partner has been heard, so a spare must answer anew when it is next doubted. */
   void partnerHeard() {
-    if (!isPartnerToMakeWay()) {
+    if (preparingSince.isPresent() && !isPartnerToMakeWay()) {
       preparingSince = OptionalLong.empty();
     }
   }

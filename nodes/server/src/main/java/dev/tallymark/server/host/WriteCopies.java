@@ -18,9 +18,14 @@ record WriteCopies(long first, List<byte[]> batches) {
   }
 
   byte[] encode() {
-    int length = HEADER_BYTES + (int) batches.stream().mapToLong(one -> bytesFor(one.length)).sum();
+    int length = HEADER_BYTES;
+    for (byte[] batch : batches) {
+      length += (int) bytesFor(batch.length);
+    }
     ByteBuffer bytes = ByteBuffer.allocate(length).putInt(0).putInt(length).putLong(first);
-    batches.forEach(batch -> bytes.putInt(batch.length).put(batch));
+    for (byte[] batch : batches) {
+      bytes.putInt(batch.length).put(batch);
+    }
     return bytes.putInt(0, checksum(bytes, length)).array();
   }
 

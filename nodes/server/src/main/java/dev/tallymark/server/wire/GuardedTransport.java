@@ -1,9 +1,12 @@
 package dev.tallymark.server.wire;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoopGroup;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,16 @@ final class GuardedTransport extends NioTransport implements Transport {
   public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
     super.configure(config, domainSocket, bootstrap);
     bootstrap.handler(new ConnectionGuard(heapBytes));
+  }
+
+  @Override
+  public EventLoopGroup eventLoopGroup(int type, int count, ThreadFactory threads, int ioRatio) {
+    EventLoopGroup group = super.eventLoopGroup(type, count, threads, ioRatio);
+    if (type == ACCEPTOR_EVENT_LOOP_GROUP) {
+      // A loop that has no timer wakes each second.
+      var _ = group.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.HOURS);
+    }
+    return group;
   }
 
   @Override

@@ -199,7 +199,7 @@ public record Fleet(
   }
 
   public boolean hasRunsIn(Lane lane) {
-    return !ProgramIndex.inLane(programs, lane).isEmpty();
+    return ProgramIndex.hasRunsIn(programs, lane);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */

@@ -136,6 +136,15 @@ public final class PagedMap<V> extends AbstractMap<String, V> implements SortedM
     return all;
   }
 
+  <S> boolean hasPageWhere(Summary<V, S> summary, Predicate<S> test) {
+    for (Page<V> page : pages) {
+      if (test.test(page.summary(summary))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The values of the pages whose summaries pass the test. */
   <S> Stream<V> valuesOfPagesWhere(Summary<V, S> summary, Predicate<S> test) {
     return pages.stream()

@@ -3,8 +3,10 @@ package dev.tallymark.node.fleet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -21,7 +23,26 @@ final class ProgramIndex {
   private static final Map<Lane, PagedMap.Summary<Deployment, PagedMap<Deployment>>> BY_LANE =
       new ConcurrentHashMap<>();
 
+  private static final PagedMap.Summary<Deployment, Set<Lane>> LANES = ProgramIndex::lanesOf;
+
   private ProgramIndex() {}
+
+  /** Far quicker than {@link #inLane}, and every node asks after each change of the catalog. */
+  static boolean hasRunsIn(PagedMap<Deployment> programs, Lane lane) {
+    return programs.hasPageWhere(LANES, lanes -> lanes.contains(lane));
+  }
+
+  private static Set<Lane> lanesOf(List<Deployment> page) {
+    var lanes = new HashSet<Lane>();
+    for (Deployment program : page) {
+      lanes.add(program.lane());
+      program.previousRun().ifPresent(run -> lanes.add(run.lane()));
+      for (Deployment earlier : program.earlierWithMoves()) {
+        earlier.runs().forEach(run -> lanes.add(run.lane()));
+      }
+    }
+    return lanes;
+  }
 
   static PagedMap<Deployment> inLane(PagedMap<Deployment> programs, Lane lane) {
     return PagedMap.union(

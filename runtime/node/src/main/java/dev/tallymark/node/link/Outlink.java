@@ -253,6 +253,7 @@ public final class Outlink implements Link {
       postponeHello();
     }
     if (message instanceof Forward.Seal) {
+      host.trace().sealSent();
       channel.sendLatest(encode(message));
     } else if (!(message instanceof Forward.Probe) || !channel.isWaiting()) {
       channel.send(encode(message));

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +78,7 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
     if (Arrays.equals(runs, likely.runs())) {
       return likely;
     }
-    LongStream.Builder ids = LongStream.builder();
+    long[] ids = new long[runs.length];
     long previous = 0;
     long count = 0;
     for (var rest = new In(runs); rest.hasMore(); ) {
@@ -93,12 +92,15 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
         throw new In.Malformed("too many programs");
       }
       long first = previous + (head >>> 1);
+      if (count > ids.length) {
+        ids = Arrays.copyOf(ids, (int) Math.max(count, 2L * ids.length));
+      }
       for (int i = 0; i < length; i++) {
-        ids.add(first + i);
+        ids[(int) count - length + i] = first + i;
       }
       previous = first + length - 1;
     }
-    return new ProgramSet(ids.build().toArray());
+    return ofSorted(ids, (int) count);
   }
 
   public Out write(Out out) {
@@ -231,6 +233,6 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
 
   @Override
   public int hashCode() {
-    return super.hashCode();
+    return Arrays.hashCode(ids);
   }
 }

@@ -8,14 +8,14 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * What an arrangement's readers need of its stream, which is all that may leave a depot for it
@@ -115,27 +115,28 @@ public record RowSelection(List<Filter> filters) {
    */
   public List<Object> blanks(Schema schema, ArrangementSpec spec) {
     List<Type> types = spec.types(schema);
-    return IntStream.range(0, types.size())
-        .mapToObj(
-            at ->
-                at < spec.columns().size()
-                    ? blankOf(spec.columns().get(at), types.get(at))
-                    : (Object) 0L)
-        .toList();
+    var blanks = new ArrayList<Object>(Collections.nCopies(types.size(), 0L));
+    for (int at = 0; at < spec.columns().size(); at++) {
+      blanks.set(at, blankOf(spec.columns().get(at), types.get(at)));
+    }
+    return List.copyOf(blanks);
   }
 
   private Object blankOf(int column, Type type) {
-    Set<Object> constants =
-        filters.stream()
-            .flatMap(filter -> filter.equalities.stream())
-            .filter(test -> test.column == column)
-            .map(Equality::value)
-            .collect(Collectors.toSet());
-    return LongStream.iterate(0, n -> n + 1)
-        .mapToObj(n -> type != Type.SYMBOL ? (Object) n : n == 0 ? "" : Long.toString(n))
-        .filter(blank -> !constants.contains(blank))
-        .findFirst()
-        .orElseThrow();
+    var constants = new HashSet<Object>();
+    for (Filter filter : filters) {
+      for (Equality test : filter.equalities) {
+        if (test.column == column) {
+          constants.add(test.value);
+        }
+      }
+    }
+    for (long n = 0; ; n++) {
+      Object blank = type != Type.SYMBOL ? (Object) n : n == 0 ? "" : Long.toString(n);
+      if (!constants.contains(blank)) {
+        return blank;
+      }
+    }
   }
 
   /** It has the filters that exactly one of the two has. Doing that twice gives this one again. */

@@ -225,7 +225,12 @@ public final class Outflow {
   }
 
   private boolean awaitsRepeat() {
-    return inFlight.stream().anyMatch(sent -> sent.probe > 0);
+    for (Sent sent : inFlight) {
+      if (sent.probe > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long transmitted() {
