@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.JoinOffer;
 import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteCounts;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,6 +56,9 @@ final class Sponsor {
   }
 
   void lookForNewcomers() {
+    if (SiteCounts.of(catalog.current()).newcomers() == 0) {
+      return;
+    }
     int rank = 0;
     var newcomers = new ArrayList<String>();
     for (Site site : catalog.current().sites().values()) {

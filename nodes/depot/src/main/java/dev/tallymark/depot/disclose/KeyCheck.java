@@ -14,7 +14,7 @@ public final class KeyCheck {
   private KeyCheck() {}
 
   public static OptionalLong fingerprintOf(Optional<TokenCipher> cipher) {
-    return cipher.stream().mapToLong(TokenCipher::fingerprint).findFirst();
+    return cipher.isPresent() ? OptionalLong.of(cipher.get().fingerprint()) : OptionalLong.empty();
   }
 
   /** Whether the node may send rows. A schema that blinds nothing needs no key. */

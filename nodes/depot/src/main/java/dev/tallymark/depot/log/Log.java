@@ -481,7 +481,9 @@ public final class Log {
       disk.write(Space.FEED.deleteInEveryLane(new Batch()));
     }
     schema.truncate(newLength);
-    lastSchemaNews.dropFrom(newLength);
+    if (newLength < length) {
+      lastSchemaNews.dropFrom(newLength);
+    }
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
       index.removeLast(batch);

@@ -36,11 +36,11 @@ final class UsualTimeRule implements Supplier<TimeRule> {
     if (fleet != seen) {
       seen = fleet;
       boolean byWall =
-          ClosingClock.allowanceOf(fleet, genesis).isPresent()
-              || depot
+          depot
                   .map(fleet.sites()::get)
                   .filter(site -> ClosingClock.allowanceAt(site, genesis).isPresent())
-                  .isPresent();
+                  .isPresent()
+              || ClosingClock.allowanceOf(fleet, genesis).isPresent();
       rule = byWall || genesis.isFoundedForHistory() ? TimeRule.UNKNOWN : TimeRule.MILLISECONDS;
     }
     return rule;

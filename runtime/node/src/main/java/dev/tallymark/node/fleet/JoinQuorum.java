@@ -30,8 +30,9 @@ public record JoinQuorum(int sponsors, int depots) {
    * does so only once some answers {@code wouldGain} by that.
    */
   public JoinQuorum next(Fleet fleet, BooleanSupplier wouldGain) {
-    int joined = (int) fleet.depots().stream().filter(site -> site.joinedAt().isPresent()).count();
-    int open = (int) fleet.sites().values().stream().filter(Site::isOpen).count();
+    SiteCounts counts = SiteCounts.of(fleet);
+    int joined = counts.joined();
+    int open = counts.open();
     int wanted =
         open == 2 && sponsors == 1 && wouldGain.getAsBoolean()
             ? 2
