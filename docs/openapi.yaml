@@ -1001,6 +1001,70 @@ paths:
         '409': {$ref: '#/components/responses/Problem', description: 'No such shard or nodes.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/resharding:
+    get:
+      operationId: resharding
+      tags: [fleet]
+      summary: 'The number of shards, and how far a change of it has come'
+      description: Takes the admin's token.
+      responses:
+        '200':
+          description: 'The state.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: reshard
+      tags: [fleet]
+      summary: 'Change the number of shards'
+      description: Takes the admin's token. During a resharding, the number that the fleet is leaving turns it around.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shards]
+              properties:
+                shards: {type: integer, minimum: 1, maximum: 256}
+                twins:
+                  description: 'Two tally nodes for each shard. Without it the nodes take the twins in turn, whatever their hosts.'
+                  type: array
+                  items: {type: array, items: {type: string}}
+      responses:
+        '202':
+          description: 'It has begun.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
+        '200':
+          description: 'The fleet has that many, or is on its way there.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'No such number, or no such nodes.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'Another resharding or a write-off is under way, or there are too few tally nodes.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: cancelResharding
+      tags: [fleet]
+      summary: 'Go back to the shards that the fleet had'
+      description: Takes the admin's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
+      responses:
+        '202':
+          description: 'It is going back.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
+        '200':
+          description: 'It is going back already, or no resharding is under way.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'The resharding has just ended.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/retention:
     get:
       operationId: getRetention
@@ -1594,6 +1658,25 @@ components:
       properties:
         tallies: {type: array, items: {type: string}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+    Resharding:
+      type: object
+      required: [shards, from, cancelled, moved, left]
+      properties:
+        shards: {type: integer, description: 'How many the fleet has, or is going to have.'}
+        from: {type: [integer, 'null'], description: 'How many it is leaving. Null if no resharding is under way.'}
+        cancelled: {type: boolean}
+        moved: {type: integer, description: 'The runs on the new shards. A program has one, and more during a change.'}
+        left:
+          type: array
+          items:
+            type: object
+            required: [program, version, step]
+            properties:
+              program: {type: string}
+              version: {type: integer}
+              step: {type: string, enum: [queued, backfilling, gathering, ending, blocked]}
+              until: {$ref: '#/components/schemas/Time'}
+              detail: {type: string}
     LedgerTotals:
       type: object
       required: [values, tuples, bytes]
@@ -1688,6 +1771,7 @@ components:
       required: [shard, node, state]
       properties:
         shard: {type: integer, format: int64}
+        leaving: {type: boolean, description: 'Present if the shard is one of those that a resharding is leaving.'}
         node: {type: string}
         state: {type: string}
         programs: {type: integer, format: int64}
@@ -1704,6 +1788,10 @@ components:
         depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}
         troubles: {$ref: '#/components/schemas/Troubles'}
         tallies: {type: array, items: {$ref: '#/components/schemas/TallyNode'}}
+        resharding:
+          type: object
+          required: [from, to, runs_left]
+          properties: {from: {type: integer}, to: {type: integer}, runs_left: {type: integer}}
         twins: {type: array, items: {$ref: '#/components/schemas/Twin'}}
     Cost:
       type: object

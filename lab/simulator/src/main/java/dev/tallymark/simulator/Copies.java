@@ -8,8 +8,9 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LaneShard;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +38,11 @@ final class Copies {
   /** The last question of a search of ten seconds may come a second before its end. */
   private static final long SEARCH_MILLIS = 9_000;
 
-  private record Twin(int shard, String node) {}
+  private record Twin(Generation generation, int shard, String node) {
+    Twin(PlacedShard shard, String node) {
+      this(shard.generation(), shard.number(), node);
+    }
+  }
 
   private final Cluster cluster;
   private final Set<String> everLost = new HashSet<>();
@@ -163,33 +167,30 @@ final class Copies {
 
   private boolean someTwinStartedAnew() {
     return !everLost.isEmpty()
-        || cluster.fleets().values().stream().map(Fleet::shards).distinct().count() > 1;
+        || cluster.fleets().values().stream().map(Fleet::everyShard).distinct().count() > 1;
   }
 
   private void look() {
-    List<List<String>> shards = cluster.newestFleet().shards();
+    List<PlacedShard> shards = cluster.newestFleet().everyShard();
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
-      if (isWhole(machine) && machine.node().catalog().current().shards().equals(shards)) {
+      if (isWhole(machine) && machine.node().catalog().current().everyShard().equals(shards)) {
         unmended.remove(machine.name());
-        IntStream.range(0, shards.size())
-            .forEach(shard -> whole.addAll(twinAt(shard, shards.get(shard), machine.name())));
+        shards.stream()
+            .filter(shard -> shard.twins().contains(machine.name()))
+            .forEach(shard -> whole.add(new Twin(shard, machine.name())));
       }
     }
     areShort =
         !unmended.isEmpty()
-            || IntStream.range(0, shards.size())
+            || shards.stream()
                 .anyMatch(
                     shard ->
-                        shards.get(shard).stream()
-                            .limit(2)
+                        shard.keepers().stream()
                             .anyMatch(node -> !whole.contains(new Twin(shard, node))));
+
     if (areShort) {
       cluster.world().after(LOOK_MILLIS, this::look);
     }
-  }
-
-  private static List<Twin> twinAt(int shard, List<String> twins, String node) {
-    return twins.contains(node) ? List.of(new Twin(shard, node)) : List.of();
   }
 
   private boolean isWhole(Machine<Node.AtTally> machine) {
@@ -202,9 +203,9 @@ final class Copies {
   /** Damage may lie in wait in any of them. */
   private Stream<FakeFiles.Name> savedFiles(Machine<?> machine) {
     var names = new ArrayList<>(machine.disk().files().names());
-    for (int number = 0; number < cluster.genesis().fleet().shards().size(); number++) {
-      for (Priority lane : Priority.values()) {
-        var shard = new LaneShard(Lane.founding(lane), number);
+    for (PlacedShard placed : cluster.newestFleet().everyShard()) {
+      for (Lane lane : placed.generation().lanes()) {
+        var shard = new LaneShard(lane, placed.number());
         TwinStore.filesOn(machine.disk().durableView(), shard)
             .forEach(file -> names.add(new FakeFiles.Name(shard.folderName(), file)));
       }

@@ -109,7 +109,8 @@ final class Drills {
   /** To be asked once, when all else has healed. */
   Optional<SilentTally> silentTally() {
     return later
-            && cluster.newestFleet().shards().stream().allMatch(twins -> twins.size() > 1)
+            && cluster.newestFleet().everyShard().stream()
+                .allMatch(shard -> shard.twins().size() > 1)
             && dice.percent(70)
         ? Optional.of(new SilentTally(cluster, dice.split(), tell))
         : Optional.empty();

@@ -70,7 +70,7 @@ final class Expiries {
     long newest = gone.stream().mapToLong(Fact::clock).max().orElse(Time.NEVER);
     for (Deployment program : fleet.runs().toList()) {
       if (!gone.isEmpty() && program.since() <= newest && program.quotas() > 0) {
-        IntStream.range(0, fleet.shards().size())
+        IntStream.range(0, fleet.shardsOf(program.generation()).size())
             .forEach(shard -> checkSaved(depot.name(), expiry.start(), program, shard));
       }
     }

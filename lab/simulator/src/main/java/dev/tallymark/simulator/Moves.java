@@ -9,8 +9,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.copy.Note;
@@ -22,13 +21,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Watches twins being copied and moved, and what is left on the tally nodes' disks in the end. */
 final class Moves {
   /** Of the keys of an outbox, only those of its bodies have a position in them. */
-  private static final int BODY_KEY_BYTES = 2 * Long.BYTES + 3;
+  private static final int BODY_KEY_BYTES = Long.BYTES + 2;
 
   private static final String HANDOVERS = "shards handed over";
   private static final String TWINS = "twins copied";
@@ -66,17 +64,23 @@ final class Moves {
 
   /** Moves that have not ended, outboxes that are not trimmed, and twins that were left behind. */
   Stream<String> leftOver() {
-    List<List<String>> shards = cluster.newestFleet().shards();
+    List<PlacedShard> shards = cluster.newestFleet().everyShard();
     var left = new ArrayList<String>();
     shards.stream()
+        .map(PlacedShard::twins)
         .filter(twins -> twins.size() > 2)
         .forEach(twins -> left.add("a move to " + twins));
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
-      for (LaneShard shard : everyLaneOf(IntStream.range(0, shards.size()))) {
-        boolean placed = shards.get(shard.shard()).contains(machine.name());
+      for (LaneShard shard : shards.stream().flatMap(Moves::everyLaneOf).toList()) {
+        boolean placed =
+            cluster
+                .newestFleet()
+                .shardsOf(shard.lane().generation())
+                .get(shard.shard())
+                .contains(machine.name());
         byte[] outboxes = shard.keyIn(Space.OUTBOX).toBytes();
         if (machine.disk().items().subMap(outboxes, Space.after(outboxes)).keySet().stream()
-            .anyMatch(key -> !placed || key.length >= BODY_KEY_BYTES)) {
+            .anyMatch(key -> !placed || key.length - outboxes.length >= BODY_KEY_BYTES)) {
           left.add(
               "%s of %s at %s"
                   .formatted(placed ? "an outbox" : "a former twin", shard, machine.name()));
@@ -87,16 +91,16 @@ final class Moves {
   }
 
   private void checkHandover(Fleet before, Fleet after) {
-    for (int shard = 0; shard < after.shards().size(); shard++) {
-      List<String> twins = after.shards().get(shard);
-      if (twins.size() < before.shards().get(shard).size()) {
+    for (PlacedShard shard : after.everyShard()) {
+      List<String> twins = shard.twins();
+      if (before.generations().has(shard.generation())
+          && twins.size() < before.shardsOf(shard.generation()).get(shard.number()).size()) {
         counts.merge(HANDOVERS, 1L, Long::sum);
         for (String twin : twins) {
           Disk disk = requireNonNull(cluster.world().machine(twin)).disk().durableView();
           Violation.check(
               cluster.copies().wasLostAt(twin)
-                  || everyLaneOf(IntStream.of(shard)).stream()
-                      .allMatch(one -> TwinStore.hasCheckpoint(disk, one)),
+                  || everyLaneOf(shard).allMatch(one -> TwinStore.hasCheckpoint(disk, one)),
               "a move leaves two good copies",
               shard,
               twin);
@@ -105,17 +109,11 @@ final class Moves {
     }
   }
 
-  private static List<LaneShard> everyLaneOf(IntStream shards) {
-    return shards
-        .boxed()
-        .flatMap(
-            shard ->
-                Priority.BY_PRIORITY.stream()
-                    .map(lane -> new LaneShard(Lane.founding(lane), shard)))
-        .toList();
+  private static Stream<LaneShard> everyLaneOf(PlacedShard shard) {
+    return shard.generation().lanes().stream().map(lane -> new LaneShard(lane, shard.number()));
   }
 
-  /** A program gets a new id only with other quotas, another priority or another plan. */
+  /** A program gets a new id only with other quotas, another lane or another plan. */
   private void countRebuilt(Fleet before, Fleet after) {
     for (Deployment now : after.programs().values()) {
       if (now.id() != after.version()
@@ -129,7 +127,7 @@ final class Moves {
         cluster.copies().checkAnswersLost(was);
         counts.merge(WENT_BACK, 1L, Long::sum);
       } else if (was.quotas() == now.quotas()
-          && was.priority() == now.priority()
+          && was.lane().equals(now.lane())
           && was.options().plan().equals(now.options().plan())) {
         cluster.copies().checkLoss("it is evaluated afresh", was);
         counts.merge(REBUILT, 1L, Long::sum);

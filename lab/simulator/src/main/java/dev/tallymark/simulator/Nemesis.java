@@ -13,6 +13,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlacedShard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -122,7 +123,7 @@ final class Nemesis {
             () -> losses.atOne(machine, () -> outage(machine, () -> machine.restore(old), span())));
       }
       case EMPTY_SHARD_DISKS -> {
-        List<String> twins = dice.among(cluster.newestFleet().shards());
+        List<String> twins = dice.among(cluster.newestFleet().everyShard()).twins();
         cluster.tallies().stream()
             .filter(each -> twins.contains(each.name()))
             .forEach(each -> losses.atOne(each, () -> outage(each, each::wipe, span())));
@@ -184,18 +185,25 @@ final class Nemesis {
 
   private void moveTwin(Catalog catalog) {
     Fleet fleet = catalog.current();
-    int shard = dice.between(0, fleet.shards().size() - 1);
+    PlacedShard shard = anyShardOf(fleet);
     catalog.propose(
         new Change.ReplaceTwin(
-            shard, dice.among(fleet.shards().get(shard)), dice.among(fleet.tallies())),
+            shard.generation(),
+            shard.number(),
+            dice.among(shard.twins()),
+            dice.among(fleet.tallies())),
         _ -> {});
   }
 
   private void moveShard(Catalog catalog) {
     Fleet fleet = catalog.current();
     List<String> twins = List.of(dice.among(fleet.tallies()), dice.among(fleet.tallies()));
-    catalog.propose(
-        new Change.PlaceShard(dice.between(0, fleet.shards().size() - 1), twins), _ -> {});
+    PlacedShard shard = anyShardOf(fleet);
+    catalog.propose(new Change.PlaceShard(shard.generation(), shard.number(), twins), _ -> {});
+  }
+
+  private PlacedShard anyShardOf(Fleet fleet) {
+    return fleet.everyShard().get(dice.between(0, fleet.everyShard().size() - 1));
   }
 
   private void breakCopy(Envelope message) {

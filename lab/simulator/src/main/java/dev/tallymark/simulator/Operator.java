@@ -2,15 +2,22 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.RestartOutcome;
+import dev.tallymark.tally.RestartRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -106,6 +113,44 @@ final class Operator {
         });
   }
 
+  /** Makes a request about a program as the HTTP interface does, until some node is sure of it. */
+  void request(
+      long millis,
+      Deployment program,
+      Consumer<RestartRequest> request,
+      Consumer<RestartOutcome> then) {
+    this.<RestartOutcome>call(
+        millis,
+        (node, done) ->
+            node.catalog()
+                .refresh(
+                    fresh -> {
+                      if (!fresh) {
+                        done.accept(new RestartOutcome.Unknown());
+                      } else if (node.catalog()
+                              .current()
+                              .withOrigin(program.origin())
+                              .findAny()
+                              .orElse(null)
+                          instanceof Deployment now) {
+                        request.accept(
+                            new RestartRequest(
+                                node.tally(), node.catalog(), this::planFromProgress, now, done));
+                      } else {
+                        done.accept(new RestartOutcome.Gone());
+                      }
+                    }),
+        outcome -> !(outcome instanceof RestartOutcome.Unknown),
+        then);
+  }
+
+  private void planFromProgress(
+      Deployment run, long progress, Consumer<Optional<CompiledProgram>> then) {
+    then.accept(
+        CompiledProgram.compile(run, cluster.genesis(), run.startAfter(progress))
+            .filter(run::readsMoreThan));
+  }
+
   /**
    * By some version of the catalog between the call and the one that the node had when it replied.
    */
@@ -131,13 +176,23 @@ final class Operator {
       case Change.ReplanProgram replan ->
           cannotStartAfresh(replan.id(), Optional.of(replan.compiled()), fleet);
       case Change.RemoveTally(String node) ->
-          fleet.shards().stream().anyMatch(twins -> twins.contains(node));
+          fleet.everyShard().stream().anyMatch(shard -> shard.twins().contains(node));
       case Change.RemoveSpare(String depot, String node) ->
           !requireNonNull(fleet.sites().get(depot)).spares().contains(node);
       case Change.AddSpare add -> requireNonNull(fleet.sites().get(add.depot())).isWrittenOff();
-      case Change.PlaceShard(int shard, List<String> twins) ->
-          !fleet.tallies().containsAll(twins)
-              || Stream.concat(twins.stream(), fleet.shards().get(shard).stream())
+      case Change.Reshard(List<List<String>> shards) ->
+          fleet.generations().leaving().isPresent()
+              || WrittenOffSites.of(fleet).isUnderWay()
+              || shards.stream()
+                  .anyMatch(
+                      twins ->
+                          !fleet.tallies().containsAll(twins)
+                              || twins.size() < Math.min(2, fleet.tallies().size()));
+      case Change.TurnResharding(Generation to) -> !fleet.generations().has(to);
+      case Change.PlaceShard(Generation generation, int shard, List<String> twins) ->
+          !fleet.generations().has(generation)
+              || !fleet.tallies().containsAll(twins)
+              || Stream.concat(twins.stream(), fleet.shardsOf(generation).get(shard).stream())
                       .distinct()
                       .count()
                   > MOST_TWINS;
@@ -206,11 +261,17 @@ final class Operator {
       // A real node compiles the program itself, and so could not have accepted it yet.
       done.accept(Outcome.UNKNOWN, Optional.empty());
     } else if (change instanceof Change.AddProgram add) {
+      Generation generation = node.catalog().current().generation();
       node.tally()
           .add(
               node.catalog(),
-              add,
+              plannedFor(generation, add),
               added -> {
+                if (added.outcome() == Outcome.REFUSED
+                    && !node.catalog().current().generations().has(generation)) {
+                  done.accept(Outcome.UNKNOWN, Optional.empty());
+                  return;
+                }
                 if (!added.uninformed().isEmpty()) {
                   waitingForName.add(add.name());
                 }
@@ -219,6 +280,27 @@ final class Operator {
     } else {
       node.catalog().propose(change, outcome -> done.accept(outcome, Optional.empty()));
     }
+  }
+
+  /** A real node plans a new program for the shards that the fleet has then. */
+  private Change.AddProgram plannedFor(Generation generation, Change.AddProgram add) {
+    if (generation.isFounding()) {
+      return add;
+    }
+    ProgramOptions options = add.options().withGeneration(generation);
+    if (!(options.plan().orElse(null) instanceof StoredPlan plan)) {
+      return add.with(options);
+    }
+    var layout = new Layout.Fleet(generation.count(), options.localWork());
+    var source = new Source(add.name(), add.source());
+    return add.with(options)
+        .with(
+            CompiledProgram.compile(
+                    cluster.genesis().atRevision(plan.schemaRevision()).schema(),
+                    layout,
+                    source,
+                    add.startPoint())
+                .orElseThrow());
   }
 
   /** Only a program that may read a later table is planned again by the node. */

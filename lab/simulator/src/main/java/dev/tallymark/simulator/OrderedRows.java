@@ -82,7 +82,12 @@ final class OrderedRows {
   private boolean isInUse(Link link, Flow flow) {
     return flow.acknowledgedAt > calmAt + SETTLING_MILLIS
         && !link.depot.isLost()
-        && cluster.newestFleet().shards().get(link.route.to()).contains(link.twin);
+        && cluster.newestFleet().generations().has(link.route.lane().generation())
+        && cluster
+            .newestFleet()
+            .shardsOf(link.route.lane().generation())
+            .get(link.route.to())
+            .contains(link.twin);
   }
 
   private static boolean isRead(ArrangementSpec spec, Filter filter, List<ArrangementSpec> tables) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.tally.RestartOutcome;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ final class Priorities {
   private final Shape shape;
   private final Consumer<String> tell;
   private final boolean allNormal;
+  private final boolean asCallers;
   private long changes;
   private long outsideNormal;
 
@@ -26,6 +28,7 @@ final class Priorities {
     this.tell = tell;
     // Programs share most when they are in one lane.
     allNormal = dice.percent(50);
+    asCallers = Reshardings.areDrawn(seed);
   }
 
   Change.AddProgram draw(Change.AddProgram add) {
@@ -40,6 +43,26 @@ final class Priorities {
       return;
     }
     Priority priority = dice.among(Priority.BY_PRIORITY);
+    if (asCallers && dice.percent(70)) {
+      operator.request(
+          dice.upToOneOf(100, shape.millis() / 3),
+          program,
+          request -> request.setPriority(priority, true),
+          outcome -> {
+            tell.accept(
+                "%s is to be %s: %s"
+                    .formatted(program.name(), priority, outcome.getClass().getSimpleName()));
+            if (outcome instanceof RestartOutcome.Done(Deployment now)) {
+              Violation.check(
+                  now.versionRuns().stream().allMatch(run -> run.priority() == priority),
+                  "a change of priority moves every run",
+                  now);
+              changes += priority == program.priority() ? 0 : 1;
+              perhapsChange(now);
+            }
+          });
+      return;
+    }
     operator.restart(
         dice.upToOneOf(100, shape.millis() / 3),
         program,

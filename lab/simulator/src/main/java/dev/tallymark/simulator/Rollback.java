@@ -76,7 +76,9 @@ final class Rollback {
     }
     if (dice.percent(30)) {
       List<String> twins = List.of(dice.among(fleet.tallies()), dice.among(fleet.tallies()));
-      var move = new Change.PlaceShard(dice.between(0, fleet.shards().size() - 1), twins);
+      var move =
+          new Change.PlaceShard(
+              fleet.generation(), dice.between(0, fleet.shards().size() - 1), twins);
       dice.among(cluster.tallies()).call(node -> node.catalog().propose(move, _ -> {}));
     }
     if (dice.percent(40)) {

@@ -195,7 +195,7 @@ final class Silence {
     return !before.copiesWereShort
         && before.diskLosses == cluster.copies().losses()
         && cluster.fleets().tailMap(before.version).values().stream()
-            .allMatch(since -> since.shards().equals(fleet.shards()))
+            .allMatch(since -> since.everyShard().equals(fleet.everyShard()))
         && fleet.programs().get(judge.program().name()) instanceof Deployment program
         && program.runs().allMatch(run -> run.id() <= before.version);
   }

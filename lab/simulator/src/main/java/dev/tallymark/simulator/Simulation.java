@@ -68,6 +68,7 @@ public final class Simulation {
   private final SchemaGrowth growth;
   private final NewVersions versions;
   private final Turnover turnover;
+  private final Reshardings reshardings;
   private final Drills drills;
   private final Lines lines;
   private final Map<String, Scanner> scanners = new TreeMap<>();
@@ -100,6 +101,7 @@ public final class Simulation {
     growth =
         new SchemaGrowth(seed, cluster, shape, operator, scanners.values(), this::addUnlessTooLate);
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
+    reshardings = new Reshardings(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     lines = new Lines(seed, cluster, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
@@ -162,6 +164,7 @@ public final class Simulation {
     }
     versions.scheduleTables();
     turnover.start();
+    reshardings.start();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     drills.start(workload, depot -> requireNonNull(scanners.get(depot)), losses, ledgers);
     world.run(shape.millis());
@@ -178,6 +181,7 @@ public final class Simulation {
     drills.rollback().ifPresent(rollback -> loseChanges(rollback, losses));
     drills.oldMachines().ifPresent(this::putSiteBack);
     awaitEveryCall();
+    await("a resharding moves every run that can move", 0, () -> reshardings.leftOver(false));
     orderedRows.noteCalm();
     recover();
     losses.checkNothingElseWasLost();
@@ -197,6 +201,8 @@ public final class Simulation {
         0,
         () -> cluster.newestFleet().programs().keySet().stream().filter(QuestionName::isQuestion));
     await("the runs of earlier versions end", 0, versions::leftOver);
+    await("a resharding ends", 0, () -> reshardings.leftOver(true));
+    await("the old shards are deleted", 0, reshardings::remains);
     scanners.values().forEach(Scanner::checkClock);
     await("every depot says how it closes", 0, this::busyScanners);
     var auditor = new Auditor();
@@ -324,9 +330,10 @@ public final class Simulation {
           if (world.machine(name) == null) {
             world.after(dice.upToOneOf(0, shape.millis() / 3), cluster.addTally(name)::start);
           }
-          int shard = dice.between(0, shape.shards() - 1);
+          int shard = dice.between(0, fleet.shards().size() - 1);
           var move =
-              new Change.PlaceShard(shard, List.of(fleet.shards().get(shard).getFirst(), name));
+              new Change.PlaceShard(
+                  fleet.generation(), shard, List.of(fleet.shards().get(shard).getFirst(), name));
           dice.among(cluster.tallies()).call(node -> node.catalog().propose(move, _ -> {}));
         });
   }
@@ -540,6 +547,7 @@ public final class Simulation {
 
   private void awaitCalm() {
     awaitEveryCall();
+    await("a resharding moves every run that can move", 0, () -> reshardings.leftOver(false));
     world.run(10_000);
     await("every node serves again", 0, this::unwell);
     await("every tally node is a copy again", 0, cluster.copies()::notWhole);
@@ -871,6 +879,7 @@ public final class Simulation {
         "answers of later versions",
         judges.stream().mapToLong(Judge::answersOfLaterVersions).sum());
     turnover.report(seen);
+    reshardings.report(seen);
     drills.report(seen);
     if (cluster.hasLostSite()) {
       seen.put("answers labeled", judges.stream().mapToLong(Judge::labeledAnswers).sum());

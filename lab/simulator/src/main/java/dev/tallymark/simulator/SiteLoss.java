@@ -187,8 +187,7 @@ final class SiteLoss {
     return IntStream.range(0, view.shards().size())
         .allMatch(
             shard ->
-                view.fleet().shards().get(shard).stream()
-                    .limit(2)
+                view.fleet().everyShard().get(shard).keepers().stream()
                     .allMatch(view.shards().get(shard)::containsKey));
   }
 

@@ -63,7 +63,8 @@ final class Turnover {
       var twins = new ArrayList<>(fleet.shards().get(shard).subList(0, 2));
       if (twins.remove(node)) {
         twins.add(twins.contains("t0") ? "t1" : "t0");
-        operator.after(delay, new Change.PlaceShard(shard, twins), again, again);
+        operator.after(
+            delay, new Change.PlaceShard(fleet.generation(), shard, twins), again, again);
         return;
       }
     }

@@ -55,7 +55,12 @@ final class Upgrades {
     if (withoutPlan.contains(program.name())) {
       judge.expectSuspensionIn(0);
     } else if (mixed && dice.percent(50)) {
-      CompiledProgram other = planOtherwise(program.name(), program.source(), program.startPoint());
+      CompiledProgram other =
+          OtherPlanner.compile(
+              schema,
+              program.generation().isFounding() ? shape.shards() : program.generation().count(),
+              new Source(program.name(), program.source()),
+              program.startPoint());
       operator.after(
           dice.upToOneOf(100, shape.millis() / 2),
           new Change.ReplanProgram(program.id(), other),

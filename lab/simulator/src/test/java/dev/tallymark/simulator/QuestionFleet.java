@@ -31,6 +31,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
@@ -329,7 +330,7 @@ final class QuestionFleet implements Caller {
     CompiledProgram compiled =
         CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())
             .orElseThrow();
-    return new Accepted(plan, compiled, where);
+    return new Accepted(plan, compiled, where, Generation.FOUNDING);
   }
 
   private void call(String depot, BiConsumer<Depot, Consumer<Depot.Reply>> request) {

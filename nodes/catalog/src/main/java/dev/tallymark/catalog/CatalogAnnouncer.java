@@ -3,7 +3,6 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Site;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -188,7 +187,7 @@ final class CatalogAnnouncer {
   /** A depot hears no twin of a lane that it takes to be empty, and so would not know to ask. */
   private boolean mayBeDeferred(Fleet next) {
     return (next.onlyAddsProgramsTo(known) || next.onlyRemovesProgramsOf(known))
-        && Generation.FOUNDING.lanes().stream().filter(next::hasRunsIn).allMatch(known::hasRunsIn);
+        && next.lanes().stream().filter(next::hasRunsIn).allMatch(known::hasRunsIn);
   }
 
   private void includeSite(Site site) {

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.ChangeStamps;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generations;
 import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Membership;
@@ -64,6 +65,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char STAMP = 'x';
   private static final char USED_NAMES = 'w';
   private static final String SHARDS = "h";
+  private static final String GENERATIONS = "e";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
   private static final String SCHEMA = "m";
@@ -207,7 +209,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             new Restrictions(
                 patch(restrictions(base).readers(), READERS, Groups::read),
                 patch(restrictions(base).grants(), GRANT, Groups::read))),
-        membership == null ? base.membership() : Membership.read(new In(membership)));
+        membership == null ? base.membership() : Membership.read(new In(membership)),
+        items.get(GENERATIONS) instanceof byte[] generations
+            ? Generations.read(new In(generations))
+            : base.generations());
   }
 
   /** The removal of such an item has to be kept, or the genesis would bring it back. */
@@ -309,6 +314,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     compare(usedNames(before), usedNames(after), USED_NAMES, NameFilter::writeBlock, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
+    }
+    if (!before.generations().equals(after.generations())) {
+      items.put(GENERATIONS, Forms.bytes(after.generations(), Generations::write));
     }
     if (!before.tallies().equals(after.tallies())) {
       items.put(TALLIES, Forms.bytes(after.tallies(), Forms::writeNames));

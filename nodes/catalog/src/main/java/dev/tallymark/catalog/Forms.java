@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.EndedFacts;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.JoinOffer;
@@ -147,9 +148,16 @@ final class Forms {
       case Change.AddSpare c -> out.octet(92).text(c.depot()).text(c.node());
       case Change.RemoveSpare c -> out.octet(93).text(c.depot()).text(c.node());
       case Change.RevokeCertificates c -> out.octet(94).text(c.node()).signed(c.issuedBefore());
-      case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
-      case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
-      case Change.ReleaseTwin c -> out.octet(163).signed(c.shard()).text(c.lost());
+      case Change.PlaceShard c -> writeNames(c.twins(), writeShard(c, out.octet(150)));
+      case Change.SettleShard c -> writeNames(c.twins(), writeShard(c, out.octet(151)));
+      case Change.ReleaseTwin c -> writeShard(c, out.octet(152)).text(c.lost());
+      case Change.Reshard c -> writeShards(c.shards(), out.octet(154));
+      case Change.TurnResharding c -> c.to().write(out.octet(155));
+      case Change.AddSuccessors c ->
+          c.generation().write(out.octet(156)).list(c.successors(), Forms::writeSuccessor);
+      case Change.TakeOver c ->
+          out.octet(157).list(c.runs(), (one, o) -> o.natural(one.run()).natural(one.successor()));
+      case Change.EndResharding c -> c.leaving().write(out.octet(158));
       case Change.PutModule c -> {
         RuleModule.writeText(c.text(), out.octet(190).text(c.name()));
         out.text(c.by()).flag(c.admin());
@@ -209,7 +217,7 @@ final class Forms {
       case Change.ClearOldCopy c -> c.found().write(out.octet(71).text(c.depot()));
       case Change.CloseAhead c -> c.log().write(out.octet(72).text(c.depot()));
       case Change.ReplaceTwin c ->
-          out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
+          writeShard(c, out.octet(153)).text(c.lost()).text(c.replacement());
     }
   }
 
@@ -300,6 +308,17 @@ final class Forms {
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
       case 163 -> new Change.ReleaseTwin((int) in.signed(), in.text());
+      case 150 -> new Change.PlaceShard(Generation.read(in), (int) in.signed(), readNames(in));
+      case 151 -> new Change.SettleShard(Generation.read(in), (int) in.signed(), readNames(in));
+      case 152 -> new Change.ReleaseTwin(Generation.read(in), (int) in.signed(), in.text());
+      case 153 ->
+          new Change.ReplaceTwin(Generation.read(in), (int) in.signed(), in.text(), in.text());
+      case 154 -> new Change.Reshard(readShards(in));
+      case 155 -> new Change.TurnResharding(Generation.read(in));
+      case 156 -> new Change.AddSuccessors(Generation.read(in), in.list(Forms::readSuccessor));
+      case 157 ->
+          new Change.TakeOver(in.list(_ -> new Change.Takeover(in.natural(), in.natural())));
+      case 158 -> new Change.EndResharding(Generation.read(in));
       case 190 -> new Change.PutModule(in.text(), RuleModule.readText(in), in.text(), in.flag());
       case 191 -> new Change.RemoveModule(in.text(), in.text(), in.flag());
       case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));
@@ -388,5 +407,19 @@ final class Forms {
         in.list(_ -> new Change.Schedule(in.natural(), Deployment.read(in))),
         readIds(in),
         keepsMoves);
+  }
+
+  private static Out writeShard(Change.OfShard change, Out out) {
+    return change.generation().write(out).signed(change.shard());
+  }
+
+  private static void writeSuccessor(Change.Successor successor, Out out) {
+    writeCompiled(successor.compiled(), out.natural(successor.of()));
+    out.text(successor.suspension().orElse(""));
+  }
+
+  private static Change.Successor readSuccessor(In in) {
+    return new Change.Successor(
+        in.natural(), readCompiled(in), Optional.of(in.text()).filter(reason -> !reason.isEmpty()));
   }
 }

@@ -93,7 +93,8 @@ final class Ledger {
               found.schema(),
               found.blinding(),
               found.revisions(),
-              found.membership());
+              found.membership(),
+              found.generations());
       noteGapAfter(found, false);
     }
   }

@@ -29,11 +29,12 @@ record Proposal(long id, long basis, Change change, Rules rules) {
     return switch (change) {
       case Change.ByCaller asked -> subject(asked.change());
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
-      case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
+      case Change.OfShard placing -> Optional.of("shard " + placing.shard());
+      case Change.Reshard _, Change.TurnResharding _ -> Optional.of("resharding");
+      case Change.AddSuccessors _ ->
+          Optional.empty(); // a successor that comes twice only costs work
       case Change.IssueToken issue -> Optional.of(tokenSubject(issue.hash()));
-      case Change.PlaceShard place -> Optional.of("shard " + place.shard());
-      case Change.SettleShard settle -> Optional.of("shard " + settle.shard());
-      case Change.ReleaseTwin release -> Optional.of("shard " + release.shard());
+
       case Change.PutModule put -> Optional.of("module " + put.name());
       case Change.RemoveModule remove -> Optional.of("module " + remove.name());
       case Change.SetReaders set -> Optional.of("readers of " + set.origin());
@@ -57,6 +58,8 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReplanProgram _,
           Change.SetPriority _,
           Change.EndPreviousRun _,
+          Change.TakeOver _,
+          Change.EndResharding _,
           Change.FenceAnswers _,
           Change.LiftFence _,
           Change.ScheduleRuns _,

@@ -215,7 +215,8 @@ class SurveyTest {
             Optional.empty(),
             LocalWork.AT_DEPOTS,
             Optional.empty(),
-            Versions.NONE);
+            Versions.NONE,
+            Optional.empty());
     return new Change.AddProgram(name, "source of " + name, 0, true).with(options);
   }
 

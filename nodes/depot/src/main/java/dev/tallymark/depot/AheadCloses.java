@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +155,7 @@ final class AheadCloses {
     catalog
         .current()
         .restartable()
+        .flatMap(run -> Stream.concat(Stream.of(run), run.successor().stream()))
         .forEach(one -> newest.merge(one.lane(), one.id() <= version ? one.id() : 0, Math::max));
     return newest;
   }

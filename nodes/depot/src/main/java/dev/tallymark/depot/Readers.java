@@ -13,6 +13,33 @@ import java.util.function.LongFunction;
 
 /** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {
+  /** Those of a lane that has ended, or is not known yet. They vouch for nothing. */
+  Readers NONE =
+      new Readers() {
+        @Override
+        public void inquire() {}
+
+        @Override
+        public Saved saved() {
+          return Saved.NOTHING;
+        }
+
+        @Override
+        public long position() {
+          return 0;
+        }
+
+        @Override
+        public boolean keepsState(long program) {
+          return true;
+        }
+
+        @Override
+        public void snapshot(long program, Consumer<Optional<Snapshot>> done) {
+          done.accept(Optional.empty());
+        }
+      };
+
   /**
    * A stateful part, as it is after the entries before a position. It may be as large as the heap,
    * so it is never in memory as a whole.

@@ -10,7 +10,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RetentionTime;
@@ -344,7 +343,7 @@ final class Reaper {
 
   private boolean isSafe(Ripe ripe, Fleet fleet, Deque<Deployment> unsaved) {
     boolean safe = host.disk().isChecked();
-    for (Lane lane : Generation.FOUNDING.lanes()) {
+    for (Lane lane : fleet.lanes()) {
       Fleet own = fleet.inLane(lane);
       if (!own.programs().isEmpty()) {
         safe &= isSafeFor(lanes.apply(lane), own, ripe, unsaved);
@@ -391,7 +390,7 @@ final class Reaper {
   }
 
   private void inquire() {
-    Generation.FOUNDING.lanes().forEach(lane -> lanes.apply(lane).inquire());
+    catalog.current().lanes().forEach(lane -> lanes.apply(lane).inquire());
   }
 
   private void saveNext(Deque<Deployment> programs, long atLeast) {

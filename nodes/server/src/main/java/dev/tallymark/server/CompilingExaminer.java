@@ -32,6 +32,7 @@ import dev.tallymark.node.estimate.Reservations;
 import dev.tallymark.node.estimate.StoredRows;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.RunLayouts;
@@ -92,6 +93,7 @@ public final class CompilingExaminer implements Examiner {
    */
   private final boolean deployed;
 
+  private final Generation generation;
   private final FairExecutor threads;
   private final Reservations reservations;
   private final StoredRows storedRows;
@@ -102,6 +104,7 @@ public final class CompilingExaminer implements Examiner {
         genesis,
         Optional.empty(),
         false,
+        Generation.FOUNDING,
         new FairExecutor("compile", THREADS, MAX_WAITING),
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000),
         new StoredRows());
@@ -112,6 +115,7 @@ public final class CompilingExaminer implements Examiner {
       Genesis allRevisions,
       Optional<Deployment> earlierRun,
       boolean deployed,
+      Generation generation,
       FairExecutor threads,
       Reservations reservations,
       StoredRows storedRows) {
@@ -120,6 +124,7 @@ public final class CompilingExaminer implements Examiner {
     revisions = revisionsOf(allRevisions);
     this.earlierRun = earlierRun;
     this.deployed = deployed;
+    this.generation = generation;
     this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
@@ -132,6 +137,7 @@ public final class CompilingExaminer implements Examiner {
         allRevisions,
         earlierRun,
         true,
+        generation,
         threads,
         reservations,
         storedRows);
@@ -144,9 +150,16 @@ public final class CompilingExaminer implements Examiner {
         allRevisions,
         Optional.of(run),
         true,
+        generation,
         threads,
         reservations,
         storedRows);
+  }
+
+  @Override
+  public CompilingExaminer in(Generation other) {
+    return new CompilingExaminer(
+        genesis, allRevisions, earlierRun, deployed, other, threads, reservations, storedRows);
   }
 
   private static IntFunction<Schema> revisionsOf(Genesis genesis) {
@@ -170,7 +183,7 @@ public final class CompilingExaminer implements Examiner {
     Genesis now = genesis.atRevision(genesis.schema().revision());
     var steady =
         new CompilingExaminer(
-            now, allRevisions, earlierRun, deployed, threads, reservations, storedRows);
+            now, allRevisions, earlierRun, deployed, generation, threads, reservations, storedRows);
     try {
       threads.execute(
           caller,
@@ -278,7 +291,7 @@ public final class CompilingExaminer implements Examiner {
     Layout.Fleet layout =
         earlierRun
             .map(run -> RunLayouts.of(run, allRevisions, run.schemaRevision(), localWork))
-            .orElseGet(() -> new Layout.Fleet(genesis.fleet().shards().size(), localWork));
+            .orElseGet(() -> new Layout.Fleet(generation.shards(genesis), localWork));
     Verdict verdict = verdict(compile(genesis, source, startPoint, layout, poll));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());

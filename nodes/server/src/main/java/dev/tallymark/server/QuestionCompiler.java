@@ -14,6 +14,7 @@ import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.KeptRows;
 import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.tally.question.Caller;
@@ -82,12 +83,13 @@ public final class QuestionCompiler {
       Source source,
       Optional<LocalWork> localWork,
       FleetProfile fleet,
+      Generation generation,
       Function<Layout, Result<QuestionPlan>> planner) {
     if (localWork.isPresent()) {
-      return compute(client, source, () -> accept(source, localWork.get(), planner));
+      return compute(client, source, () -> accept(source, localWork.get(), generation, planner));
     }
     Caller.Accepted atDepots =
-        compute(client, source, () -> accept(source, LocalWork.AT_DEPOTS, planner));
+        compute(client, source, () -> accept(source, LocalWork.AT_DEPOTS, generation, planner));
     if (fleet.depots().isEmpty()) {
       return atDepots;
     }
@@ -100,7 +102,10 @@ public final class QuestionCompiler {
               try {
                 Caller.Accepted accepted =
                     plans.computeIfAbsent(
-                        where, _ -> compute(client, source, () -> accept(source, where, planner)));
+                        where,
+                        _ ->
+                            compute(
+                                client, source, () -> accept(source, where, generation, planner)));
                 return Optional.of(
                     new LocalWorkChoice.Option(
                         accepted.plan().compiled().plan(),
@@ -131,13 +136,19 @@ public final class QuestionCompiler {
   }
 
   private Result<Caller.Accepted> accept(
-      Source source, LocalWork localWork, Function<Layout, Result<QuestionPlan>> planner) {
+      Source source,
+      LocalWork localWork,
+      Generation generation,
+      Function<Layout, Result<QuestionPlan>> planner) {
     return planner
-        .apply(new Layout.Fleet(genesis.fleet().shards().size(), localWork))
+        .apply(new Layout.Fleet(generation.shards(genesis), localWork))
         .then(
             plan ->
                 CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())
-                    .then(made -> checked(source, new Caller.Accepted(plan, made, localWork))));
+                    .then(
+                        made ->
+                            checked(
+                                source, new Caller.Accepted(plan, made, localWork, generation))));
   }
 
   private Result<Caller.Accepted> checked(Source source, Caller.Accepted accepted) {

@@ -4,7 +4,6 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
@@ -110,7 +109,7 @@ final class Inquiries {
    * Has every twin suspend the run. A message may be lost, so the caller repeats this if need be.
    */
   void stop(Deployment run, String reason) {
-    List<List<String>> shards = catalog.current().shards();
+    List<List<String>> shards = catalog.current().shardsOf(run.generation());
     for (int shard = 0; shard < shards.size(); shard++) {
       byte[] order = question(0, shard, Kind.STOP, run.lane(), run.id()).text(reason).toBytes();
       shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, order));
@@ -125,7 +124,7 @@ final class Inquiries {
   /** The twins' newest closes then come as evidence, among the answers. */
   void closes() {
     if (open.values().stream().noneMatch(inquiry -> inquiry.kind == Kind.CLOSES)) {
-      Generation.FOUNDING.lanes().forEach(lane -> start(Kind.CLOSES, lane, 0, _ -> {}));
+      catalog.current().lanes().forEach(lane -> start(Kind.CLOSES, lane, 0, _ -> {}));
     }
   }
 
@@ -172,7 +171,7 @@ final class Inquiries {
       inquiry.done.accept(Optional.empty());
       return;
     }
-    List<List<String>> shards = catalog.current().shards();
+    List<List<String>> shards = shardsOf(inquiry);
     for (int shard = 0; shard < shards.size(); shard++) {
       byte[] question =
           question(name, shard, inquiry.kind, inquiry.lane, inquiry.program)
@@ -184,6 +183,10 @@ final class Inquiries {
     }
     inquiry.atWork.clear();
     host.clock().after(RETRY_MILLIS, () -> ask(name, inquiry.atWork.isEmpty() ? tries - 1 : tries));
+  }
+
+  private List<List<String>> shardsOf(Inquiry inquiry) {
+    return catalog.current().shardsOf(inquiry.lane.generation());
   }
 
   private void receive(String from, byte[] body) {
@@ -209,7 +212,7 @@ final class Inquiries {
         return;
       }
       inquiry.byShard.put(shard, in);
-      if (inquiry.byShard.size() == catalog.current().shards().size()) {
+      if (inquiry.byShard.size() == shardsOf(inquiry).size()) {
         open.remove(name);
         inquiry.done.accept(Optional.of(inquiry.byShard.values()));
       }

@@ -2,7 +2,9 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.link.LaneShard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ final class Isolation {
 
   private boolean running;
 
+  /** During a resharding it watches the new shards, whose normal lane is heard from the start. */
+  private Generation generation = Generation.FOUNDING;
+
   Isolation(Clock clock, String self) {
     this.clock = clock;
     this.self = self;
@@ -47,7 +52,10 @@ final class Isolation {
     boolean wasRunning = running;
     running =
         fleet.programs().values().stream().anyMatch(one -> one.priority() != Priority.BACKGROUND);
-    if (!wasRunning) {
+    if (!wasRunning || !generation.equals(fleet.generation())) {
+      generation = fleet.generation();
+      shardHeardAt.clear();
+      toldAt.clear();
       otherHeardAt = clock.steadyMillis();
       for (int shard = 0; shard < fleet.shards().size(); shard++) {
         shardHeardAt.put(shard, otherHeardAt);
@@ -61,8 +69,10 @@ final class Isolation {
     }
   }
 
-  void heardFromShard(int shard) {
-    shardHeardAt.computeIfPresent(shard, (_, _) -> clock.steadyMillis());
+  void heardFromShard(LaneShard twin) {
+    if (twin.lane().generation().equals(generation)) {
+      shardHeardAt.computeIfPresent(twin.shard(), (_, _) -> clock.steadyMillis());
+    }
   }
 
   /** The shards to tell the other tally nodes of. */

@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Priority;
 import java.util.List;
@@ -19,12 +20,14 @@ final class ShardHandover {
 
   private record Word(List<String> twins, long at) {}
 
+  private final Generation generation;
   private final int shard;
   private final Clock clock;
   private final Consumer<Change> propose;
   private final Map<Lane, Word> words = new TreeMap<>();
 
-  ShardHandover(int shard, Clock clock, Consumer<Change> propose) {
+  ShardHandover(Generation generation, int shard, Clock clock, Consumer<Change> propose) {
+    this.generation = generation;
     this.shard = shard;
     this.clock = clock;
     this.propose = propose;
@@ -37,7 +40,7 @@ final class ShardHandover {
     words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > FRESH_MILLIS);
     if (words.size() == Priority.values().length) {
       words.clear();
-      propose.accept(new Change.SettleShard(shard, twins));
+      propose.accept(new Change.SettleShard(generation, shard, twins));
     }
   }
 }

@@ -1,8 +1,7 @@
 package dev.tallymark.tally;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.fleet.Change;
@@ -58,6 +57,7 @@ final class ShardThread {
   /** Tuples that are not rows of an arrangement wait for no poll, so this is all their delay. */
   private static final long LONGEST_MAIL_MILLIS = 20;
 
+  private final Clock node;
   private final Host host;
   private final LaneShard shard;
   private final Alarm following;
@@ -98,7 +98,10 @@ final class ShardThread {
         replies
             .forTwin(thread)
             .withClock(
-                new DamageGuard(thread.clock(), thrown -> requireNonNull(slot).metDamage(thrown)));
+                new DamageGuard(
+                    thread.clock(),
+                    thrown -> Optional.ofNullable(slot).ifPresent(it -> it.metDamage(thrown))));
+    this.node = node.clock();
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     mail = new DepotMail(host.clock(), this::takeMail);
@@ -140,6 +143,20 @@ final class ShardThread {
                 following.by(followDue);
                 twin().ifPresent(twin -> twin.expectChange(followDue));
               }
+            });
+  }
+
+  /** Stops the twin for good, and then calls back on the node's thread. */
+  void retire(Runnable stopped) {
+    host.clock()
+        .after(
+            0,
+            () -> {
+              following.stop();
+              newest = null;
+              Optional.ofNullable(slot).ifPresent(TwinSlot::retire);
+              slot = null;
+              node.after(0, stopped);
             });
   }
 

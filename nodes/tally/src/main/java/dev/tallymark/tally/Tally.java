@@ -373,6 +373,11 @@ public interface Tally {
     return OptionalLong.of(own);
   }
 
+  /** The runs that a resharding has yet to move, as this node sees them. */
+  default List<RunToMove> runsToMove() {
+    return List.of();
+  }
+
   /** The sites that need an operator, as far as this node knows without asking. */
   default List<SiteTrouble> troubles() {
     return List.of();

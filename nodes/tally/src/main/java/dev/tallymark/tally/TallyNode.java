@@ -17,7 +17,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -56,16 +55,15 @@ import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -87,7 +85,7 @@ public final class TallyNode implements Tally {
   private final Map<Priority, MemoryPool> pools;
   private final long heapBytes;
   private final long diskQuotaBytes;
-  private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
+  private final HostedGenerations hosted;
   private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
@@ -97,7 +95,7 @@ public final class TallyNode implements Tally {
   private final ProgramRestarts restarts;
   private final Replacements replacements;
   private final Replanner replanner;
-  private final Map<Lane, AnswerMender> menders = new TreeMap<>();
+  private final Resharder resharder;
   private final SiteReports sites;
   private final Lookout lookout;
   private final Questions questions;
@@ -114,6 +112,9 @@ public final class TallyNode implements Tally {
 
   private CappedRules.Findings forbidden = new CappedRules.Findings(List.of(), List.of());
   private boolean forbidsAgain;
+
+  /** The priorities with which it has caught up since it started. New shards do not undo that. */
+  private final Set<Priority> caughtUp = EnumSet.noneOf(Priority.class);
 
   /** The authors whose guesses it is having counted. */
   private final Set<String> charging = new HashSet<>();
@@ -162,29 +163,6 @@ public final class TallyNode implements Tally {
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     var knownPoints = new KnownPoints(host.disk());
     var replies = new ReplyBundles(host.threads().start("replies"));
-    for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
-      var handover = new ShardHandover(shard, host.clock(), propose);
-      for (Lane lane : Generation.FOUNDING.lanes()) {
-        var place = new LaneShard(lane, shard);
-        MemoryPool pool = requireNonNull(pools.get(lane.priority()));
-        shards.put(
-            place,
-            new ShardThread(
-                host,
-                replies,
-                place,
-                genesis,
-                this::planOf,
-                pool,
-                knownPoints,
-                propose,
-                this::resume,
-                handover,
-                refusal -> proveNeedless(place, refusal),
-                answers::disclosureLimits,
-                version -> version >= confirmedVersion));
-      }
-    }
     isolation = new Isolation(host.clock(), host.name());
     isolation.follow(catalog.current());
     inquiries = new Inquiries(host, catalog, this::askTwin);
@@ -218,23 +196,45 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
-    Generation.FOUNDING
-        .lanes()
-        .forEach(
-            lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
-
+    hosted =
+        new HostedGenerations(
+            host,
+            genesis,
+            propose,
+            (own, place, handover) ->
+                new ShardThread(
+                    own,
+                    replies,
+                    place,
+                    genesis,
+                    this::planOf,
+                    requireNonNull(pools.get(place.lane().priority())),
+                    knownPoints,
+                    propose,
+                    this::resume,
+                    handover,
+                    refusal -> proveNeedless(place, refusal),
+                    answers::disclosureLimits,
+                    version -> version >= confirmedVersion),
+            (own, lane) -> new AnswerMender(own, catalog, answers.in(lane), restarts));
+    hosted.start(catalog.current());
     lookout = new Lookout(host, catalog, sites, new Here());
+    resharder =
+        new Resharder(host, genesis, catalog, answers, replacements, lookout, this::hasCaughtUp);
+
     tellMissedShards();
     var points = new SharedPoints(machine, catalog, knownPoints, sites::committedAsReportedSince);
     new LostSitesVoucher(
             host,
             catalog,
             points,
-            version -> shards.values().stream().allMatch(shard -> shard.hasFollowed(version)))
+            version ->
+                hosted.slots().values().stream().allMatch(shard -> shard.hasFollowed(version)))
         .start();
     new TwinStandby(host, catalog, answers, sharesMachine);
     endPreviousRuns();
-    shards.values().forEach(shard -> shard.follow(catalog.current()));
+    hosted.tellTwins(catalog.current());
+    resharder.follow(catalog.current());
     catalog.watch(this::follow);
     questions = new Questions(host, genesis, catalog, answers, disclosures, this::checkTwin);
     plans.replanWhereNeeded(catalog.current());
@@ -311,11 +311,19 @@ public final class TallyNode implements Tally {
 
   @Override
   public void usage(Deployment program, Consumer<Usage> done) {
-    AnswerLane lane = answers.in(program.lane());
+
     inquiries.meters(
         program,
         answers.progress(program),
-        meters -> done.accept(new Usage(answers.count(program), lane.stops(program.id()), meters)));
+        meters ->
+            done.accept(
+                new Usage(
+                    answers.count(program),
+                    answers
+                        .find(program.lane())
+                        .map(lane -> lane.stops(program.id()))
+                        .orElse(List.of()),
+                    meters)));
   }
 
   @Override
@@ -389,7 +397,7 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public FleetProfile profile(Priority lane) {
+  public FleetProfile profile(Priority priority) {
     Fleet fleet = catalog.current();
     long mostShards =
         fleet.tallies().stream()
@@ -398,7 +406,7 @@ public final class TallyNode implements Tally {
             .max()
             .orElseThrow();
     long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
-    MemoryPool pool = requireNonNull(pools.get(lane));
+    MemoryPool pool = requireNonNull(pools.get(priority));
     Set<Long> suspended = answers.suspendedIds();
     MemoryPool.Capacity capacity =
         pool.capacity().withMoreDisk(DiskRoom.overflowBytes(host.disk().scratch(), host.files()));
@@ -407,7 +415,8 @@ public final class TallyNode implements Tally {
         (double) mostShards / fleet.shards().size(),
         heapBytes + disk,
         pool.freeBytes() + disk,
-        Optional.of(new TallyRoom(capacity, fleet, lane, suspended, plans::of, Optional.empty())));
+        Optional.of(
+            new TallyRoom(capacity, fleet, priority, suspended, plans::of, Optional.empty())));
   }
 
   @Override
@@ -427,14 +436,23 @@ public final class TallyNode implements Tally {
 
   @Override
   public boolean isWhole() {
-    List<List<String>> twins = catalog.current().shards();
     return answers.areWhole()
-        && menders.values().stream().allMatch(mender -> mender.peers().areAllHere())
-        && shards.entrySet().stream()
-            .allMatch(
-                one ->
-                    !twins.get(one.getKey().shard()).contains(host.name())
-                        || one.getValue().isGood());
+        && hosted.menders().stream().allMatch(mender -> mender.peers().areAllHere())
+        && catalog.current().everyShard().stream()
+            .filter(shard -> shard.twins().contains(host.name()))
+            .allMatch(shard -> isGood(shard.generation(), shard.number()));
+  }
+
+  private boolean isGood(Generation generation, int shard) {
+    return generation.lanes().stream()
+        .allMatch(
+            lane ->
+                hosted.slot(new LaneShard(lane, shard)).filter(ShardThread::isGood).isPresent());
+  }
+
+  @Override
+  public List<RunToMove> runsToMove() {
+    return resharder.runsToMove();
   }
 
   @Override
@@ -453,10 +471,12 @@ public final class TallyNode implements Tally {
   }
 
   private Optional<String> shardWarning() {
-    return shards.values().stream().anyMatch(ShardThread::isOutOfRoom)
+    return hosted.slots().values().stream().anyMatch(ShardThread::isOutOfRoom)
         ? Optional.of(
             "its disk has no room for more rows, so its programs wait; add room, or remove programs")
-        : shards.values().stream().flatMap(shard -> shard.awaitedCopy().stream()).findFirst();
+        : hosted.slots().values().stream()
+            .flatMap(shard -> shard.awaitedCopy().stream())
+            .findFirst();
   }
 
   private void tellMissedShards() {
@@ -480,21 +500,36 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public Health health(Priority lane) {
+  public Health health(Priority priority) {
     if (versionAtStart.isEmpty()) {
       return catalogHealth();
     }
     if (!witnesses.isSure()) {
       return new Health.NotServing("asking whether programs were replaced while it was away");
     }
-    OptionalInt behind = answers.in(Lane.founding(lane)).shardBehind(versionAtStart.getAsLong());
-    return behind.isPresent()
-        ? new Health.NotServing(
-            requireNonNull(menders.get(Lane.founding(lane)))
-                .lender()
-                .map(node -> "copying answers from " + node)
-                .orElse("catching up with shard " + behind.getAsInt()))
-        : new Health.Serving();
+    for (Generation generation : catalog.current().generations().all()) {
+      if (!caughtUp.contains(priority)
+          && answers.find(generation.lane(priority)).flatMap(this::whyBehind).orElse(null)
+              instanceof String reason) {
+        return new Health.NotServing(reason);
+      }
+    }
+    caughtUp.add(priority);
+    return new Health.Serving();
+  }
+
+  /** Nobody waits for a lane that has only successors. */
+  private Optional<String> whyBehind(AnswerLane lane) {
+    OptionalInt behind = lane.shardBehind(versionAtStart.orElseThrow());
+    if (behind.isEmpty()
+        || (catalog.current().generations().leaving().isPresent() && !lane.speaksForAProgram())) {
+      return Optional.empty();
+    }
+    return hosted
+        .mender(lane.lane())
+        .flatMap(AnswerMender::lender)
+        .map(node -> "copying answers from " + node)
+        .or(() -> Optional.of("catching up with shard " + behind.getAsInt()));
   }
 
   @Override
@@ -512,8 +547,8 @@ public final class TallyNode implements Tally {
     return replacements;
   }
 
-  private boolean hasCaughtUp(Priority lane) {
-    return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
+  private boolean hasCaughtUp(Priority priority) {
+    return versionAtStart.isPresent() && health(priority) instanceof Health.Serving;
   }
 
   /**
@@ -545,13 +580,23 @@ public final class TallyNode implements Tally {
   }
 
   private void follow(Fleet fleet) {
+    if (fleet.generations().leaving().isPresent()) {
+      Priority.BY_PRIORITY.forEach(this::hasCaughtUp);
+    }
 
     isolation.follow(fleet);
     answers.follow(fleet);
+    hosted.follow(fleet);
+    for (LaneShard place : List.copyOf(proofs.keySet())) {
+      if (hosted.slot(place).isEmpty()) {
+        requireNonNull(proofs.remove(place)).stop();
+      }
+    }
     recovery.follow(fleet);
     replacements.follow(fleet);
     restarts.follow(fleet);
-    plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
+    resharder.follow(fleet);
+    plans.follow(fleet, hosted::tellTwins);
   }
 
   /** Any node may say that a new lane has caught up. If it is wrong, answers only come later. */
@@ -568,7 +613,10 @@ public final class TallyNode implements Tally {
   /** With no progress, a program would give up its past. So it first gets what a peer has. */
   private void resume(Deployment program) {
     if (answers.progress(program) > program.requestedStart().start()
-        || !requireNonNull(menders.get(program.lane())).peers().haveMoreOf(program.origin())) {
+        || hosted
+            .mender(program.lane())
+            .filter(mender -> mender.peers().haveMoreOf(program.origin()))
+            .isEmpty()) {
       restarts.resume(program);
     }
   }
@@ -603,33 +651,30 @@ public final class TallyNode implements Tally {
   }
 
   private void suspendHere(Suspended one) {
-    shards.values().forEach(shard -> shard.suspend(one));
+    hosted.slots().values().forEach(shard -> shard.suspend(one));
   }
 
   private void askTwin(
       LaneShard shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply) {
-    threadOf(shard)
-        .hand(
-            twin ->
-                question
-                    .apply(twin)
-                    .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
+    hand(
+        shard,
+        twin ->
+            question
+                .apply(twin)
+                .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
   }
 
   private void checkTwin(
       LaneShard shard, DrainCheck check, boolean mayHold, Consumer<DrainCheck.Met> reply) {
-    threadOf(shard)
-        .hand(
-            twin ->
-                twin.check(check, mayHold)
-                    .ifPresent(met -> host.clock().after(0, () -> reply.accept(met))));
+    hand(
+        shard,
+        twin ->
+            twin.check(check, mayHold)
+                .ifPresent(met -> host.clock().after(0, () -> reply.accept(met))));
   }
 
-  private ShardThread threadOf(LaneShard place) {
-    if (shards.get(place) instanceof ShardThread thread) {
-      return thread;
-    }
-    throw new In.Malformed("there is no such shard");
+  private void hand(LaneShard place, Consumer<Twin> message) {
+    hosted.slot(place).ifPresent(slot -> slot.hand(message));
   }
 
   private Planned planOf(Deployment program) {
@@ -651,12 +696,17 @@ public final class TallyNode implements Tally {
     Route route = Route.read(in);
     isolation.heardFrom(from);
     if (route.to() == Route.ANSWERS) {
-      isolation.heardFromShard(route.from());
-      answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
+      isolation.heardFromShard(route.sender());
+      answers
+          .find(route.lane())
+          .ifPresent(lane -> lane.receive(route.from(), from, Forward.read(in)));
     } else if (route.from() == Route.DEPOT) {
-      threadOf(route.receiver()).handFromDepot(new DepotMail.Letter(route, from, Forward.read(in)));
+      hosted
+          .slot(route.receiver())
+          .ifPresent(
+              slot -> slot.handFromDepot(new DepotMail.Letter(route, from, Forward.read(in))));
     } else {
-      threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
+      hand(route.receiver(), twin -> twin.receive(route, from, Forward.read(in)));
     }
   }
 
@@ -665,7 +715,7 @@ public final class TallyNode implements Tally {
     if (replies.asker().isAnswers()) {
       disclosures.receive(from, replies);
     } else {
-      threadOf(replies.asker()).hand(twin -> twin.receive(from, replies));
+      hand(replies.asker(), twin -> twin.receive(from, replies));
     }
   }
 
@@ -680,24 +730,24 @@ public final class TallyNode implements Tally {
     // The poll must ask every depot that the senders had heard of.
     if (catalog.current().version() >= refusal.parts().version()
         && proof.step(refusal, catalog.current())) {
-      threadOf(place).hand(twin -> twin.lacks().passOver(refusal.parts()));
+      hand(place, twin -> twin.lacks().passOver(refusal.parts()));
     }
   }
 
   private void receiveSaved(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    threadOf(route.sender()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
+    hand(route.sender(), twin -> twin.saved(route.to(), from, Trail.read(in)));
   }
 
   private void receiveNote(String from, byte[] body) {
     var in = new In(body);
     LaneShard part = LaneShard.read(in);
     if (part.isAnswers()) {
-      requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
+      hosted.mender(part.lane()).ifPresent(mender -> mender.receive(from, Note.read(in)));
     } else {
       Note note = Note.read(in);
-      threadOf(part).handToSlot(slot -> slot.receive(from, note));
+      hosted.slot(part).ifPresent(thread -> thread.handToSlot(slot -> slot.receive(from, note)));
     }
   }
 
@@ -705,7 +755,7 @@ public final class TallyNode implements Tally {
     var in = new In(body);
     Route route = Route.read(in);
     isolation.heardFrom(from);
-    threadOf(route.sender()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
+    hand(route.sender(), twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 
   private final class Here implements Lookout.Here {
@@ -720,21 +770,26 @@ public final class TallyNode implements Tally {
     }
 
     @Override
-    public void twin(int shard, Consumer<TwinView> reply) {
+    public boolean isGood(Generation generation, int shard) {
+      return TallyNode.this.isGood(generation, shard);
+    }
+
+    @Override
+    public void twin(Generation generation, int shard, Consumer<TwinView> reply) {
       var views = new EnumMap<Priority, TwinView>(Priority.class);
-      for (Priority lane : Priority.BY_PRIORITY) {
-        threadOf(new LaneShard(Lane.founding(lane), shard))
-            .hand(
-                twin -> {
-                  TwinView view = twin.readings().view();
-                  host.clock().after(0, () -> gather(views, lane, view, reply));
-                });
+      for (Priority priority : Priority.BY_PRIORITY) {
+        hand(
+            new LaneShard(generation.lane(priority), shard),
+            twin -> {
+              TwinView view = twin.readings().view();
+              host.clock().after(0, () -> gather(views, priority, view, reply));
+            });
       }
     }
 
     private static void gather(
-        Map<Priority, TwinView> views, Priority lane, TwinView view, Consumer<TwinView> reply) {
-      views.put(lane, view);
+        Map<Priority, TwinView> views, Priority priority, TwinView view, Consumer<TwinView> reply) {
+      views.put(priority, view);
       if (views.size() == Priority.values().length) {
         reply.accept(
             views.values().stream()

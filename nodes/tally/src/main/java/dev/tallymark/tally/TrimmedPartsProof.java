@@ -102,14 +102,15 @@ final class TrimmedPartsProof {
   }
 
   private void ask(long program, int last, DepotLogs polled, Fleet fleet) {
-    int shards = fleet.shards().size();
+    List<List<String>> placed = fleet.shardsOf(place.lane().generation());
+    int shards = placed.size();
     for (int stage = 1; stage <= last; stage++) {
       for (int shard = 0; shard < shards; shard++) {
         if (!(sentTo(shard, program, stage, shards).orElse(null) instanceof List<Place> sent)) {
           return;
         }
         var check = new DrainCheck(program, stage, polled.closes(), polled.lengths(), sent);
-        for (String node : fleet.shards().get(shard)) {
+        for (String node : placed.get(shard)) {
           questions.check(node, new LaneShard(place.lane(), shard), attempt, check);
         }
       }

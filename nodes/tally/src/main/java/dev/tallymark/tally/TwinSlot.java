@@ -165,6 +165,13 @@ final class TwinSlot {
     look.within(isUnsettled() ? 0 : LOOK_MILLIS);
   }
 
+  /** Its generation has ended. */
+  void retire() {
+    stop(new Unplaced());
+    look.stop();
+    greet();
+  }
+
   void receive(String from, Note note) {
     switch (note) {
       case Note.Ask(long name) when store.isDamaged() ->

@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.tally.answers.Answers;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +50,9 @@ final class TwinStandby {
    */
   static List<Change> releasesOf(String node, Fleet fleet, Answers answers) {
     var releases = new ArrayList<Change>();
-    for (int number = 0; number < fleet.shards().size(); number++) {
-      int shard = number;
-      List<String> twins = fleet.shards().get(shard);
+    for (PlacedShard shard : fleet.everyShard()) {
+      List<String> twins = shard.twins();
+
       if (twins.size() > 2
           && twins.contains(node)
           && answers.silentMillis(shard, node) > LOST_MILLIS
@@ -59,9 +60,9 @@ final class TwinStandby {
         if (twins.indexOf(node) < 2) {
           List<String> keepers =
               twins.stream().filter(twin -> !twin.equals(node)).limit(2).toList();
-          releases.add(new Change.PlaceShard(shard, keepers));
+          releases.add(new Change.PlaceShard(shard.generation(), shard.number(), keepers));
         }
-        releases.add(new Change.ReleaseTwin(shard, node));
+        releases.add(new Change.ReleaseTwin(shard.generation(), shard.number(), node));
       }
     }
     return releases;
@@ -72,20 +73,21 @@ final class TwinStandby {
     // Silence says nothing of the others while this node is paused, or out of the catalog's reach.
     watchingSince = now - lookedAt > 3 * LOOK_MILLIS ? now : watchingSince;
     lookedAt = now;
-    List<List<String>> shards = catalog.current().shards();
+    List<PlacedShard> shards = catalog.current().everyShard();
     long patience =
         LOST_MILLIS
-            + BUSY_MILLIS * shards.stream().filter(twins -> twins.contains(host.name())).count();
-    for (int shard = 0; shard < shards.size() && now - watchingSince > patience; shard++) {
-      int place = shards.get(shard).indexOf(host.name());
+            + BUSY_MILLIS
+                * shards.stream().filter(shard -> shard.twins().contains(host.name())).count();
+    for (PlacedShard shard : shards) {
+      int place = shard.twins().indexOf(host.name());
       // A third is on its way out already. It stays only if no free node has come.
       long wait = place < 0 ? patience : patience + BUSY_MILLIS;
-      for (String twin : shards.get(shard).stream().limit(2).toList()) {
+      for (String twin : shard.keepers()) {
         if (!offered
             && (place < 0 || place >= 2)
             && now - watchingSince > wait
             && answers.silentMillis(shard, twin) > wait
-            && keepsTwinsApart(shards.get(shard), twin)) {
+            && keepsTwinsApart(shard.twins(), twin)) {
           offer(shard, twin);
         }
       }
@@ -98,24 +100,30 @@ final class TwinStandby {
     return sharesMachine.test(lost) || twins.stream().limit(2).noneMatch(sharesMachine);
   }
 
-  private void offer(int shard, String lost) {
+  private void offer(PlacedShard shard, String lost) {
     offered = true;
     // A node that is itself cut off must not leave an offer behind that takes effect on healing.
     catalog.refresh(
         reached -> {
-          if (!reached || answers.silentMillis(shard, lost) < LOST_MILLIS) {
+          List<List<String>> placed = catalog.current().shardsOf(shard.generation());
+          if (!reached || placed.isEmpty() || answers.silentMillis(shard, lost) < LOST_MILLIS) {
             watchingSince = host.clock().steadyMillis();
             offered = false;
             return;
           }
-          LOG.warn("{} has gone silent: offering to run shard {} in its place", lost, shard);
-          List<String> twins = catalog.current().shards().get(shard);
+          LOG.warn(
+              "{} has gone silent: offering to run shard {} in its place", lost, shard.number());
+          List<String> twins = placed.get(shard.number());
           int place = twins.indexOf(lost);
           if (twins.indexOf(host.name()) >= 2 && (place == 0 || place == 1)) {
-            var stay = new Change.PlaceShard(shard, List.of(twins.get(1 - place), host.name()));
+            var stay =
+                new Change.PlaceShard(
+                    shard.generation(), shard.number(), List.of(twins.get(1 - place), host.name()));
             catalog.propose(stay, _ -> offered = false);
           } else {
-            catalog.propose(new Change.ReplaceTwin(shard, lost, host.name()), _ -> offered = false);
+            catalog.propose(
+                new Change.ReplaceTwin(shard.generation(), shard.number(), lost, host.name()),
+                _ -> offered = false);
           }
         });
   }

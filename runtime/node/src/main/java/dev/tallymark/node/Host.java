@@ -65,6 +65,10 @@ public record Host(
     return new Host(name, other, random, network, disk, threads, watchdog, trace, names);
   }
 
+  public Host withThreads(Threads other) {
+    return new Host(name, clock, random, network, disk, other, watchdog, trace, names);
+  }
+
   public Host withNetwork(Network other) {
     return new Host(name, clock, random, other, disk, threads, watchdog, trace, names);
   }

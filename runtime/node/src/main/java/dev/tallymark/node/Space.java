@@ -1,9 +1,12 @@
 package dev.tallymark.node;
 
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -64,6 +67,34 @@ public enum Space {
   public Batch deleteInEveryLane(Batch batch) {
     Generation.FOUNDING.lanes().forEach(lane -> batch.deletePrefix(key(lane).toBytes()));
     return batch.deletePrefix(keyInLaterLanes().toBytes());
+  }
+
+  /** The generations that have ended, and may still have keys in this space. */
+  public List<Generation> endedIn(Disk disk, Fleet fleet) {
+    var found = new ArrayList<Generation>();
+    if (fleet.hasEnded(Generation.FOUNDING)) {
+      found.add(Generation.FOUNDING);
+    }
+    byte[] from = keyInLaterLanes().toBytes();
+    byte[] end = after(from);
+    for (List<Disk.Item> next; !(next = disk.scan(from, end, 1, 1)).isEmpty(); ) {
+      var key = new In(next.getFirst().key());
+      key.skip(1);
+      Generation generation = Generation.read(key);
+      if (fleet.hasEnded(generation)) {
+        found.add(generation);
+      }
+      from = after(generation.write(keyInLaterLanes()).toBytes());
+    }
+    return found;
+  }
+
+  /** Not for a space that also has keys of no lane. */
+  public void deleteIn(Lane lane, Disk disk) {
+    byte[] prefix = key(lane).toBytes();
+    if (!disk.scan(prefix, after(prefix), 1, 1).isEmpty()) {
+      disk.write(new Batch().deletePrefix(prefix));
+    }
   }
 
   /** Starts a key in this space. */

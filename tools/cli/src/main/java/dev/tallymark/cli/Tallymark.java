@@ -17,6 +17,7 @@ import dev.tallymark.cli.fleet.NodeCommand;
 import dev.tallymark.cli.fleet.ProxyCommand;
 import dev.tallymark.cli.fleet.RebalanceCommand;
 import dev.tallymark.cli.fleet.RemoveNodeCommand;
+import dev.tallymark.cli.fleet.ReshardCommand;
 import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
@@ -107,6 +108,7 @@ import picocli.CommandLine.Model.CommandSpec;
       MoveNodeCommand.class,
       MoveShardCommand.class,
       RebalanceCommand.class,
+      ReshardCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       AcceptLossCommand.class,

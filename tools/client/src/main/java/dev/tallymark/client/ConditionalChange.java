@@ -60,7 +60,7 @@ public final class ConditionalChange {
               "$1",
               OnConflict.STOP),
           new Resource("blinding/.+", "blinding", OnConflict.GO_ON_UNLESS_IN_DOUBT),
-          new Resource("shards/.+", "tallies", OnConflict.GO_ON_UNLESS_IN_DOUBT),
+          new Resource("shards/.+|resharding", "tallies", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("(schema|tallies|depots|tokens)(/.+)?", "$1", OnConflict.GO_ON),
           new Resource("revocations/.+", "tokens", OnConflict.GO_ON));
 

@@ -168,6 +168,21 @@ public final class TallyClient {
         "PUT", "/v1/shards/" + shard, "{\"twins\": [\"%s\", \"%s\"]}".formatted(twin, otherTwin));
   }
 
+  /** Changes the number of shards, and returns once that has begun. For the admin. */
+  public Resharding reshard(int shards) throws IOException, InterruptedException {
+    return Resharding.of(nodes.call("PUT", "/v1/resharding", "{\"shards\": " + shards + "}"));
+  }
+
+  /** Goes back to the shards that the fleet had, unless the resharding has ended. For the admin. */
+  public Resharding cancelResharding() throws IOException, InterruptedException {
+    return Resharding.of(nodes.call("DELETE", "/v1/resharding", ""));
+  }
+
+  /** For the admin. */
+  public Resharding resharding() throws IOException, InterruptedException {
+    return Resharding.of(nodes.call("GET", "/v1/resharding", ""));
+  }
+
   /** Removes a tally node that runs no shard and does not vote. For the admin. */
   public void removeTally(String node) throws IOException, InterruptedException {
     nodes.call("DELETE", "/v1/tallies/" + node, "");

@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.Out;
@@ -33,11 +34,14 @@ final class EarlyOpenings {
   void askFor(Fleet fleet, long epoch) {
     openings.clear();
     keptUntil = host.clock().steadyMillis() + KEPT_MILLIS;
-    for (int shard = 0; shard < fleet.shards().size(); shard++) {
-      Out out = new Route(Lane.founding(Priority.CRITICAL), Route.DEPOT, shard).start();
-      new Forward.Takeover(epoch).write(out);
-      byte[] message = out.toBytes();
-      fleet.shards().get(shard).forEach(node -> host.network().send(node, Topic.FLOW, message));
+    for (PlacedShard shard : fleet.everyShard()) {
+      Lane lane = shard.generation().lane(Priority.CRITICAL);
+      if (fleet.hasRunsIn(lane)) {
+        Out out = new Route(lane, Route.DEPOT, shard.number()).start();
+        new Forward.Takeover(epoch).write(out);
+        byte[] message = out.toBytes();
+        shard.twins().forEach(node -> host.network().send(node, Topic.FLOW, message));
+      }
     }
   }
 

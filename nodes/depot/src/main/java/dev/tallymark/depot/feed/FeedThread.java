@@ -83,19 +83,26 @@ final class FeedThread implements Readers {
 
   /** The head is empty unless this member leads or stands by, and the lane has something to do. */
   void follow(long newTerm, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {
-    if (newTerm != term || leads != leading || !fleet.shards().equals(shards)) {
+    List<List<String>> placed = fleet.shardsOf(setup.lane().generation());
+    if (newTerm != term || leads != leading || !placed.equals(shards)) {
       // What the twins said is about another term, or leaves a twin out.
       inquiries++;
       report = Tenants.Report.NOTHING;
     }
     term = newTerm;
     leading = leads;
-    shards = fleet.shards();
+    shards = placed;
     if ((running || head.isPresent())
         && unread.getAndSet(new News(term, leads, head, fleet)) == null) {
       host.clock().after(0, () -> take(requireNonNull(unread.getAndSet(null))));
     }
     running = head.isPresent();
+  }
+
+  /** Its generation has ended, so it stops and deletes what it has saved. */
+  void retire(Fleet fleet) {
+    follow(term, false, Optional.empty(), fleet);
+    host.clock().after(0, () -> Space.FEED.deleteIn(setup.lane(), host.disk()));
   }
 
   void receive(String from, Route route, Reply reply) {

@@ -16,6 +16,8 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Line;
 import dev.tallymark.node.MemoryPool;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.ThreadLease;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
@@ -28,6 +30,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -57,11 +60,17 @@ public final class LaneFeeds {
   /** A member that stands by reads its log this seldom, since it is waking up that costs. */
   private static final long STANDBY_MILLIS = 3000;
 
+  private final Host host;
   private final Clock clock;
   private final Catalog catalog;
   private final Log log;
   private final CommittedLog committed;
-  private final Map<Lane, FeedThread> feeds = new TreeMap<>();
+  private final Function<Lane, Feed.Setup> setups;
+  private final ThreadLease.Spares spares;
+  private final Map<Generation, ThreadLease> leases = new LinkedHashMap<>();
+
+  /** Each generation's, from the highest priority to the lowest. */
+  private final Map<Lane, FeedThread> feeds = new LinkedHashMap<>();
 
   /** The lanes that have programs, as of one version of the catalog. */
   private final Set<Lane> busy = new TreeSet<>();
@@ -103,25 +112,29 @@ public final class LaneFeeds {
     earlyOpenings = new EarlyOpenings(host);
     this.committed = committed;
     hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
+    this.host = host;
+    spares = new ThreadLease.Spares(host.threads());
     Map<Priority, MemoryPool> pools =
         MemoryPool.forLanes(
             genesis.quotas().atDepot(), HeapSize.BYTES, Scratch.NONE, host.watchdog());
-    for (Lane lane : Generation.FOUNDING.lanes()) {
-      var setup =
-          new Feed.Setup(
-              genesis,
-              depot,
-              lane,
-              requireNonNull(pools.get(lane.priority())),
-              cipher.map(TokenCipher::copy),
-              traffic,
-              finder,
-              line);
-      feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
-      alarms.put(lane, new Alarm(clock, () -> tell(lane)));
-    }
-    host.network().listen(Topic.FLOW_REPLY, this::receive);
+    setups =
+        lane ->
+            new Feed.Setup(
+                genesis,
+                depot,
+                lane,
+                requireNonNull(pools.get(lane.priority())),
+                cipher.map(TokenCipher::copy),
+                traffic,
+                finder,
+                line);
     fleet = catalog.current();
+    Space.FEED.endedIn(host.disk(), fleet).stream()
+        .flatMap(ended -> ended.lanes().stream())
+        .forEach(lane -> Space.FEED.deleteIn(lane, host.disk()));
+    followGenerations();
+
+    host.network().listen(Topic.FLOW_REPLY, this::receive);
     catalog.watch(_ -> followCatalog());
     committed.watch(this::changed);
   }
@@ -145,7 +158,9 @@ public final class LaneFeeds {
 
   /** This member has asked the catalog to make it the owner, in this epoch. */
   public void expectToLead(long epoch) {
-    if (catalog.current().hasRunsIn(Lane.founding(Priority.CRITICAL))) {
+    if (catalog.current().lanes().stream()
+        .filter(Lane::isCritical)
+        .anyMatch(catalog.current()::hasRunsIn)) {
       earlyOpenings.askFor(catalog.current(), epoch);
     }
   }
@@ -162,20 +177,50 @@ public final class LaneFeeds {
   public Readers readers(Lane lane) {
     followCatalog();
     catchUp(lane);
-    return of(lane);
+    return feeds.get(lane) instanceof FeedThread feed ? feed : Readers.NONE;
   }
 
   private void followCatalog() {
     if (catalog.current().version() != fleet.version()) {
-      fleet = catalog.current();
+      follow(catalog.current());
 
       changed();
     }
   }
 
+  private void followGenerations() {
+    for (Generation ended :
+        leases.keySet().stream().filter(one -> !fleet.generations().has(one)).toList()) {
+      for (Lane lane : ended.lanes()) {
+        requireNonNull(feeds.remove(lane)).retire(fleet);
+        requireNonNull(alarms.remove(lane)).stop();
+        postponed.remove(lane);
+      }
+      requireNonNull(leases.remove(ended)).end();
+    }
+    for (Generation generation : fleet.generations().all()) {
+      if (!leases.containsKey(generation)) {
+        ThreadLease threads = spares.lease();
+        leases.put(generation, threads);
+        for (Lane lane : generation.lanes()) {
+          feeds.put(
+              lane,
+              new FeedThread(
+                  host.withThreads(threads), setups.apply(lane), log, committed::contradictedBy));
+          alarms.put(lane, new Alarm(clock, () -> tell(lane)));
+        }
+      }
+    }
+  }
+
+  private void follow(Fleet newer) {
+    fleet = newer;
+    followGenerations();
+  }
+
   private void changed() {
     if (committed.leads() != leading) {
-      fleet = catalog.current();
+      follow(catalog.current());
     }
     boolean leads = committed.leads();
     boolean standsBy = !leads && mayTakeOver.getAsBoolean();
@@ -191,12 +236,12 @@ public final class LaneFeeds {
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
-      Generation.FOUNDING.lanes().stream().filter(fleet::hasRunsIn).forEach(busy::add);
+      fleet.lanes().stream().filter(fleet::hasRunsIn).forEach(busy::add);
     }
     boolean closed = log.lastCloseEnd() != closeEnd && log.lastCloseEnd() <= log.committed();
     closeEnd = closed ? log.lastCloseEnd() : closeEnd;
     boolean criticalFirst = closed && busy.stream().anyMatch(Lane::isCritical);
-    for (Lane lane : Generation.FOUNDING.lanes()) {
+    for (Lane lane : feeds.keySet()) {
       if (!onlyGrown) {
         tell(lane);
       } else if (standingBy) {
@@ -212,7 +257,10 @@ public final class LaneFeeds {
       }
     }
     if (beginsToLead) {
-      earlyOpenings.handTo((from, route, open) -> of(route.lane()).receive(from, route, open));
+      earlyOpenings.handTo(
+          (from, route, open) ->
+              Optional.ofNullable(feeds.get(route.lane()))
+                  .ifPresent(feed -> feed.receive(from, route, open)));
     }
   }
 
@@ -251,6 +299,9 @@ public final class LaneFeeds {
     Route route = Route.read(in);
     Reply reply = Reply.read(in);
     overhearing.heard(from, route, reply);
+    if (!feeds.containsKey(route.lane())) {
+      return; // its twin asks again, if its generation has not ended
+    }
     if (reply instanceof Reply.Open open) {
       if (!leading) {
         earlyOpenings.keep(from, route, open);

@@ -62,7 +62,8 @@ final class Fitness {
   boolean missesTwins() {
     Fleet fleet = catalog.current();
     return fleet.tallies().stream().anyMatch(this::hasAnswered)
-        && fleet.shards().stream().anyMatch(twins -> twins.stream().noneMatch(this::hasAnswered));
+        && fleet.everyShard().stream()
+            .anyMatch(shard -> shard.twins().stream().noneMatch(this::hasAnswered));
   }
 
   private boolean hasAnswered(String node) {

@@ -3,7 +3,6 @@ package dev.tallymark.depot.pair;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.Order;
@@ -252,10 +251,11 @@ final class RestoreCheck {
     var twins = new ArrayList<Twin>();
     // No twin reads a depot that has not been admitted. Only a fresh catalog can tell that.
     boolean mayBeRead = !needsEveryTwin || self.site().joinedAt().isPresent();
-    for (Lane lane : mayBeRead ? Generation.FOUNDING.lanes() : List.<Lane>of()) {
+    for (Lane lane : mayBeRead ? fleet.lanes() : List.<Lane>of()) {
       if (lane.isAlwaysConnected() || fleet.runs().anyMatch(run -> run.lane().equals(lane))) {
-        for (int shard = 0; shard < fleet.shards().size(); shard++) {
-          for (String node : fleet.shards().get(shard)) {
+        List<List<String>> shards = fleet.shardsOf(lane.generation());
+        for (int shard = 0; shard < shards.size(); shard++) {
+          for (String node : shards.get(shard)) {
             twins.add(new Twin(new Route(lane, Route.DEPOT, shard), node));
           }
         }

@@ -1,6 +1,7 @@
 package dev.tallymark.server.config;
 
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.server.wire.Address;
@@ -34,16 +35,14 @@ public record Blueprint(
     List<String> officeHosts) {
 
   /** Each twin has a link to every other, so a node's links grow with the square of the shards. */
-  private static final int MOST_SHARDS_A_TALLY = 16;
-
   public Blueprint {
     require(depots >= 1, "A fleet needs at least one depot.");
     require(tallies >= 1, "A fleet needs at least one tally node.");
     require(shards >= 1, "A fleet needs at least one shard.");
     require(
-        shards <= (long) MOST_SHARDS_A_TALLY * tallies,
+        shards <= (long) Generation.MOST_SHARDS_A_TALLY * tallies,
         "--shards can be at most %d for each tally node. Give fewer, or more --tallies."
-            .formatted(MOST_SHARDS_A_TALLY));
+            .formatted(Generation.MOST_SHARDS_A_TALLY));
     require(
         0 <= spares && spares <= Site.MAX_SPARES,
         "A depot can have 0 to " + Site.MAX_SPARES + " spares.");

@@ -206,6 +206,10 @@ public final class Api {
     routes.add("DELETE", SPARE, gate.forAdmin(membership::removeSpare));
     routes.add("PUT", "/v1/revocations/:node", gate.forAdmin(membership::revoke));
     routes.add("PUT", "/v1/shards/:number", gate.forAdmin(placement::place));
+    var resharding = new ReshardCalls(supervisor, bodies);
+    routes.add("GET", "/v1/resharding", gate.forAdmin(resharding::get));
+    routes.add("PUT", "/v1/resharding", gate.forAdmin(resharding::put));
+    routes.add("DELETE", "/v1/resharding", gate.forAdmin(resharding::cancel));
     routes.add(
         "GET",
         "/v1/schema",

@@ -11,6 +11,7 @@ import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.server.Json;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,11 @@ public interface Examiner {
 
   /** One that judges by an earlier revision of the schema, as for a program that is deployed. */
   default Examiner atRevision(int schemaRevision) {
+    return this;
+  }
+
+  /** One that plans new programs for that generation of shards. */
+  default Examiner in(Generation generation) {
     return this;
   }
 

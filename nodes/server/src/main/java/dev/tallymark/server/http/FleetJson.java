@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.node.link.SlowMachine;
@@ -101,10 +103,28 @@ final class FleetJson {
     json.set("troubles", troubles(view.troubles()));
     ArrayNode tallies = json.putArray("tallies");
     view.fleet().tallies().forEach(node -> tally(tallies.addObject(), node));
+    Fleet fleet = view.fleet();
+    if (fleet.generations().leaving().isPresent()) {
+      json.putObject("resharding")
+          .put("from", fleet.generations().leavingShards().size())
+          .put("to", fleet.shards().size())
+          .put(
+              "runs_left",
+              fleet
+                  .restartable()
+                  .filter(run -> !run.generation().equals(fleet.generation()))
+                  .count());
+    }
     ArrayNode twins = json.putArray("twins");
+    List<PlacedShard> placed = view.fleet().everyShard();
     for (int shard = 0; shard < view.shards().size(); shard++) {
-      for (String node : view.fleet().shards().get(shard)) {
-        twin(twins.addObject(), shard, node);
+      PlacedShard one = placed.get(shard);
+      for (String node : one.twins()) {
+        ObjectNode twin = twins.addObject().put("shard", one.number()).put("node", node);
+        if (!one.generation().equals(view.fleet().generation())) {
+          twin.put("leaving", true);
+        }
+        twin(twin, shard, node);
       }
     }
     return json;
@@ -212,7 +232,7 @@ final class FleetJson {
   }
 
   private void twin(ObjectNode json, int shard, String node) {
-    json.put("shard", shard).put("node", node);
+
     TwinView twin = view.shards().get(shard).get(node);
     if (twin == null) {
       // Its node may be copying it or reading its checkpoint, or it is very busy.

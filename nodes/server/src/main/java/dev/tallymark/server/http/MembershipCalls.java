@@ -69,10 +69,15 @@ record MembershipCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bod
         session,
         new Change.RemoveTally(node),
         fleet ->
-            fleet.tallies().contains(node)
-                ? stillRuns
-                : new Problem(
-                    404, "There is no tally node of this name. GET /v1/tallies lists them."));
+            fleet.generations().leavingShards().stream().anyMatch(twins -> twins.contains(node))
+                ? new Problem(
+                    409,
+                    node
+                        + " runs one of the shards that a resharding is leaving. Remove it once that has ended.")
+                : fleet.tallies().contains(node)
+                    ? stillRuns
+                    : new Problem(
+                        404, "There is no tally node of this name. GET /v1/tallies lists them."));
   }
 
   /** Every tally node holds the answers, and two others must go on doing so (I8). */

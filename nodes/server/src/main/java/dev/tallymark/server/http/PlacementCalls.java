@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.host.Supervisor;
@@ -43,11 +44,18 @@ final class PlacementCalls {
         exchange,
         MAX_BYTES,
         body ->
-            propose(
-                exchange,
-                placing(exchange.path("number"), body),
-                202,
-                "That needs a shard of this fleet and two different tally nodes of it (see GET /v1/tallies), and no more than four nodes may run a shard at once."));
+            ProgramCalls.confirmed(
+                new Session<>(exchange, supervisor),
+                () ->
+                    propose(
+                        exchange,
+                        placing(
+                            new Session<>(exchange, supervisor)
+                                .ask(machines -> machines.catalog().current().generation()),
+                            exchange.path("number"),
+                            body),
+                        202,
+                        "That needs a shard of this fleet and two different tally nodes of it (see GET /v1/tallies), and no more than four nodes may run a shard at once.")));
   }
 
   private void propose(Exchange exchange, Change change, int ifChanged, String ifRefused) {
@@ -64,14 +72,14 @@ final class PlacementCalls {
         });
   }
 
-  private static Change placing(String shard, JsonNode body) {
+  private static Change placing(Generation generation, String shard, JsonNode body) {
     List<String> twins = body.path("twins").valueStream().map(node -> node.asString("")).toList();
     if (!shard.matches("[0-9]{1,6}") || twins.size() != 2) {
       throw new Problem(
           400,
           "Name the shard by its number, and give `twins`: the two tally nodes that are to run it.");
     }
-    return new Change.PlaceShard(Integer.parseInt(shard), twins);
+    return new Change.PlaceShard(generation, Integer.parseInt(shard), twins);
   }
 
   private static void reply(Session<Tally> session, int status) {

@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.Priority;
@@ -277,7 +278,9 @@ final class ProgramCalls {
               known.isPresent()
                   ? FleetProfile.UNKNOWN
                   : profile(exchange, priority.orElse(Priority.NORMAL)).appliedForBy(name);
+          Generation generation = generation(session);
           examine(
+              examinerFor(exchange, source).in(generation),
               exchange,
               source,
               startPoint,
@@ -294,7 +297,10 @@ final class ProgramCalls {
                   // Rules that will not run are not charged their guesses.
                   throw holdsAnother(name);
                 }
-                Change.AddProgram compiled = change.with(accepted.compiled());
+                Change.AddProgram compiled =
+                    change
+                        .with(change.options().withGeneration(generation))
+                        .with(accepted.compiled());
                 RetentionCalls.requireFacts(
                     managing(exchange, supervisor), compiled, adviceOnExpiry(compiled));
                 GuessGate.pass(
@@ -357,6 +363,10 @@ final class ProgramCalls {
                 }
               });
         });
+  }
+
+  private static Generation generation(Session<Tally> session) {
+    return session.ask(machines -> machines.catalog().current().generation());
   }
 
   private FleetProfile profile(Exchange exchange, Priority lane) {
@@ -440,6 +450,10 @@ final class ProgramCalls {
               change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = named(session).orElse(null);
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
+            if (!generation(session).equals(change.options().lane().generation())) {
+              throw Problem.unavailable(
+                  "the fleet was resharded while the program was planned. Nothing was changed");
+            }
             RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
             throw new Problem(
                 409,
@@ -648,7 +662,7 @@ final class ProgramCalls {
       Consumer<Examiner.Accepted> then,
       Consumer<Examiner.Refused> otherwise) {
     examine(
-        examinerFor(exchange, source),
+        examinerFor(exchange, source).in(generation(new Session<>(exchange, supervisor))),
         exchange,
         source,
         startPoint,

@@ -271,7 +271,8 @@ final class QuestionThreads {
         Function<Layout, Result<QuestionPlan>> planner) {
       FleetProfile fleet =
           await((node, done) -> done.accept(node.tally().profile(Priority.BACKGROUND)));
-      Accepted accepted = compiler.accept(client, source, localWork, fleet, planner);
+      Accepted accepted =
+          compiler.accept(client, source, localWork, fleet, fleet().generation(), planner);
       StoredPlan plan = accepted.compiled().plan();
       if (!this.<Boolean>onLoop(
           done ->

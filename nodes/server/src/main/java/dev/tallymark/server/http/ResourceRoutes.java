@@ -23,7 +23,8 @@ final class ResourceRoutes {
           case "/v1/retention" -> Resource.RETENTION;
           case "/v1/schema" -> Resource.SCHEMA;
           case "/v1/blinding", "/v1/blinding/caps", "/v1/blinding/key" -> Resource.BLINDING;
-          case "/v1/tallies", "/v1/tallies/:name", "/v1/shards/:number" -> Resource.PLACEMENT;
+          case "/v1/tallies", "/v1/tallies/:name", "/v1/shards/:number", "/v1/resharding" ->
+              Resource.PLACEMENT;
           case "/v1/depots",
               "/v1/depots/:name",
               "/v1/depots/:name/spares/:node",

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.server.host.Supervisor;
@@ -135,12 +136,13 @@ record WriteOffCall(Supervisor<Tally> supervisor, Bodies bodies, HealthProbe pro
   /** Shards do not feed each other during a write-off, so none is begun that would have to wait. */
   private static void requireEveryTwin(View view) {
     for (int shard = 0; shard < view.shards().size(); shard++) {
-      for (String node : view.fleet().shards().get(shard).stream().limit(2).toList()) {
+      PlacedShard placed = view.fleet().everyShard().get(shard);
+      for (String node : placed.keepers()) {
         if (!view.shards().get(shard).containsKey(node)) {
           throw new Problem(
               503,
               "Nothing was done. The twin of shard %d on %s is silent, and may have more of the site's log than the other. Start it, or wait until it is replaced, and ask again."
-                  .formatted(shard, node));
+                  .formatted(placed.number(), node));
         }
       }
     }

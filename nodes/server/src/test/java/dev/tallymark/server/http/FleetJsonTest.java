@@ -104,7 +104,8 @@ class FleetJsonTest {
             new TreeMap<>(Map.of("t0", twin(true, all, 30, 7)))),
         Map.of(1L, new View.Output(0, Time.NEVER, Optional.empty())),
         List.of(),
-        new TreeMap<>());
+        new TreeMap<>(),
+        Set.of());
   }
 
   private static TwinView twin(boolean current, List<TwinView.Depot> depots, long work, long owed) {

@@ -7,9 +7,9 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.RetentionTime;
@@ -54,19 +54,21 @@ public final class Answers {
   private final EvidenceStore evidence;
   private final AnswerWriter writer;
   private final DiskGuard diskGuard;
+  private final Function<Lane, AnswerLane> newLane;
   private final Map<Lane, AnswerLane> lanes = new TreeMap<>();
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
 
   /** The origins of logs that a subscriber asked for before this node followed their version. */
   private final Set<Long> early = new TreeSet<>();
 
-  /** By origin, the programs whose priority is being changed. */
+  /** By origin, the programs that are on their way to another lane. */
   private final Map<Long, Deployment> moving = new TreeMap<>();
 
   /** By origin, the programs that still have runs of earlier versions. */
   private final Map<Long, Deployment> inTransition = new TreeMap<>();
 
   private Fleet fleet;
+  private boolean listening;
   private volatile DisclosureLimits disclosureLimits;
 
   public Answers(
@@ -88,11 +90,15 @@ public final class Answers {
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
-    for (Lane lane : Generation.FOUNDING.lanes()) {
-      lanes.put(
-          lane,
-          new AnswerLane(host, lane, fleet, evidence, writer, diskGuard, plans, whenSuspended));
-    }
+    newLane =
+        lane ->
+            new AnswerLane(
+                host, lane, this.fleet, evidence, writer, diskGuard, plans, whenSuspended);
+    Space.ANSWERS.endedIn(host.disk(), fleet).stream()
+        .flatMap(ended -> ended.lanes().stream())
+        .forEach(lane -> AnswerLane.erase(lane, host.disk()));
+    addLanes();
+
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
     Space.dropRemoved(host.disk(), AnswerLog.prefix().toBytes(), fleet.removedOrigins());
@@ -104,6 +110,7 @@ public final class Answers {
     List<Deployment> gone = fleet.programsNotIn(newer);
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
+    addLanes();
     writer.follow(fleet, genesis);
     disclosureLimits = new DisclosureLimits(fleet, writer.fences(), disclosureLimits.isSure());
     var ended = new TreeSet<>(early);
@@ -125,7 +132,24 @@ public final class Answers {
             .filter(program -> program.tenure().version() > 1)
             .map(Deployment::origin)
             .collect(Collectors.toSet());
-    lanes.values().forEach(lane -> lane.follow(fleet, revised));
+    for (Lane lane : List.copyOf(lanes.keySet())) {
+      if (fleet.generations().has(lane.generation())) {
+        in(lane).follow(fleet, revised);
+      } else {
+        requireNonNull(lanes.remove(lane)).stop();
+      }
+    }
+  }
+
+  private void addLanes() {
+    for (Lane lane : fleet.lanes()) {
+      if (!lanes.containsKey(lane)) {
+        lanes.put(lane, newLane.apply(lane));
+        if (listening) {
+          in(lane).listen();
+        }
+      }
+    }
   }
 
   /** The fence with this token holds nothing back any more, though it may stay in the catalog. */
@@ -146,6 +170,7 @@ public final class Answers {
 
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
+    listening = true;
     writer.listen();
     disclosureLimits = new DisclosureLimits(fleet, writer.fences(), true);
     lanes.values().forEach(AnswerLane::listen);
@@ -198,7 +223,8 @@ public final class Answers {
   /** Whether this node may have answers or progress of a program that its log has yet to get. */
   public boolean holdsBack(Deployment program) {
     return writer.isFenced(program.origin())
-        || program.versionRuns().stream().anyMatch(run -> in(run.lane()).holdsBack(run.id()));
+        || program.versionRuns().stream()
+            .anyMatch(run -> find(run.lane()).map(lane -> lane.holdsBack(run.id())).orElse(true));
   }
 
   /**
@@ -209,7 +235,7 @@ public final class Answers {
     boolean isWhole = !moving.isEmpty() && !mayDepotsBeOff && areWhole();
     return moving.values().stream()
         .flatMap(Deployment::restartable)
-        .filter(run -> run.previousRun().isPresent())
+        .filter(run -> run.previousRun().isPresent() && run.successor().isEmpty())
         .filter(
             program ->
                 in(program.lane()).hasCaughtUp(program.id(), isWhole && hasHeardOldLane(program)))
@@ -227,6 +253,11 @@ public final class Answers {
 
   public AnswerLane in(Lane lane) {
     return requireNonNull(lanes.get(lane));
+  }
+
+  /** Empty if its generation has ended, or is not known here yet. */
+  public Optional<AnswerLane> find(Lane lane) {
+    return Optional.ofNullable(lanes.get(lane));
   }
 
   public Tally.Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake) {
@@ -294,7 +325,9 @@ public final class Answers {
 
   /** Whether no twin of some shard goes on with this run. */
   public boolean hasStopped(Deployment run) {
-    return in(run.lane()).stopped(run.id()).isPresent() || run.id() <= in(run.lane()).lostThrough();
+    return find(run.lane())
+        .filter(lane -> lane.stopped(run.id()).isPresent() || run.id() <= lane.lostThrough())
+        .isPresent();
   }
 
   /** How far the program's answers may have expired at any node, if none has a later progress. */
@@ -344,11 +377,12 @@ public final class Answers {
   }
 
   /** How long no lane of a node's twin has been heard. */
-  public long silentMillis(int shard, String node) {
-    return lanes.values().stream()
-        .mapToLong(lane -> lane.inbox().silentMillis(shard, node))
+  public long silentMillis(PlacedShard shard, String node) {
+    return shard.generation().lanes().stream()
+        .flatMap(lane -> find(lane).stream())
+        .mapToLong(lane -> lane.inbox().silentMillis(shard.number(), node))
         .min()
-        .orElseThrow();
+        .orElse(0);
   }
 
   OptionalLong keptMillis() {
@@ -386,11 +420,11 @@ public final class Answers {
     if (runs.size() > 1) {
       inTransition.put(program.origin(), program);
     }
-    List<Deployment> previous =
-        program.restartable().flatMap(run -> run.previousRun().stream()).toList();
-    previous.forEach(run -> in(run.lane()).attachPrevious(run, log));
-    if (!previous.isEmpty()) {
-      moving.put(program.origin(), program);
+    for (Deployment run : program.restartable().toList()) {
+      if (run.previousRun().orElse(null) instanceof Deployment beside) {
+        in(beside.lane()).attachPrevious(beside, log, run.successor().isPresent());
+        moving.put(program.origin(), program);
+      }
     }
   }
 

@@ -44,6 +44,7 @@ final class ProgramRun {
 
   private boolean hasToldLog;
   private boolean previous;
+  private boolean successor;
   private Optional<String> stopped = Optional.empty();
   private Tenure tenure;
   private OptionalLong fenceLimit = OptionalLong.empty();
@@ -78,9 +79,20 @@ final class ProgramRun {
     return log;
   }
 
-  /** A run in another lane is to take over, and only that one's troubles are the program's. */
-  void makePrevious() {
-    previous = true;
+  /** Whether a run in another lane speaks for the program. Says whether that is news. */
+  boolean setPrevious(boolean is) {
+    boolean news = previous != is;
+    previous = is;
+    return news;
+  }
+
+  /** Whether it is to take over in another generation of shards. */
+  boolean isSuccessor() {
+    return successor;
+  }
+
+  void setSuccessor(boolean is) {
+    successor = is;
   }
 
   boolean isPrevious() {

@@ -8,10 +8,12 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileRange;
+import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * All that one shard's twin has on a node's disk: its checkpoint and its outboxes, which are lent
@@ -87,6 +90,16 @@ public final class TwinStore {
   /** Starts every key of a checkpoint. */
   public static byte[] checkpointKey(LaneShard shard) {
     return shard.keyIn(Space.SHARD).toBytes();
+  }
+
+  /** Deletes all that the twins of a lane have on this node, once they have stopped for good. */
+  public static void eraseLane(Host host, Lane lane, int shards) {
+    for (int shard = 0; shard < shards; shard++) {
+      FileStore folder = new LaneShard(lane, shard).folderIn(host.files());
+      folder.list().forEach(folder::delete);
+    }
+    Stream.of(Space.COPY, Space.STAGED, Space.OUTBOX, Space.SHARD)
+        .forEach(space -> space.deleteIn(lane, host.disk()));
   }
 
   public static boolean hasCheckpoint(Disk disk, LaneShard shard) {

@@ -4,9 +4,11 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a twin states to the answers. Progress is a time: it has sent every answer of its shard that
@@ -61,6 +63,15 @@ public record Report(
           group.through,
           news);
     }
+  }
+
+  /** The progress of one program. */
+  public long through(long program) {
+    return Stream.concat(exceptions.stream(), groups.stream())
+        .filter(group -> group.programs.has(program))
+        .findFirst()
+        .map(Group::through)
+        .orElse(Time.NEVER);
   }
 
   private static void hand(ProgramSet programs, long through, Progress news) {

@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.tally.Tally;
@@ -41,7 +42,8 @@ public interface Caller {
     void make(Node node, Consumer<T> done);
   }
 
-  record Accepted(QuestionPlan plan, CompiledProgram compiled, LocalWork localWork) {}
+  record Accepted(
+      QuestionPlan plan, CompiledProgram compiled, LocalWork localWork, Generation generation) {}
 
   /** The name of the person who asks. */
   String author();

@@ -12,7 +12,6 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.fleet.WrittenOffSites;
@@ -193,7 +192,7 @@ public record Lookup(
         : new Need(
             need.parts(),
             WrittenOffSites.of(fleet)
-                .namedBy(need, Lane.founding(Priority.BACKGROUND), fleet.version() + 1));
+                .namedBy(need, fleet.generation().lane(Priority.BACKGROUND), fleet.version() + 1));
   }
 
   private Need wholeNeed() {

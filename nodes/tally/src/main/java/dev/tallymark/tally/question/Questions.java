@@ -216,7 +216,7 @@ public final class Questions {
             new Draining(run.lane(), polled -> polled.accept(logs), mayHold),
             id,
             stages - 1,
-            catalog.current().shards().size(),
+            run.generation().shards(genesis),
             _ -> {
               if (runDrains.remove(id) instanceof Drain ended) {
                 done.accept(ended.heldThrough());
@@ -268,6 +268,8 @@ public final class Questions {
           }
           if (catalog.current().programs().get(question.name()) instanceof Deployment program) {
             start(question, program, request);
+          } else if (catalog.current().hasEnded(change.options().lane().generation())) {
+            question.fail(Question.Cause.INTERRUPTED, "the fleet has just been resharded");
           } else if (outcome == Catalog.Outcome.REFUSED) {
             question.fail(Question.Cause.REFUSED, "the catalog refused it");
           } else if (tries > 1) {
@@ -291,7 +293,7 @@ public final class Questions {
                   program.lane(), done -> pollUntilClosed(question, request, plan, done), false),
               program.id(),
               request.stages - 1,
-              catalog.current().shards().size(),
+              program.generation().shards(genesis),
               logs ->
                   question.drained(
                       logs, question.mustBeDrained() ? List.of() : writtenOff(request.sites))));
@@ -430,12 +432,15 @@ public final class Questions {
     @Override
     public void check(long attempt, int shard, DrainCheck check) {
       Out message = checkMessage(new LaneShard(lane, shard), attempt, check).flag(mayHold);
-      catalog.current().shards().get(shard).forEach(node -> send(node, message));
+      List<List<String>> shards = catalog.current().shardsOf(lane.generation());
+      if (!shards.isEmpty()) {
+        shards.get(shard).forEach(node -> send(node, message));
+      }
     }
 
     @Override
     public boolean hasAnswers(List<Place> sent) {
-      return answers.in(lane).inbox().hasAll(sent);
+      return answers.find(lane).filter(own -> own.inbox().hasAll(sent)).isPresent();
     }
   }
 }

@@ -48,7 +48,8 @@ public final class RunningQuestion implements QuestionRun {
     var request =
         new Questions.Request(
             account,
-            change.with(change.options().withLocalWork(plan.localWork())),
+            change.with(
+                change.options().withLocalWork(plan.localWork()).withGeneration(plan.generation())),
             plan.plan().compiled().plan().stages().size(),
             through,
             sites);

@@ -400,6 +400,7 @@ record NewRuns(
     ProgramOptions options =
         ProgramOptions.DEFAULT
             .withPriority(program.priority())
+            .withGeneration(fleet.generation())
             .withLocalWork(version.localWork())
             .withRequested(program.requestedStart())
             .withCompiled(compiled);
@@ -420,7 +421,8 @@ record NewRuns(
   }
 
   private Layout layoutOf(ProgramVersion version) {
-    return RunLayouts.of(program, genesis, version.schemaRevision(), version.localWork());
+    return RunLayouts.of(
+        program, fleet.generation(), genesis, version.schemaRevision(), version.localWork());
   }
 
   private static String timeText(long time) {

@@ -166,6 +166,22 @@ public final class Replacements {
     return Debt.of(Planned.of(run, context.genesis()).plan(), Time.FOR_EVER);
   }
 
+  /**
+   * Calls back once, with what each tally node that replies has saved of each of these programs.
+   */
+  public void findSavedProgress(List<Long> origins, Consumer<List<long[]>> done) {
+    context
+        .poll()
+        .askProgress(
+            origins,
+            POLL_MILLIS,
+            replies ->
+                done.accept(
+                    IntStream.range(0, origins.size())
+                        .mapToObj(i -> replies.of(i, LogMark::progress).toArray())
+                        .toList()));
+  }
+
   /** Calls back once, with the tally nodes that give no reply. */
   public void findSilentNodes(Consumer<List<String>> done) {
     context
@@ -311,8 +327,11 @@ public final class Replacements {
    */
   public static Deployment withPlanMadeAgain(Deployment run, Fleet fleet, Genesis genesis) {
     var bodies = new PlanBodies();
-    if (fleet.programs().get(run.name()) instanceof Deployment program) {
-      new RunPlanner(genesis).catchUpLike(run, program, fleet).ifPresent(bodies::add);
+    if (fleet.programs().get(run.name()) instanceof Deployment program
+        && fleet.generations().has(run.generation())) {
+      new RunPlanner(genesis)
+          .catchUpLike(run, program, fleet.inGeneration(run.generation()))
+          .ifPresent(bodies::add);
     }
     return run.withBodiesFrom(bodies);
   }

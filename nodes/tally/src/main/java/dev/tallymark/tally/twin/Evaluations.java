@@ -650,8 +650,9 @@ final class Evaluations {
       suspended.put(id, new Suspended(id, unusable.reason()));
       return;
     }
-    if (program.isStranded()) {
-      suspended.put(id, new Suspended(id, Deployment.WHY_STRANDED));
+    Optional<String> suspension = program.options().suspension();
+    if (program.isStranded() || suspension.isPresent()) {
+      suspended.put(id, new Suspended(id, suspension.orElse(Deployment.WHY_STRANDED)));
       return;
     }
     RunawayGuard guard = pool.guard(program, clock, () -> clock.after(0, () -> wake(id)));

@@ -7,10 +7,14 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Generation;
+import dev.tallymark.node.fleet.PlacedShard;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +32,10 @@ public final class Lookout {
     Health health();
 
     /** Replies later, and only if this node has a twin of the shard. */
-    void twin(int shard, Consumer<TwinView> reply);
+    void twin(Generation generation, int shard, Consumer<TwinView> reply);
+
+    /** Whether that twin counts as a copy in every lane. */
+    boolean isGood(Generation generation, int shard);
 
     View.Output output(Deployment program);
 
@@ -71,7 +78,7 @@ public final class Lookout {
     }
     Fleet fleet = catalog.current();
     var shards = new ArrayList<SortedMap<String, TwinView>>();
-    fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
+    fleet.everyShard().forEach(_ -> shards.add(new TreeMap<>()));
     var view =
         new View(
             fleet,
@@ -80,7 +87,8 @@ public final class Lookout {
             shards,
             new HashMap<>(),
             sites.troubles(),
-            sites.reports());
+            sites.reports(),
+            new HashSet<>());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
   }
@@ -109,10 +117,16 @@ public final class Lookout {
         send(node, message(name, Kind.ASK_NODE));
       }
     }
-    for (int shard = 0; shard < view.shards().size(); shard++) {
-      for (String node : view.fleet().shards().get(shard)) {
+    List<PlacedShard> placed = view.fleet().everyShard();
+    for (int shard = 0; shard < placed.size(); shard++) {
+      PlacedShard one = placed.get(shard);
+      for (String node : one.twins()) {
         if (!view.shards().get(shard).containsKey(node)) {
-          send(node, message(name, Kind.ASK_TWIN).natural(shard));
+          send(
+              node,
+              one.generation()
+                  .write(message(name, Kind.ASK_TWIN).natural(shard))
+                  .natural(one.number()));
         }
       }
     }
@@ -131,11 +145,15 @@ public final class Lookout {
         send(from, message(name, Kind.NODE).text(trouble).text(Build.NAME));
       }
       case ASK_TWIN -> {
-        int shard = below(catalog.current().shards().size(), in);
+        int asked = in.index();
+        Generation generation = Generation.read(in);
+        int shard = in.index();
         here.twin(
+            generation,
             shard,
             twin -> {
-              Out reply = message(name, Kind.TWIN).natural(shard);
+              Out reply =
+                  message(name, Kind.TWIN).natural(asked).flag(here.isGood(generation, shard));
               twin.write(reply);
               send(from, reply);
             });
@@ -150,11 +168,17 @@ public final class Lookout {
               view.nodes().put(from, health);
             });
       }
-      case MISSED -> here.missedBy(from, below(catalog.current().shards().size(), in));
-      case TWIN -> {
-        int shard = below(catalog.current().shards().size(), in);
-        note(name, view -> view.shards().get(shard).put(from, TwinView.read(in)));
-      }
+      case MISSED -> here.missedBy(from, below(Generation.MOST_SHARDS, in));
+      case TWIN ->
+          note(
+              name,
+              view -> {
+                int shard = below(view.shards().size(), in);
+                if (in.flag()) {
+                  view.goodTwins().add(new TwinName(shard, from));
+                }
+                view.shards().get(shard).put(from, TwinView.read(in));
+              });
     }
   }
 
@@ -169,10 +193,11 @@ public final class Lookout {
   }
 
   private static boolean isWhole(View view) {
-    List<List<String>> placed = view.fleet().shards();
+    List<PlacedShard> placed = view.fleet().everyShard();
     return view.nodes().keySet().containsAll(view.fleet().tallies())
         && IntStream.range(0, placed.size())
-            .allMatch(shard -> view.shards().get(shard).keySet().containsAll(placed.get(shard)));
+            .allMatch(
+                shard -> view.shards().get(shard).keySet().containsAll(placed.get(shard).twins()));
   }
 
   private void finish(Round round) {

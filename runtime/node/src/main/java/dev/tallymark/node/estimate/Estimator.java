@@ -304,7 +304,7 @@ public final class Estimator {
             .flatMap(send -> rates.of(send.relation()).stream())
             .mapToDouble(RowRate::likely)
             .sum();
-    int shards = genesis.fleet().shards().size();
+    int shards = fleet.room().map(TallyRoom::fleet).orElse(genesis.fleet()).shards().size();
     return Math.max(
         busiest / costs.depotFactsPerSecond(),
         rowsPerDay * historyDays / (shards * costs.shardRowsPerSecond()));

@@ -102,7 +102,7 @@ public sealed interface Change {
     }
   }
 
-  /** The program with this id has caught up in its new lane, so its old lane may stop it. */
+  /** The program with this id has caught up in its new lane, or its successor is given up. */
   record EndPreviousRun(long id) implements Change {}
 
   /** Sets up an {@link AnswerFence}. Refused if another is around one of these programs. */
@@ -281,8 +281,20 @@ public sealed interface Change {
   /** No node has a checkpoint that was chosen in this round any more, so another round begins. */
   record ChooseAgain(long round) implements Change {}
 
+  /** A change of the tally nodes that run one shard. Refused if the fleet has no such shard. */
+  sealed interface OfShard extends Change {
+    Generation generation();
+
+    int shard();
+  }
+
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
-  record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
+  record ReplaceTwin(Generation generation, int shard, String lost, String replacement)
+      implements OfShard {
+    public ReplaceTwin(int shard, String lost, String replacement) {
+      this(Generation.FOUNDING, shard, lost, replacement);
+    }
+  }
 
   /**
    * A new tally node, which keeps answers at once and runs the shards that it is given. It does not
@@ -306,16 +318,62 @@ public sealed interface Change {
    * Two tally nodes are to run the shard. Others that do go on, listed after them, until it is
    * settled.
    */
-  record PlaceShard(int shard, List<String> twins) implements Change {}
+  record PlaceShard(Generation generation, int shard, List<String> twins) implements OfShard {
+    public PlaceShard(int shard, List<String> twins) {
+      this(Generation.FOUNDING, shard, twins);
+    }
+  }
 
   /**
    * The first two of these have good copies, so the rest may stop. Refused unless the shard is
    * placed just so.
    */
-  record SettleShard(int shard, List<String> twins) implements Change {}
+  record SettleShard(Generation generation, int shard, List<String> twins) implements OfShard {
+    public SettleShard(int shard, List<String> twins) {
+      this(Generation.FOUNDING, shard, twins);
+    }
+  }
 
   /** A twin that is lost stops counting before its move has ended. Refused unless it is leaving. */
-  record ReleaseTwin(int shard, String lost) implements Change {}
+  record ReleaseTwin(Generation generation, int shard, String lost) implements OfShard {
+    public ReleaseTwin(int shard, String lost) {
+      this(Generation.FOUNDING, shard, lost);
+    }
+  }
+
+  /**
+   * Begins a generation of shards on these tally nodes, unless the current one has that many.
+   * Refused during another resharding, and during a round of a write-off.
+   */
+  record Reshard(List<List<String>> shards) implements Change {}
+
+  /** The generation that was leaving is to stay, and the other is to leave. */
+  record TurnResharding(Generation to) implements Change {}
+
+  /**
+   * What is to take the place of a run of the leaving generation.
+   *
+   * @param of the id of that run
+   * @param compiled for the new shards, and for any start. Only a stranded run needs none.
+   * @param suspension why the run is suspended. Its successor is then too, and takes over at once.
+   */
+  record Successor(long of, Optional<CompiledProgram> compiled, Optional<String> suspension) {}
+
+  /**
+   * It leaves out those whose run has changed, or whose facts are missing. Refused if that is all.
+   */
+  record AddSuccessors(Generation generation, List<Successor> successors) implements Change {}
+
+  record Takeover(long run, long successor) {}
+
+  /**
+   * These successors have caught up, and two tally nodes have saved the answers from before their
+   * starts. It leaves out those that have changed. Refused if that is all.
+   */
+  record TakeOver(List<Takeover> runs) implements Change {}
+
+  /** The other generation's twins are good copies. Refused while this one has runs. */
+  record EndResharding(Generation leaving) implements Change {}
 
   /** Refused unless it is the next revision, so it was compared with the schema in force. */
   record ExtendSchema(SchemaChanges changes) implements Change {}

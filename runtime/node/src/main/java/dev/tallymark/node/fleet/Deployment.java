@@ -265,6 +265,10 @@ public record Deployment(
     return new Deployment(id, name, source, since, origin, multiple, author, reign, options);
   }
 
+  Deployment withSince(long clock) {
+    return new Deployment(id, name, source, clock, origin, quotas, author, reign, options);
+  }
+
   Deployment withId(long newId, long newReign) {
     return new Deployment(newId, name, source, since, origin, quotas, author, newReign, options);
   }
@@ -312,7 +316,19 @@ public record Deployment(
     return options.plan().map(StoredPlan::bytes).orElse(0);
   }
 
-  /** The program as its old lane still runs it, while a change of priority is under way. */
+  /** The run that is to take its place in another generation of shards. */
+  public Optional<Deployment> successor() {
+    return previousRun().filter(run -> !run.generation().equals(generation()));
+  }
+
+  Deployment withoutSuccessor() {
+    return successor().isPresent() ? with(options.withPrevious(Optional.empty())) : this;
+  }
+
+  /**
+   * The run beside it in another lane, which does not speak for the program: the one that it
+   * follows in a change of priority, or its {@link #successor}.
+   */
   public Optional<Deployment> previousRun() {
     return options.previous().map(run -> asRun(run, source));
   }

@@ -1,6 +1,9 @@
 package dev.tallymark.node.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.seal.Invariant;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
  * @param sites by depot, those that have left too
  * @param tallies the tally nodes' names
  * @param shards for each shard, the tally nodes that run its twins. Any after the first two are
- *     handing it over. The number of shards is fixed.
+ *     handing it over. During a resharding these are the shards that the fleet is going to have.
  * @param programs by name
  * @param tokens by the SHA-256 of the token, in lower-case hexadecimal
  */
@@ -30,7 +33,8 @@ public record Fleet(
     SchemaChanges schema,
     Blinding blinding,
     Revisions revisions,
-    Membership membership) {
+    Membership membership,
+    Generations generations) {
 
   /** With the founding schema, and no blinding key. */
   public Fleet(
@@ -52,7 +56,8 @@ public record Fleet(
         SchemaChanges.NONE,
         Blinding.NONE,
         Revisions.NONE,
-        Membership.NONE);
+        Membership.NONE,
+        Generations.FOUNDING);
   }
 
   Fleet withSchema(SchemaChanges changes) {
@@ -67,7 +72,8 @@ public record Fleet(
         changes,
         blinding,
         revisions,
-        membership);
+        membership,
+        generations);
   }
 
   public Fleet with(long newVersion, Blinding newer) {
@@ -82,7 +88,8 @@ public record Fleet(
         schema,
         newer,
         revisions,
-        membership);
+        membership,
+        generations);
   }
 
   public Fleet with(long newVersion, SortedMap<String, Deployment> running, Revisions revised) {
@@ -97,14 +104,25 @@ public record Fleet(
         schema,
         blinding,
         revised,
-        membership);
+        membership,
+        generations);
   }
 
   /** At the same version. */
   Fleet with(Membership changed) {
     return new Fleet(
-        version, sites, tallies, shards, programs, tokens, retention, schema, blinding, revisions,
-        changed);
+        version,
+        sites,
+        tallies,
+        shards,
+        programs,
+        tokens,
+        retention,
+        schema,
+        blinding,
+        revisions,
+        changed,
+        generations);
   }
 
   /** At the same version. */
@@ -136,7 +154,8 @@ public record Fleet(
         schema,
         blinding,
         revisions,
-        membership);
+        membership,
+        generations);
   }
 
   public Fleet with(long newVersion, Retention kept) {
@@ -151,15 +170,32 @@ public record Fleet(
         schema,
         blinding,
         revisions,
-        membership);
+        membership,
+        generations);
   }
 
   /** The next version. */
-  Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
+  Fleet withTallies(List<String> nodes) {
     return new Fleet(
         version + 1,
         sites,
         nodes,
+        shards,
+        programs,
+        tokens,
+        retention,
+        schema,
+        blinding,
+        revisions,
+        membership,
+        generations);
+  }
+
+  Fleet with(long newVersion, List<List<String>> twins, Generations other) {
+    return new Fleet(
+        newVersion,
+        sites,
+        tallies,
         twins,
         programs,
         tokens,
@@ -167,26 +203,72 @@ public record Fleet(
         schema,
         blinding,
         revisions,
-        membership);
+        membership,
+        other);
+  }
+
+  /** With another run in the place of one that is {@link #restartable}. */
+  Fleet withRun(long newVersion, Deployment held, Deployment run) {
+    Deployment whole = requireNonNull(programs.get(held.name()));
+    List<Deployment> earlier =
+        whole.earlierWithMoves().stream().map(one -> one.id() == held.id() ? run : one).toList();
+    return with(
+        newVersion,
+        programs.with(held.name(), whole.id() == held.id() ? run : whole.withEarlierRuns(earlier)),
+        revisions);
+  }
+
+  /** The one that new runs are planned for. */
+  public Generation generation() {
+    return generations.current();
+  }
+
+  /** The fleet as if that generation, which it must have, were the current one. */
+  public Fleet inGeneration(Generation wanted) {
+    if (wanted.equals(generation())) {
+      return this;
+    }
+    Invariant.check(generations.has(wanted), "a generation is used only while the fleet has it");
+    return with(
+        version,
+        generations.leavingShards(),
+        new Generations(wanted, Optional.of(generation()), shards));
+  }
+
+  /** None if the fleet does not have that generation. */
+  public List<List<String>> shardsOf(Generation wanted) {
+    return generations.has(wanted) ? inGeneration(wanted).shards : List.of();
+  }
+
+  /** Those of the current generation, and then those of any that is leaving. */
+  public List<PlacedShard> everyShard() {
+    var all = new ArrayList<PlacedShard>();
+    for (Generation one : generations.all()) {
+      List<List<String>> placed = shardsOf(one);
+      for (int shard = 0; shard < placed.size(); shard++) {
+        all.add(new PlacedShard(one, shard, placed.get(shard)));
+      }
+    }
+    return all;
+  }
+
+  /** Whether the generation has ended, rather than running or not yet heard of. */
+  public boolean hasEnded(Generation one) {
+    return one.id() <= version && !generations.has(one);
+  }
+
+  /** Of every generation. */
+  public List<Lane> lanes() {
+    return generations.all().stream().flatMap(one -> one.lanes().stream()).toList();
   }
 
   /**
-   * The fleet as one lane sees it. The programs of the other lanes count as removed, and each run
-   * of an earlier version counts as a program.
+   * The fleet as one of its lanes sees it. The programs of the other lanes count as removed, each
+   * run of an earlier version counts as a program, and the shards are those of its generation.
    */
   public Fleet inLane(Lane lane) {
-    return new Fleet(
-        version,
-        sites,
-        tallies,
-        shards,
-        ProgramIndex.inLane(programs, lane),
-        tokens,
-        retention,
-        schema,
-        blinding,
-        revisions,
-        membership);
+    return inGeneration(lane.generation())
+        .with(version, ProgramIndex.inLane(programs, lane), revisions);
   }
 
   /** All sites but the office. */
@@ -207,7 +289,7 @@ public record Fleet(
     return retention.isReplayable() && sites.values().stream().noneMatch(Site::isWrittenOff);
   }
 
-  /** All that runs. A program whose priority is being changed runs twice, under two ids. */
+  /** All that runs. A program that is on its way to another lane runs twice, under two ids. */
   public Stream<Deployment> runs() {
     return programs.values().stream().flatMap(Deployment::runs);
   }

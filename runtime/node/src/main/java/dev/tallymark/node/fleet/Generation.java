@@ -16,6 +16,9 @@ public record Generation(long id, int count) {
   /** Every depot has a flow to each twin of each of them. */
   public static final int MOST_SHARDS = 256;
 
+  /** A tally node has three threads for each shard of the fleet. */
+  public static final int MOST_SHARDS_A_TALLY = 16;
+
   public boolean isFounding() {
     return id == 0;
   }

@@ -275,7 +275,7 @@ public final class LostChanges {
     return program.origin() > parting().after() && !QuestionName.isQuestion(program.name());
   }
 
-  /** Its plans name a revision of the schema and tables, which may be others in this history. */
+  /** Its plans name a schema, tables and shards, which may be others in this history. */
   private boolean meansTheSameNow(Deployment program) {
     boolean sameSchema =
         leadsToTheBackupsSchema()
@@ -289,7 +289,11 @@ public final class LostChanges {
                     source ->
                         backup.revisions().mayConcern(source)
                             || current.revisions().mayConcern(source));
-    return sameSchema && sameTables;
+    boolean sameShards =
+        program.versionRuns().stream()
+            .map(Deployment::generation)
+            .allMatch(current.generations()::has);
+    return sameSchema && sameTables && sameShards;
   }
 
   /** The depots have passed its ids, so each run gets a new one. */

@@ -18,12 +18,11 @@ final class MembershipChanges {
     if (!fleet.tallies().contains(node)) {
       return Transition.unchanged(fleet, fleet.membership().removed().contains(node));
     }
-    if (fleet.shards().stream().anyMatch(twins -> twins.contains(node))) {
+    if (fleet.everyShard().stream().anyMatch(shard -> shard.twins().contains(node))) {
       return Transition.unchanged(fleet, false);
     }
     List<String> left = fleet.tallies().stream().filter(other -> !other.equals(node)).toList();
-    return Transition.changed(
-        fleet.withPlacement(left, fleet.shards()).with(fleet.membership().without(node)));
+    return Transition.changed(fleet.withTallies(left).with(fleet.membership().without(node)));
   }
 
   static Transition addSpare(Fleet fleet, Change.AddSpare add) {

@@ -5,8 +5,8 @@ import dev.tallymark.seal.Out;
 import java.util.function.UnaryOperator;
 
 /**
- * A run that goes on beside a program's current one, with its own plan and start. It is either the
- * program in its old lane, until the new lane has caught up, or an earlier version of it.
+ * A run that goes on beside a program's current one, with its own plan and start. It is the program
+ * in its old lane until the new lane has caught up, its successor, or an earlier version of it.
  */
 public record PreviousRun(long id, long reign, int quotas, long since, ProgramOptions options) {
   static PreviousRun of(Deployment program) {

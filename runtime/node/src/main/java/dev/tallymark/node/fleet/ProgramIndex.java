@@ -79,6 +79,10 @@ final class ProgramIndex {
           .forEach(run -> own.put(run.name() + "#" + run.id(), run));
     }
     own.values().removeIf(program -> !program.lane().equals(lane));
+    // To depots and twins, a run that is never evaluated is like a stranded one: it reads no fact.
+    own.replaceAll(
+        (_, run) ->
+            run.options().suspension().isPresent() ? run.withSince(Deployment.STRANDED) : run);
     return PagedMap.of(own);
   }
 }

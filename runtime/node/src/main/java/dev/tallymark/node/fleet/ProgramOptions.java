@@ -22,9 +22,10 @@ import java.util.function.UnaryOperator;
  * @param lookBack its start point and what that makes it read. A program without one was deployed
  *     with a {@code since} alone.
  * @param plan what every tally node runs
- * @param previous set by the catalog while a change of priority is under way
+ * @param previous set by the catalog while a change of priority or a resharding is under way
  * @param localWork what the plan was made for, and what any later plan of the program is made for
  * @param requested the start point that its author gave, once it has been evaluated from another
+ * @param suspension why it is never evaluated: it took the place of a suspended run in a resharding
  */
 public record ProgramOptions(
     Optional<Outline> outline,
@@ -34,7 +35,8 @@ public record ProgramOptions(
     Optional<PreviousRun> previous,
     LocalWork localWork,
     Optional<StartPoint> requested,
-    Versions versions) {
+    Versions versions,
+    Optional<String> suspension) {
   public static final ProgramOptions DEFAULT =
       new ProgramOptions(
           Optional.empty(),
@@ -44,7 +46,8 @@ public record ProgramOptions(
           Optional.empty(),
           LocalWork.AT_DEPOTS,
           Optional.empty(),
-          Versions.NONE);
+          Versions.NONE,
+          Optional.empty());
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -57,6 +60,7 @@ public record ProgramOptions(
   private static final int PLAN_TAG = 4;
   private static final int LOCAL_WORK_TAG = 5;
   private static final int REQUESTED_TAG = 6;
+  private static final int SUSPENSION_TAG = 12;
   private static final int PREVIOUS_TAG = 21;
   private static final int VERSIONS_TAG = 22;
 
@@ -78,22 +82,40 @@ public record ProgramOptions(
         previous,
         localWork,
         requested,
-        versions);
+        versions,
+        suspension);
   }
 
   public ProgramOptions withVersions(Versions kept) {
-    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork, requested, kept);
+    return new ProgramOptions(
+        outline, lookBack, plan, lane, previous, localWork, requested, kept, suspension);
   }
 
   public ProgramOptions withRequested(StartPoint asked) {
     return new ProgramOptions(
-        outline, lookBack, plan, lane, previous, localWork, Optional.of(asked), versions);
+        outline,
+        lookBack,
+        plan,
+        lane,
+        previous,
+        localWork,
+        Optional.of(asked),
+        versions,
+        suspension);
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
     return new ProgramOptions(
-        Optional.of(made), lookBack, plan, lane, previous, localWork, requested, versions);
+        Optional.of(made),
+        lookBack,
+        plan,
+        lane,
+        previous,
+        localWork,
+        requested,
+        versions,
+        suspension);
   }
 
   ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
@@ -105,7 +127,8 @@ public record ProgramOptions(
         previous.map(run -> run.mapPlans(change)),
         localWork,
         requested,
-        versions.mapPlans(change));
+        versions.mapPlans(change),
+        suspension);
   }
 
   public ProgramOptions withPriority(Priority priority) {
@@ -119,15 +142,22 @@ public record ProgramOptions(
 
   private ProgramOptions in(Lane other) {
     return new ProgramOptions(
-        outline, lookBack, plan, other, previous, localWork, requested, versions);
+        outline, lookBack, plan, other, previous, localWork, requested, versions, suspension);
   }
 
   public ProgramOptions withLocalWork(LocalWork where) {
-    return new ProgramOptions(outline, lookBack, plan, lane, previous, where, requested, versions);
+    return new ProgramOptions(
+        outline, lookBack, plan, lane, previous, where, requested, versions, suspension);
+  }
+
+  ProgramOptions withSuspension(Optional<String> reason) {
+    return new ProgramOptions(
+        outline, lookBack, plan, lane, previous, localWork, requested, versions, reason);
   }
 
   ProgramOptions withPrevious(Optional<PreviousRun> run) {
-    return new ProgramOptions(outline, lookBack, plan, lane, run, localWork, requested, versions);
+    return new ProgramOptions(
+        outline, lookBack, plan, lane, run, localWork, requested, versions, suspension);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -143,6 +173,7 @@ public record ProgramOptions(
         .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
         .put(LOCAL_WORK_TAG, localWork, (where, o) -> o.octet(where.ordinal()))
         .putIfPresent(REQUESTED_TAG, requested, StartPoint::write)
+        .putIfPresent(SUSPENSION_TAG, suspension, (reason, o) -> o.text(reason))
         .putIfPresent(PREVIOUS_TAG, previous, PreviousRun::write)
         .putIfPresent(
             VERSIONS_TAG, Optional.of(versions).filter(not(Versions.NONE::equals)), Versions::write)
@@ -182,6 +213,7 @@ public record ProgramOptions(
             .get(LOCAL_WORK_TAG, in -> in.constant(LocalWork.values()))
             .orElse(LocalWork.AT_DEPOTS),
         fields.get(REQUESTED_TAG, StartPoint::read),
-        fields.get(VERSIONS_TAG, readVersions).orElse(Versions.NONE));
+        fields.get(VERSIONS_TAG, readVersions).orElse(Versions.NONE),
+        fields.get(SUSPENSION_TAG, In::text));
   }
 }

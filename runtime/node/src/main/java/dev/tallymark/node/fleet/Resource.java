@@ -76,7 +76,12 @@ public record Resource(String key) {
       case Change.Retain _ -> List.of(RETENTION);
       case Change.ExtendSchema _ -> List.of(SCHEMA);
       case Change.CapDisclosures _, Change.RecordBlindingKey _ -> List.of(BLINDING);
-      case Change.AddTally _, Change.RemoveTally _, Change.PlaceShard _, Change.ReplaceTwin _ ->
+      case Change.AddTally _,
+          Change.RemoveTally _,
+          Change.PlaceShard _,
+          Change.ReplaceTwin _,
+          Change.Reshard _,
+          Change.TurnResharding _ ->
           List.of(PLACEMENT);
       case Change.AddSite _ -> List.of(ROSTER, CREDENTIALS);
       case Change.AddSpare _, Change.RemoveSpare _, Change.WriteOffSite _ -> List.of(ROSTER);

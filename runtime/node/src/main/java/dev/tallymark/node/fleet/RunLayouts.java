@@ -11,8 +11,17 @@ public final class RunLayouts {
 
   public static Layout.Fleet of(
       Deployment program, Genesis genesis, int schemaRevision, LocalWork localWork) {
+    return of(program, program.generation(), genesis, schemaRevision, localWork);
+  }
+
+  public static Layout.Fleet of(
+      Deployment program,
+      Generation generation,
+      Genesis genesis,
+      int schemaRevision,
+      LocalWork localWork) {
     return new Layout.Fleet(
-        program.generation().shards(genesis),
+        generation.shards(genesis),
         localWork,
         program
             .runs()

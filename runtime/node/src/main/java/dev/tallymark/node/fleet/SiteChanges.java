@@ -124,14 +124,14 @@ final class SiteChanges {
     WriteOff.Choice choice = change.choice();
     WriteOff last = lost.newest().filter(one -> one.round() == change.round()).orElse(null);
     if (last == null
-        || choice.shard() >= fleet.shards().size()
+        || choice.shard() >= fleet.shardsOf(choice.lane().generation()).size()
         || !change.survived().keySet().containsAll(lost.depots())
         || last.chosen(choice.lane(), choice.shard()).isPresent()) {
       return Transition.unchanged(fleet, last != null && last.choices().contains(choice));
     }
     List<WriteOff.Choice> choices =
         Stream.concat(last.choices().stream(), Stream.of(choice)).toList();
-    boolean ended = last.inRound(last.round(), choices).hasEnded(fleet.shards().size());
+    boolean ended = last.inRound(last.round(), choices).hasEnded(fleet.everyShard());
     return withEach(
         fleet,
         (depot, held) ->

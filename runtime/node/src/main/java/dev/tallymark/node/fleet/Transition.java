@@ -134,6 +134,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.PlaceShard place -> Placements.place(fleet, place);
       case Change.SettleShard settle -> Placements.settle(fleet, settle);
       case Change.ReleaseTwin release -> Placements.release(fleet, release);
+      case Change.Reshard(List<List<String>> shards) -> Resharding.begin(fleet, shards);
+      case Change.TurnResharding(Generation to) -> Resharding.turn(fleet, to);
+      case Change.AddSuccessors add -> Resharding.addSuccessors(fleet, add, reign);
+      case Change.TakeOver(List<Change.Takeover> runs) -> Resharding.takeOver(fleet, runs);
+      case Change.EndResharding(Generation leaving) -> Resharding.end(fleet, leaving);
     };
   }
 
@@ -194,6 +199,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {
     return fleet
         .withId(resume.id())
+        .map(Deployment::withoutSuccessor)
         .map(
             held ->
                 evaluateAfresh(
@@ -220,6 +226,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition setPriority(Fleet fleet, Change.SetPriority set, long reign) {
     return fleet
         .withId(set.id())
+        .map(Deployment::withoutSuccessor)
         .filter(held -> held.priority() != set.priority())
         .map(held -> evaluateAfresh(fleet, held, held.quotas(), moved(fleet, held, set), reign))
         .orElse(unchanged(fleet, true));
@@ -238,7 +245,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
         .withPrevious(Optional.of(previous).filter(_ -> isNewest || set.keepsMoves()));
   }
 
-  private static ProgramOptions optionsOf(Deployment held, Optional<CompiledProgram> compiled) {
+  static ProgramOptions optionsOf(Deployment held, Optional<CompiledProgram> compiled) {
     return compiled
         .map(it -> held.options().withRequested(held.requestedStart()).withCompiled(it))
         .orElse(held.options());
@@ -269,21 +276,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
             quotas,
             held.author(),
             reign,
-            options);
+            options.withSuspension(Optional.empty()));
     return withRun(fleet, held, program);
   }
 
   private static Transition withRun(Fleet fleet, Deployment held, Deployment program) {
-    Deployment whole = requireNonNull(fleet.programs().get(held.name()));
-    List<Deployment> earlier =
-        whole.earlierWithMoves().stream()
-            .map(run -> run.id() == held.id() ? program : run)
-            .toList();
-    return withPrograms(
-        fleet,
-        fleet
-            .programs()
-            .with(held.name(), whole.id() == held.id() ? program : whole.withEarlierRuns(earlier)));
+    return changed(fleet.withRun(fleet.version() + 1, held, program));
   }
 
   private static Transition skipVersions(Fleet fleet, long after) {
@@ -374,7 +372,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition retain(Fleet fleet, Change.Retain retain) {
     if (retain.factsMillis().isPresent()
-        && fleet.shards().stream().anyMatch(twins -> twins.size() < 2)) {
+        && fleet.everyShard().stream().anyMatch(shard -> shard.twins().size() < 2)) {
       return unchanged(fleet, false);
     }
     Retention next = fleet.retention().keeping(retain.factsMillis(), retain.answersMillis());
@@ -406,7 +404,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.schema(),
             fleet.blinding(),
             fleet.revisions(),
-            fleet.membership()));
+            fleet.membership(),
+            fleet.generations()));
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
@@ -427,7 +426,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.schema(),
             fleet.blinding(),
             fleet.revisions(),
-            fleet.membership()));
+            fleet.membership(),
+            fleet.generations()));
   }
 
   private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {

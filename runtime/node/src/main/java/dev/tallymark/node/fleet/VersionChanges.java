@@ -120,7 +120,7 @@ final class VersionChanges {
             .allMatch(one -> examined.contains(one.id()) || !one.mayRead(table.relation()));
   }
 
-  /** Empty if a run that is to go on has gone, or if a new one needs facts that are missing. */
+  /** Empty if a run that is to go on has gone, or if a new one lacks its facts or its shards. */
   private static Optional<Deployment> numbered(
       Deployment draft, List<Deployment> running, Fleet fleet, AtomicLong ids, long reign) {
     var runs = new ArrayList<Deployment>();
@@ -128,6 +128,7 @@ final class VersionChanges {
       Optional<Deployment> made =
           run.id() == Deployment.NO_ID
               ? Optional.of(run)
+                  .filter(_ -> fleet.generations().has(run.generation()))
                   .filter(_ -> MissingFacts.ofRun(fleet, run).isEmpty())
                   .filter(
                       _ -> !fleet.revisions().hasDroppedAny(run.startPoint().scope().allTables()))

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -49,8 +51,19 @@ public record WriteOff(
         .findFirst();
   }
 
-  public boolean hasEnded(int shards) {
-    return choices.size() == shards * Generation.FOUNDING.lanes().size();
+  /**
+   * A generation that began after the round never heard the site, so the round does not wait for
+   * it.
+   */
+  public boolean hasEnded(List<PlacedShard> shards) {
+    Set<Generation> counted =
+        shards.stream()
+            .map(PlacedShard::generation)
+            .filter(one -> one.id() < round)
+            .collect(Collectors.toSet());
+    return choices.stream().filter(choice -> counted.contains(choice.lane.generation())).count()
+        == shards.stream().filter(shard -> counted.contains(shard.generation())).count()
+            * Priority.BY_PRIORITY.size();
   }
 
   /** The latest close of the site that any lane may have had. */

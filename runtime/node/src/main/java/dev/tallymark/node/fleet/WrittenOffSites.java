@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** The sites of one version of the catalog that are written off, or about to be. */
-public record WrittenOffSites(List<Site> sites, int shards) {
-  public static final WrittenOffSites NONE = new WrittenOffSites(List.of(), 0);
+public record WrittenOffSites(List<Site> sites, List<PlacedShard> shards) {
+  public static final WrittenOffSites NONE = new WrittenOffSites(List.of(), List.of());
 
   public static WrittenOffSites of(Fleet fleet) {
-    return new WrittenOffSites(
-        fleet.sites().values().stream().filter(Site::isWrittenOff).toList(), fleet.shards().size());
+    List<Site> lost = fleet.sites().values().stream().filter(Site::isWrittenOff).toList();
+    return lost.isEmpty() ? NONE : new WrittenOffSites(lost, fleet.everyShard());
   }
 
   public List<String> depots() {
@@ -40,6 +40,11 @@ public record WrittenOffSites(List<Site> sites, int shards) {
   public boolean haveEnded(long round) {
     return round == 0
         || newest().filter(last -> last.round() >= round && last.hasEnded(shards)).isPresent();
+  }
+
+  /** Whether a round has begun and not ended. */
+  public boolean isUnderWay() {
+    return newest().filter(last -> !last.hasEnded(shards)).isPresent();
   }
 
   /** The sites whose facts this run has had, and has lost with both twins of a shard. */

@@ -124,11 +124,15 @@ record ShardMover(Admin admin) {
   private Set<Integer> shardsWithNoCopyBut(String node) throws IOException, InterruptedException {
     JsonNode twins = admin.call("GET", "/v1/fleet", "", "the state of the twins").path("twins");
     var shards = new TreeSet<Integer>();
-    twins.forEach(twin -> shards.add(twin.path("shard").asInt()));
+    twins
+        .valueStream()
+        .filter(twin -> !twin.has("leaving"))
+        .forEach(twin -> shards.add(twin.path("shard").asInt()));
     for (JsonNode twin : twins) {
       String other = twin.path("node").asString();
       int shard = twin.path("shard").asInt();
       if (shards.contains(shard)
+          && !twin.has("leaving")
           && !other.equals(node)
           && twin.path("state").asString().equals("current")
           && isWhole(other)) {
@@ -199,6 +203,11 @@ record ShardMover(Admin admin) {
     return Stream.of("twins", "leaving")
         .flatMap(role -> shard.path(role).valueStream())
         .anyMatch(name -> name.asString().equals(node));
+  }
+
+  /** Twins for that many new shards, on the nodes that serve. */
+  List<List<String>> place(int count) throws IOException, InterruptedException {
+    return choosing(List.of()).placing(count);
   }
 
   private ShardMoves choosing(List<List<String>> shards) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.config.BadConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses one round of moves. In a round each shard changes one twin at most, and each node copies
@@ -52,6 +54,25 @@ final class ShardMoves {
       move(shard, shards.get(shard).getLast(), _ -> true);
     }
     return moves;
+  }
+
+  /** Adds shards, each on the two least busy nodes that share no host. Returns all the shards. */
+  List<List<String>> placing(int count) {
+    for (int added = 0; added < count; added++) {
+      List<String> byLoad = free.stream().sorted(Comparator.comparingLong(this::load)).toList();
+      Optional<String> second =
+          byLoad.stream()
+              .skip(1)
+              .filter(
+                  node ->
+                      isOneHost() || !Objects.equals(hosts.get(node), hosts.get(byLoad.getFirst())))
+              .findFirst();
+      if (byLoad.isEmpty() || (second.isEmpty() && hosts.size() > 1)) {
+        throw new BadConfig("Each shard needs two tally nodes that serve, on different hosts.");
+      }
+      shards.add(Stream.concat(Stream.of(byLoad.getFirst()), second.stream()).toList());
+    }
+    return shards;
   }
 
   /** None in a fleet that has only one host. */

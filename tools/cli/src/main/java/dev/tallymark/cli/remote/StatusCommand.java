@@ -90,11 +90,21 @@ public final class StatusCommand extends RemoteCommand {
           .summary()
           .ifPresent(line -> summary.row("lateness", line));
       report.set("twins", view.path("twins"));
+      if (view.get("resharding") instanceof JsonNode resharding) {
+        report.set("resharding", resharding);
+        summary.row(
+            "resharding",
+            "from %d to %d shards, with %s runs left to move"
+                .formatted(
+                    resharding.path("from").asInt(),
+                    resharding.path("to").asInt(),
+                    Table.number(resharding.path("runs_left").asLong())));
+      }
       for (JsonNode twin : view.path("twins")) {
         String state = twin.path("state").asString();
         if (!state.equals("current")) {
           summary.row(
-              "shard " + twin.path("shard").asString(),
+              (twin.has("leaving") ? "old shard " : "shard ") + twin.path("shard").asString(),
               "its twin on " + twin.path("node").asString() + " is " + state);
         }
       }

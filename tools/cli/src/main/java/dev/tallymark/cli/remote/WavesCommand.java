@@ -64,7 +64,7 @@ public final class WavesCommand extends RemoteCommand {
                 .valueStream()
                 .collect(
                     Collectors.groupingBy(
-                        twin -> twin.path("shard").asInt(),
+                        twin -> List.of(twin.path("shard").asInt(), twin.has("leaving")),
                         Collectors.mapping(WavesCommand::node, Collectors.toList())))
                 .values());
     apart.add(nodes.stream().limit(VOTERS).toList());

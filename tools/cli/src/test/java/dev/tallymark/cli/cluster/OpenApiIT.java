@@ -217,6 +217,15 @@ class OpenApiIT {
     api.call(tally, "DELETE", "/v1/tallies/t0", "", 409);
     api.call(tally, "DELETE", "/v1/tallies/t2", "", 409);
     api.call(tally, "DELETE", "/v1/tallies/t3", "", 204);
+    api.call(tally, "DELETE", "/v1/resharding", "", 200);
+    api.call(tally, "PUT", "/v1/resharding", "{\"shards\": 2, \"twins\": [[\"t0\", \"t9\"]]}", 400);
+    // Since t2 never starts, neither the old shard nor the new ones can be let go.
+    api.call(tally, "PUT", "/v1/resharding", "{\"shards\": 2}", 202);
+    api.call(tally, "PUT", "/v1/resharding", "{\"shards\": 2}", 200);
+    api.call(tally, "PUT", "/v1/resharding", "{\"shards\": 3}", 409);
+    api.call(tally, "GET", "/v1/resharding", "", 200);
+    api.call(tally, "GET", "/v1/fleet", "", 200);
+    api.call(tally, "DELETE", "/v1/resharding", "", 202);
     api.call(tally, "PUT", "/v1/depots/d002/spares/d002-c", "", 204);
     api.call(tally, "DELETE", "/v1/depots/d002/spares/d002-a", "", 409);
     api.call(tally, "DELETE", "/v1/depots/d002/spares/d002-c", "", 204);

@@ -44,6 +44,16 @@ class StoredFleetsIT {
         "9/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
+    checkThatAllGoesOn(name, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2/all-facts", "9/all-facts", "9/expired-facts"})
+  void allGoesOnAcrossAResharding(String name) throws Exception {
+    checkThatAllGoesOn(name, true);
+  }
+
+  private void checkThatAllGoesOn(String name, boolean reshards) throws Exception {
     Path dir = unpack(name);
     JsonNode record = Json.MAPPER.readTree(dir.resolve("record.json"));
     if (name.charAt(0) < '8') {
@@ -60,6 +70,19 @@ class StoredFleetsIT {
               .as(program.getKey())
               .isEqualTo(rows(program.getValue().get("answers").valueStream()));
         }
+      }
+      if (reshards) {
+        Shell.succeed(Shell.tallymark("reshard", 3, "--no-wait", "--dir", dir));
+        Shell.eventually(
+            "every run that can to move",
+            () ->
+                !cluster
+                    .node("t0")
+                    .as(cluster.adminToken())
+                    .insist("GET", "/v1/resharding", "")
+                    .is(200)
+                    .text()
+                    .matches("(?s).*\"(queued|backfilling)\".*"));
       }
       for (JsonNode call : record.get("later_calls")) {
         cluster

@@ -1,0 +1,55 @@
+# A successor takes each run to the new shards
+
+**Problem.** The number of shards was fixed at the founding, and a fleet can use only two tally nodes for each. A carrier's trial could not go from two shards to eight, and a fifth node got no work.
+
+## Options
+
+1. **Split or merge the twins' state.** It would move even a program that reads expired history. But plans have the number of shards built in (partial counts by `shard_of`, the home of a gathered relation, one stage for one shard),
+   so an engine's state under one plan means nothing under another. Reasoned about, not built.
+2. **Move each run as a change of priority does.** The new run is at once the program's own, and the old one answers beside it until the new has caught up. That was the plan. Reading the code showed four faults, so it was not built:
+   - A run that starts in the future, to gather its look-back, leaves a gap in the log. Every node would then try to fill it.
+   - Once any site has been written off, the old run's answers are ignored. The alert would wait for the whole backfill.
+   - A new run that is suspended, as for lack of room, suspends a program that was well.
+   - To cancel means to plan and backfill again, which expired facts forbid.
+3. **The same two runs, with their roles swapped.** Chosen. The new run is a *successor*: it lies in the slot that a change of priority uses, and feeds the same log, but the old run speaks for the program until the catalog swaps them.
+   To cancel is to drop it. A successor that gathers is no special case: it only has a later start.
+
+A lane became a priority and a generation. A twin, a feed and a lane of the answers are shown the fleet as their lane sees it, with that generation's shards, so recovery, copies, moves and expiry needed no new code.
+A generation is named by the catalog's version and its count, and never used again. Two slots used in turn would have kept `Lane` an enum, but a node that slept through two reshardings would take an old checkpoint for a new one.
+
+## The rules
+
+| rule | else |
+| --- | --- |
+| Plan again, from the run's own text, schema, tables and stamps | a plan for one shard gives a partial count on each of three |
+| A successor takes over when two nodes have saved the progress that it starts from | nothing gives the answers before its start again (I8) |
+| Both twins of every new shard must be level first | the one that is level dies, and the alert waits for the other's backfill |
+| A successor from before a write-off is dropped | the two runs may have had different parts of the lost site's log |
+| A write-off counts the generations that began before its round | new shards would open an old round again, and all progress would wait for their election |
+| The old generation ends only when each new twin is good | the old twins may be the only ones to know how far a silent site had come |
+| A suspended run moves without being evaluated | a resharding would resume every runaway, or never end |
+| A restarted node does not wait for a lane that has only successors | its subscribers would wait for the backfill |
+
+Each of the first six has a mutant. Any node may take any step. A node plans only if it has seen no new successor for 2 s times its place in the list, so mostly one does.
+Threads end only with their node, so a generation leases them, and the next uses them again.
+
+## What it cannot move
+
+A run that reads all history, once a fact has expired, and one whose plan cannot be made again (open waits that it took over, or `min`, `hop` or `range` under formats 1 to 9).
+A new version would move the second kind, and the fleet could make one by itself. We left that to the operator, since it changes `version` in the answers, sends `catch_up` rows, and stops the program while it backfills.
+
+## Measured
+
+`lab/checks/campaigns/reshard_campaign.py`, seed 1, at 1,500 scans a second: 3 depots, 4 tally nodes, 7 programs, 12 s of facts, 5 nodes killed. One run on a shared machine of 32 cores at a load of about 40.
+
+| phase | alerts | median wait, ms | longest, ms |
+| --- | ---: | ---: | ---: |
+| on 2 shards | 383 | 44 | 84 |
+| from 2 to 8 | 671 | 45 | 130 |
+| towards 3 and back | 439 | 37 | 87 |
+| from 8 to 4 | 159 | 22 | 37 |
+
+## Wrong guesses
+
+- We expected the simulator to find faults in the takeover. Its first 420 seeds found none. Three stood still behind a change of priority that waits for a program's first progress once a depot has closed ahead, which the status now says.
+- The takeover first had that same rule, and so would never have moved a program without a progress in a fleet where any depot had ever had a holiday. It now asks whether those depots are on.
