@@ -386,6 +386,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W49: a replaced table went on raising alerts](w49-a-replaced-table-went-on-alerting.md)
 - [A change lost the waits on expired facts](a-change-lost-the-waits-on-expired-facts.md)
 - [One rule's use for open waits excused the loss of another's](one-rule-excused-the-loss-of-anothers-waits.md)
+- [An added rule stood in for an edited one](an-added-rule-stood-in-for-an-edited-one.md)
+- [A scan after a change's time hid an open wait](a-scan-after-a-change-hid-an-open-wait.md)
 - [W50: a change lost rows that both versions derive, or gave two totals](w50-a-change-lost-rows-or-gave-two-totals.md)
 - [X22: overlapping versions sent rows off site that never became answers](x22-overlaps-sent-rows-that-were-no-answers.md)
 - [M15: an answer changed its version](m15-an-answer-changed-its-version.md)

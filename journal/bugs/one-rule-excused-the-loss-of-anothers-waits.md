@@ -13,4 +13,4 @@ Then we asked for *one* old step with all those tests. The simulator's test pass
 
 **Why no test saw it.** Each program with far deadlines had one such rule. And the chain checker excuses any refusal while a wait on an expired fact is open.
 
-**What is left.** An edit that changes one rule's witnesses, and also adds a rule with the old ones, keeps the count, and passes. The first rule then gets no row from the expired facts.
+**Later.** [An added rule could still stand in for the edited one.](an-added-rule-stood-in-for-an-edited-one.md)

@@ -6,10 +6,12 @@ import dev.tallymark.analyzer.lookback.CatchUpRules;
 import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.OldFactWaits;
 import dev.tallymark.analyzer.lookback.RuleTexts;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -118,6 +121,14 @@ public final class Changes {
         .value()
         .map(analysis -> LastWaits.of(analysis, newest, tables))
         .orElse(Time.FOR_EVER);
+  }
+
+  /** See {@link OldFactWaits#ends}. Empty if this build refuses the rules. */
+  public static Optional<SortedMap<String, Long>> endsOfWaitsBefore(
+      VersionRules version, long first, FactDeadlines deadlines, TableReader tables) {
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .map(analysis -> OldFactWaits.ends(analysis, first, deadlines, tables));
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +37,8 @@ import java.util.stream.Collectors;
  */
 final class ChangeChecker {
   private static final int SHRUNK_OF_EACH_KIND = Integer.getInteger("tallymark.shrink", 1);
+
+  private static final Pattern GRACE = Pattern.compile("(?:y \\+|\\.late scan) (\\d+)");
 
   private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
   private final Map<String, NavigableSet<Long>> failures = new ConcurrentSkipListMap<>();
@@ -112,7 +115,9 @@ final class ChangeChecker {
               kept ->
                   readsAllHistory(step)
                       || listsALongerWait(step, kept)
-                      || mayLoseAnOpenWait(refusal, kept))) {
+                      || readsAllHistory(refusal.old())
+                      || changesTheLatenessOfAnOpenWait(refusal, kept)
+                      || isSuspendedBeforeADeadline(refusal, kept))) {
         breaches.add(
             Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach(
                 "%s: %s", step.beginning(), refusal.reason()));
@@ -131,6 +136,7 @@ final class ChangeChecker {
     counts.merge("chains", 1, Integer::sum);
     counts.merge("changes", outcome.steps().size() - 1, Integer::sum);
     counts.merge("waits handed over", outcome.handedOver(), Integer::sum);
+    counts.merge("changes before later scans", outcome.precededScans(), Integer::sum);
     counts.merge("rows", rows.size(), Integer::sum);
     counts.merge("rows that caught up", outcome.caughtUp(), Integer::sum);
     outcome
@@ -165,19 +171,38 @@ final class ChangeChecker {
     return false;
   }
 
-  /** The old version waits on a fact that is gone, or is suspended and so cannot tell. */
-  private static boolean mayLoseAnOpenWait(VersionChain.Refusal refusal, long retention) {
+  /** With another lateness, the old version's open waits say nothing of the late facts. */
+  private static boolean changesTheLatenessOfAnOpenWait(
+      VersionChain.Refusal refusal, long retention) {
     Beginning change = refusal.step().beginning();
     Case old = refusal.old().version();
+    if (refusal.step().version().program().contains(".late") == old.program().contains(".late")) {
+      return false;
+    }
     Schema schema = Language.schema(new Source("schema.dl", old.schema())).orElseThrow();
     Case soFar = old.withHistory(ChangeChain.through(change.from(), old.history(), schema));
     var alone = new Succession(List.of(Version.of(soFar, Beginning.at(change.from()))), "o");
+    return alone.rows(0).stream()
+        .anyMatch(
+            row ->
+                alone.mayBeFinalAfterItBegan(0, row)
+                    && alone.needsAFactBefore(0, row, change.from() - retention));
+  }
+
+  /**
+   * A suspended version lists no waits. So it is enough that an expired scan is due after its
+   * progress, with the longest grace that its text gives.
+   */
+  private static boolean isSuspendedBeforeADeadline(VersionChain.Refusal refusal, long retention) {
+    Beginning change = refusal.step().beginning();
+    String text = refusal.old().version().program();
+    long grace =
+        (text.contains("patience(") ? EverydayChanges.LONGEST_PATIENCE : 0)
+            + GRACE.matcher(text).results().mapToLong(it -> Long.parseLong(it.group(1))).sum();
     return change.from() < change.orderedAt()
-        || alone.rows(0).stream()
-            .anyMatch(
-                row ->
-                    alone.mayBeFinalAfterItBegan(0, row)
-                        && alone.needsAFactBefore(0, row, change.from() - retention));
+        && refusal.old().version().facts().stream()
+            .filter(scan -> (Long) scan.values().get(2) < change.from() - retention)
+            .anyMatch(scan -> (Long) scan.values().get(4) + grace > change.from());
   }
 
   /** With no fact at all, each listed deadline has a row. */

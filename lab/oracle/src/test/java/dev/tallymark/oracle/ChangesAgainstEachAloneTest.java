@@ -31,7 +31,10 @@ class ChangesAgainstEachAloneTest {
   @Test
   void everydayChangesWhileWaitsOutlastTheirFacts() {
     ChangeChecker.run(
-        48, seed -> Optional.of(EverydayChanges.withFarDeadlines(seed)), "waits handed over");
+        48,
+        seed -> Optional.of(EverydayChanges.withFarDeadlines(seed)),
+        "waits handed over",
+        "changes before later scans");
   }
 
   @Test

@@ -34,6 +34,7 @@ final class EverydayChanges {
       .static counts(status: symbol)
       """;
   static final List<String> DEPOTS = List.of("d0", "d1", "d2");
+  static final long LONGEST_PATIENCE = 36;
   private static final int PARCELS = 24;
   private static final long HORIZON = 260;
   private static final Pattern PART = Pattern.compile("\\$[A-Z]");

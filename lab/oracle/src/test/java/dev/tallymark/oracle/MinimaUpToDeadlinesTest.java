@@ -81,22 +81,7 @@ class MinimaUpToDeadlinesTest {
 
   @Test
   void norWhileFactsExpire() {
-    ChangeChecker.run(30, seed -> whileFactsExpire(seed).filter(one -> !isWithinOneDepot(one)));
-  }
-
-  /** No depot is asked what it has open, so each change is refused. */
-  @Test
-  @KnownBug("but was: [\"NO_ORDINARY_CHANGE_IS_REFUSED in minimum 2\"]")
-  void norDoesOneThatWaitsAtTheDepots() {
-    ChangeChecker.run(30, seed -> whileFactsExpire(seed).filter(one -> isWithinOneDepot(one)));
-  }
-
-  private static Optional<ChangeChain> whileFactsExpire(long seed) {
-    return Optional.of(chain(seed).keepingFactsFor(72 + seed % 13));
-  }
-
-  private static boolean isWithinOneDepot(ChangeChain chain) {
-    return chain.steps().getFirst().version().program().contains("{ scan{depot: d, at: u}");
+    ChangeChecker.run(30, seed -> Optional.of(chain(seed).keepingFactsFor(72 + seed % 13)));
   }
 
   private static ChangeChain chain(long seed) {

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ColumnRange;
+import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -60,7 +61,8 @@ final class VersionChain {
       List<Set<Row>> given,
       List<Refusal> refused,
       int caughtUp,
-      int handedOver) {}
+      int handedOver,
+      int precededScans) {}
 
   private record Version(
       Step step,
@@ -96,6 +98,7 @@ final class VersionChain {
   private final List<Refusal> refused = new ArrayList<>();
 
   private int handedOver;
+  private int precededScans;
 
   /** By the names that plans have for them. */
   private final Map<String, List<List<Object>>> tables;
@@ -193,6 +196,15 @@ final class VersionChain {
     Version old = versions.getLast();
     long at = next.start.start();
     Compiler.Compiled running = compile(old, old.start.start(), Time.FOR_EVER);
+    long since = old.open.isEmpty() ? running.lookBack().earliest() : Time.NEVER;
+    FactDeadlines deadlines = (stream, column, through) -> latest(stream, column, since, through);
+    if (Changes.endsOfWaitsBefore(old.rules, first, deadlines, this::answers)
+        .orElseThrow()
+        .values()
+        .stream()
+        .allMatch(end -> end <= at)) {
+      return next;
+    }
     if (next.step.beginning().orderedAt() > at) {
       throw new Refused("it is suspended");
     }
@@ -200,15 +212,22 @@ final class VersionChain {
     if (at - Changes.lateness(old.rules) < first - 1 || waits.hidesSome()) {
       throw new Refused("its waits are hidden");
     }
-    Fleet soFar = runThrough(running, at, _ -> {});
+    // A fleet makes any other change after the scans that its shards have.
+    boolean mayPrecedeScans =
+        Stream.concat(Stream.of(compile(next, at, Time.FOR_EVER)), next.catchUp.stream())
+            .allMatch(
+                run ->
+                    TakeOver.refutesAlike(
+                        run.plan(),
+                        List.of(running.plan()),
+                        Set.copyOf(old.rules.rules().outputs()),
+                        timesOf(run, at, Changes.lateness(old.rules))));
+    precededScans += mayPrecedeScans ? 1 : 0;
+    Fleet soFar = runThrough(running, mayPrecedeScans ? Event.FOR_EVER : at, at, _ -> {});
     if (waits.joined().stream().anyMatch(table -> soFar.holdsRowsBefore(first, table))) {
       throw new Refused("a later fact can join an old one");
     }
-    List<OpenRows> open =
-        soFar.openRows(first).stream()
-            .map(rows -> rows.dueAfter(at))
-            .filter(rows -> !rows.rows().isEmpty())
-            .toList();
+    List<OpenRows> open = openAfter(at, soFar, first);
     boolean ownWaitsLong = waitsLong(next.rules, at, firstKept);
     var taking =
         new Version(
@@ -223,6 +242,16 @@ final class VersionChain {
     return taking;
   }
 
+  /** What the depots would have told. */
+  private long latest(int stream, int column, long since, long through) {
+    return first.facts().stream()
+        .filter(fact -> fact.stream().equals(schema.streams().get(stream).name()))
+        .filter(fact -> since <= fact.clock() && fact.clock() <= through)
+        .mapToLong(fact -> (Long) fact.values().get(column))
+        .max()
+        .orElse(Time.NEVER);
+  }
+
   private static Compiler.Compiled takeOver(
       Compiler.Compiled run,
       List<OpenRows> open,
@@ -232,11 +261,8 @@ final class VersionChain {
     if (open.isEmpty()) {
       return run;
     }
-    long first = run.lookBack().startPoint().scope().taken().orElseThrow().first();
     try {
-      var times =
-          new TakeOver.Times(first, run.lookBack().earliest(), progress - lateness, progress);
-      TakeOver.Outcome outcome = TakeOver.of(run.plan(), open, times);
+      TakeOver.Outcome outcome = TakeOver.of(run.plan(), open, timesOf(run, progress, lateness));
       if (isLastResort && !outcome.untaken().isEmpty()) {
         throw new Refused("an open wait has no taker");
       }
@@ -245,6 +271,16 @@ final class VersionChain {
     } catch (TakeOver.Impossible impossible) {
       throw new Refused("an open wait: " + impossible.getMessage());
     }
+  }
+
+  private static TakeOver.Times timesOf(Compiler.Compiled run, long progress, long lateness) {
+    RunScope scope = run.lookBack().startPoint().scope();
+    return new TakeOver.Times(
+        scope.taken().orElseThrow().first(),
+        run.lookBack().earliest(),
+        progress - lateness,
+        progress,
+        scope.catchUp().isPresent() ? Time.NEVER : progress);
   }
 
   /** Only those that the text names, since no other makes a version. */
@@ -313,7 +349,12 @@ final class VersionChain {
       given.add(rows);
     }
     return new Outcome(
-        versions.stream().map(Version::step).toList(), given, refused, caughtUp, handedOver);
+        versions.stream().map(Version::step).toList(),
+        given,
+        refused,
+        caughtUp,
+        handedOver,
+        precededScans);
   }
 
   private static UnaryOperator<Row> keysOf(Program program) {
@@ -338,17 +379,40 @@ final class VersionChain {
     long from = version.start.start();
     long midway = Math.min(next.from(), Math.max(from, 0) + random.nextLong(1, 20));
     var rows = new LinkedHashSet<Row>();
-    if (midway < next.from() && version.open.isEmpty() && random.nextInt(6) == 0) {
+    Compiler.Compiled rest = compile(version, from, next.from());
+    if (midway < next.from() && random.nextInt(6) == 0) {
       rows.addAll(rowsOf(compile(version, from, midway)));
-      from = midway;
+      rest =
+          version.open.isEmpty()
+              ? compile(version, midway, next.from())
+              : restarted(version, midway, next.from());
     }
-    rows.addAll(rowsOf(compile(version, from, next.from())));
+    rows.addAll(rowsOf(rest));
     if (next.from() < next.orderedAt()) {
       rowsOf(compile(version, next.from(), next.orderedAt())).stream()
           .filter(row -> row.values().hashCode() % 3 == 0)
           .forEach(rows::add);
     }
     return rows;
+  }
+
+  /** Its source cannot give the waits that it has taken over, so it hands them on to itself. */
+  private Compiler.Compiled restarted(Version version, long at, long until) {
+    long first = version.start.scope().taken().orElseThrow().first();
+    Fleet soFar =
+        runThrough(compile(version, version.start.start(), Time.FOR_EVER), at, at, _ -> {});
+    var start = new StartPoint(at, version.start.since(), version.start.scope());
+    var again =
+        new Version(
+            version.step, version.rules, start, Optional.empty(), openAfter(at, soFar, first));
+    return compile(again, at, until);
+  }
+
+  private static List<OpenRows> openAfter(long at, Fleet soFar, long first) {
+    return soFar.openRows(first).stream()
+        .map(rows -> rows.dueAfter(at))
+        .filter(rows -> !rows.rows().isEmpty())
+        .toList();
   }
 
   private Compiler.Compiled compile(Version version, long after, long until) {
@@ -376,12 +440,12 @@ final class VersionChain {
             rows.add(answer.row());
           }
         };
-    var _ = runThrough(run, Event.FOR_EVER, keep);
+    var _ = runThrough(run, Event.FOR_EVER, Event.FOR_EVER, keep);
     return rows;
   }
 
-  /** With the facts and closes up to a time. */
-  private Fleet runThrough(Compiler.Compiled run, long last, Consumer<Answer> keep) {
+  /** With the facts up to one time, and the closes up to another. */
+  private Fleet runThrough(Compiler.Compiled run, long lastFact, long last, Consumer<Answer> keep) {
     Plan plan = PlanCodec.decode(PlanCodec.encode(run.plan()), schema);
     var subject =
         new Case(
@@ -389,6 +453,9 @@ final class VersionChain {
     var runner = new Fleet(subject, plan, layout.shards(), random, keep);
     runner.announce();
     ChangeChain.through(last, subject.history(), schema).forEach(runner::take);
+    subject.facts().stream()
+        .filter(fact -> last < fact.clock() && fact.clock() <= lastFact)
+        .forEach(runner::take);
     for (Relation stream : schema.streams()) {
       subject.depots().forEach(d -> runner.take(new Event.Close(stream.name(), d, last)));
     }

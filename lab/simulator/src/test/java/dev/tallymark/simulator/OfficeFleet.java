@@ -52,10 +52,16 @@ final class OfficeFleet {
 
   final ScriptedFleet nodes;
   final List<Fact> facts = new ArrayList<>();
+  private final Schema schema;
   private final int shards;
 
   OfficeFleet(long seed, int depots, int tallyNodes, int shards) {
-    nodes = ScriptedFleet.seeded(SCHEMA, seed, depots, tallyNodes, shards);
+    this(SCHEMA, seed, depots, tallyNodes, shards);
+  }
+
+  OfficeFleet(Schema schema, long seed, int depots, int tallyNodes, int shards) {
+    this.schema = schema;
+    nodes = ScriptedFleet.seeded(schema, seed, depots, tallyNodes, shards);
     this.shards = shards;
   }
 
@@ -88,7 +94,7 @@ final class OfficeFleet {
   Catalog.Outcome offer(String name, String source, StartPoint start, LocalWork work) {
     CompiledProgram compiled =
         CompiledProgram.compile(
-                SCHEMA, new Layout.Fleet(shards, work), new Source(name, source), start)
+                schema, new Layout.Fleet(shards, work), new Source(name, source), start)
             .orElseThrow();
     return nodes.catalog.apply(
         new Change.AddProgram(name, source, 0, true)
@@ -115,14 +121,14 @@ final class OfficeFleet {
     byte[] row = row(deleted, values);
     Depot.Reply reply = append(OFFICE, reference, List.of(row));
     if (reply instanceof Depot.Acked) {
-      long clock = (Long) values[SCHEMA.find(reference).orElseThrow().indexOf(Column.Role.CLOCK)];
+      long clock = (Long) values[schema.find(reference).orElseThrow().indexOf(Column.Role.CLOCK)];
       facts.add(new Fact(reference, OFFICE, clock, Values.decode(row)));
     }
     return reply;
   }
 
   Depot.Reply append(String site, String stream, List<byte[]> rows) {
-    return call(site, (node, done) -> node.append(SCHEMA.streamNumber(stream), rows, false, done));
+    return call(site, (node, done) -> node.append(schema.streamNumber(stream), rows, false, done));
   }
 
   void close(long through, String... sites) {
@@ -155,17 +161,17 @@ final class OfficeFleet {
   /** How many changes the office's last close of a reference counts. */
   long closedCount(String reference) {
     CommittedLog log = nodes.member(OFFICE + "-a").node().log();
-    return Mark.of(log.prefix(log.length()).marks(), SCHEMA.streamNumber(reference)).count();
+    return Mark.of(log.prefix(log.length()).marks(), schema.streamNumber(reference)).count();
   }
 
   /** Every change that the office holds of a reference. */
   List<List<Object>> audit(String reference) {
-    return pages((node, from) -> done -> node.facts(SCHEMA.streamNumber(reference), from, done));
+    return pages((node, from) -> done -> node.facts(schema.streamNumber(reference), from, done));
   }
 
   List<List<Object>> currentRows(String reference) {
     return pages(
-        (node, from) -> done -> node.currentRows(SCHEMA.streamNumber(reference), from, done));
+        (node, from) -> done -> node.currentRows(schema.streamNumber(reference), from, done));
   }
 
   private List<List<Object>> pages(

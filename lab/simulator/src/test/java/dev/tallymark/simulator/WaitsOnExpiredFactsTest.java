@@ -11,10 +11,18 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.RestartOutcome;
+import dev.tallymark.tally.RestartRequest;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -277,20 +285,101 @@ class WaitsOnExpiredFactsTest {
   }
 
   @Test
-  @KnownBug("open v2")
-  void aScanAfterTheNewDeadlineRefutesNothing() {
+  void aChangeOfTheirDeadlinesBeginsAfterEachScanThatMayHaveEndedOne() {
+    LocalWork where = LocalWork.ALL_ON_SHARDS;
     put("grace", 100L);
-    Deployment reader =
-        deploy(
-            rule("grace(h), " + UNDONE.replace("<= e", "<= e + h * 1h")), LocalWork.ALL_ON_SHARDS);
-    pickUp(1, 101, "open");
-    done(110, "open");
+    Deployment reader = deploy(rule("grace(h), " + UNDONE.replace("<= e", "<= e + h * 1h")), where);
+    pickUp(1, 101, "done", "open");
+    done(110, "done");
     closeAndExpire(100);
 
-    expectQuietly(put("grace", 1L));
+    // From this time, `done` would be owed an alert at 102, and no node has its pickup.
+    expectRefusal(
+        admin.putRow("grace", List.of(1L), OptionalLong.of(100 * HOUR), true),
+        "from " + 110 * HOUR);
+    expectQuietly(admin.putRow("grace", List.of(1L), OptionalLong.of(110 * HOUR), true));
     close(120);
 
-    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+    assertThat(fleet.answers("t1", reader)).containsExactly(List.of("open", 101 * HOUR));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void soDoesOneThatCountsFewerScans(LocalWork where) {
+    deploy(LATE, where);
+    pickUp(1, 200, "done");
+    long doneAt = 100 * HOUR + 5_000;
+    fleet.scan("done", "d001", doneAt, "done");
+    closeAndExpire(100);
+
+    assertThat(edit(LATE.replace("t < u", "t < u, u <= t + 20h"), where))
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class, done -> assertThat(done.at()).isEqualTo(doneAt));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersOfCancellations")
+  void aListOfCancellationsWaitsForNoSuchScan(LocalWork where, String text) {
+    Deployment reader = deploy(text, where);
+    pickUp(1, 105, "cancelled");
+    pickUp(1, 200, "done");
+    done(110, "done");
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "cancelled"));
+    close(210);
+
+    assertThat(admin.rowsAt("t1", reader)).isEmpty();
+  }
+
+  @Test
+  void aRuleWithTheOldWitnessesDoesNotStandInForTheEditedOne() {
+    LocalWork where = LocalWork.ALL_ON_SHARDS;
+    deploy(rule(UNDONE), where);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    String added = "o(p, e + 1h) :- %s, %s.\n".formatted(PICKUP, UNDONE);
+    String returned = UNDONE.replace("done", "returned");
+
+    for (String wait :
+        List.of(
+            returned,
+            returned.replace("<= e", "<= t + 40h"),
+            UNDONE + ", " + returned,
+            UNDONE.replace("!{", "n = count : {") + ", n < 2")) {
+      expectRefusal(edit(rule(wait) + added, where), "other expired facts");
+    }
+    expectQuietly(edit(rule(UNDONE) + added, where));
+  }
+
+  @Test
+  void norDoesOneOfAnotherOutput() {
+    deploy(rule(UNDONE) + WARNING, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    String added = "soon(p) :- %s, !cancelled(p), %s.\n".formatted(PICKUP, UNDONE);
+
+    expectRefusal(
+        edit(rule("e < t") + WARNING + added, LocalWork.ALL_ON_SHARDS), "other expired facts");
+  }
+
+  @Test
+  void rulesWithDifferentWitnessesEachKeepTheirOwn() {
+    String returned = UNDONE.replace("done", "returned");
+    Deployment reader =
+        deploy(
+            LATE + "o(p, t) :- %s, !cancelled(p), %s.\n".formatted(PICKUP, returned),
+            LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open", "done", "cancelled");
+    done(10, "done");
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "cancelled"));
+    close(200);
+
+    assertThat(fleet.answers("t1", reader))
+        .containsExactlyInAnyOrder(
+            List.of("open", 200 * HOUR), List.of("open", HOUR), List.of("done", HOUR));
   }
 
   @Test
@@ -318,6 +407,140 @@ class WaitsOnExpiredFactsTest {
 
     assertThat(admin.rowsAt("t1", reader)).containsExactly("open v1");
     expectQuietly(put("cancelled", "other"));
+  }
+
+  static Stream<Arguments> readersThatNoShardCanList() {
+    String here = UNDONE.replace("at: u", "depot: d, at: u").replace("done", "seen");
+    return Stream.of(
+            "!cancelled(p), " + here,
+            "!cancelled(p), "
+                + here.replace("at: u", "at: u, signer: s")
+                + ", scan{parcel: p, depot: d, at: t, signer: s}",
+            "!cancelled(p), scan{parcel: p, at: v, status: \"pickup\"}, t - 1h <= v, v <= t + 1h, "
+                + UNDONE)
+        .map(conditions -> Arguments.of(rule(conditions)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersThatNoShardCanList")
+  void nothingIsAskedIfEveryExpiredFactWasDue(String text) {
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 30, "early");
+    pickUp(80, 200, "kept", "cancelled");
+    closeAndExpire(100);
+
+    expectQuietly(put("cancelled", "cancelled"));
+    expectQuietly(edit(text.replace("u <= e", "u <= e + 1h"), LocalWork.AT_DEPOTS));
+    close(201);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactlyInAnyOrder("early v1", "kept v3");
+    assertThat(admin.now("o").startPoint().scope().gaveUpBefore()).isEqualTo(Time.NEVER);
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersThatNoShardCanList")
+  void orElseTheChangePassesOnceTheLastOneIs(String text) {
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(20_000);
+    closeAndExpire(150);
+
+    expectRefusal(put("cancelled", "other"), "until " + 200 * HOUR);
+    close(200);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v1");
+    expectQuietly(put("cancelled", "other"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersThatNoShardCanList")
+  void suchAReaderChangesItsPriority(String text) {
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 30, "early");
+    pickUp(80, 200, "kept");
+    closeAndExpire(100);
+
+    assertThat(request(one -> one.setPriority(Priority.CRITICAL, true)))
+        .isInstanceOf(RestartOutcome.Done.class);
+    close(200);
+
+    assertThat(admin.now("o").runs()).map(Deployment::priority).containsExactly(Priority.CRITICAL);
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("early v1", "kept v2");
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersOfCancellations")
+  void theyGoWithTheirProgramToAnotherLaneAndBack(LocalWork where, String text) {
+    Deployment reader = deploy(text, where);
+    pickUp(1, 200, "open", "doneEarly", "doneLate");
+    done(10, "doneEarly");
+    closeAndExpire(100);
+
+    long hour = 100;
+    for (Priority priority : List.of(Priority.BACKGROUND, Priority.BACKGROUND, Priority.NORMAL)) {
+      assertThat(request(one -> one.setPriority(priority, false)))
+          .isInstanceOfSatisfying(
+              RestartOutcome.Done.class,
+              done -> assertThat(done.program().priority()).isEqualTo(priority));
+      closeAndExpire(hour += 5);
+    }
+    done(120, "doneLate");
+    close(210);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v3");
+  }
+
+  @Test
+  void theyOutlastNewQuotas() {
+    Deployment reader = deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    assertThat(request(one -> one.resume(OptionalInt.of(4))))
+        .isInstanceOf(RestartOutcome.Done.class);
+    close(200);
+
+    assertThat(admin.now("o").quotas()).isEqualTo(4);
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
+  void aWaitAtTheDepotsBarsAChangeUntilItIsDue() {
+    orElseTheChangePassesOnceTheLastOneIs(LATE.replace("at: u", "depot: d, at: u"));
+  }
+
+  @Test
+  void soDoesAnyFactThatWentUntold() {
+    deploy(LATE.replace("at: u", "depot: d, at: u"), LocalWork.AT_DEPOTS);
+    pickUp(1, 200, "open");
+    close(100);
+    Fleet untold = fleet.catalog.fleet();
+    closeAndExpire(100);
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.loseChangesSince(untold);
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(20_000);
+    closeAndExpire(150);
+
+    expectRefusal(put("cancelled", "other"), "waits at the depots");
+  }
+
+  @Test
+  void oneWrongYearBarsNothingOnceItIsGivenUp() {
+    deploy(LATE.replace("at: u", "depot: d, at: u"), LocalWork.AT_DEPOTS);
+    pickUp(1, 900_000, "wrong");
+    pickUp(60, 70, "right");
+    closeAndExpire(100);
+
+    expectRefusal(put("cancelled", "first"), "until " + 900_000 * HOUR);
+    assertThat(admin.putRow("cancelled", List.of("first"), OptionalLong.empty(), false))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    closeAndExpire(200);
+
+    expectQuietly(put("cancelled", "second"));
   }
 
   @Test
@@ -417,6 +640,22 @@ class WaitsOnExpiredFactsTest {
 
   private ReplaceOutcome edit(String text, LocalWork where) {
     return admin.finish(admin.begin(admin.now("o"), text, OptionalLong.empty(), true, where));
+  }
+
+  /** A later start would spare these readers no fact. */
+  private RestartOutcome request(Consumer<RestartRequest> call) {
+    var outcome = new ArrayList<RestartOutcome>();
+    RestartRequest.Planner planner = (_, _, then) -> then.accept(Optional.empty());
+    fleet
+        .tally("t0")
+        .call(
+            tally ->
+                call.accept(
+                    new RestartRequest(
+                        tally, fleet.catalogOf("t0"), planner, admin.now("o"), outcome::add)));
+    fleet.world.runUntil(() -> !outcome.isEmpty(), 30_000);
+    fleet.settle();
+    return outcome.getFirst();
   }
 
   private static void expectQuietly(ReplaceOutcome outcome) {

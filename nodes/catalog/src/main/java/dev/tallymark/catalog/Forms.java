@@ -26,6 +26,7 @@ import dev.tallymark.node.fleet.RuleModule;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteCloses;
+import dev.tallymark.node.fleet.SiteDeadlines;
 import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
@@ -207,6 +208,7 @@ final class Forms {
       }
       case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
       case Change.ReportEndedFacts c -> c.ended().write(out.octet(222).text(c.depot()));
+      case Change.ReportDeadlines c -> c.deadlines().write(out.octet(229).text(c.depot()));
       case Change.OfferJoin c -> c.offer().write(out.octet(223).text(c.depot()));
       case Change.ReportTail c -> c.tail().write(out.octet(181).text(c.depot()));
       case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
@@ -265,6 +267,7 @@ final class Forms {
       case 76 -> new Change.ChooseAgain(in.natural());
       case 221 -> new Change.ReportRestore(in.text(), in.natural());
       case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
+      case 229 -> new Change.ReportDeadlines(in.text(), SiteDeadlines.read(in));
       case 223 -> new Change.OfferJoin(in.text(), JoinOffer.read(in));
       case 224 -> new Change.CreateLog(in.text(), in.fixed(), Permit.read(in));
       case 225 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text(), in.fixed());

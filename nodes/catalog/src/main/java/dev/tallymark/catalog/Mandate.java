@@ -40,6 +40,7 @@ public final class Mandate {
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());
       case Change.ReportEndedFacts report -> isAt(fleet, node, report.depot());
+      case Change.ReportDeadlines report -> isAt(fleet, node, report.depot());
       case Change.OfferJoin made -> isAt(fleet, node, made.offer().carrier());
       case Change.ReportTail report -> isAt(fleet, node, report.depot());
       case Change.ReportPause report -> isAt(fleet, node, report.depot());

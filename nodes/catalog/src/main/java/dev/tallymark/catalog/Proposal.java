@@ -83,6 +83,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportTail _,
           Change.ReportRestore _,
           Change.ReportEndedFacts _,
+          Change.ReportDeadlines _,
           Change.OfferJoin _,
           Change.AdmitSuccessor _,
           Change.Vouch _,

@@ -37,6 +37,10 @@ final class ClosesReporter {
     playedTraffic = new PlayedTraffic(catalog, log, lead);
   }
 
+  String depot() {
+    return depot;
+  }
+
   /** What the catalog has. */
   SiteCloses known() {
     return requireNonNull(catalog.current().sites().get(depot)).status().closes();

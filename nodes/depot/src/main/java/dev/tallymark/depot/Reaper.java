@@ -66,6 +66,8 @@ final class Reaper {
   private final TimeLimits limits;
   private final ClosesReporter closes;
   private final BooleanSupplier isResting;
+  private final DeadlineSurvey survey;
+  private boolean surveyIsDue;
   private @Nullable AgedPrefix aged;
   private long lookedAtLength = -1;
   private long lookedThrough = Time.NEVER;
@@ -102,6 +104,7 @@ final class Reaper {
     this.streams = streams;
     this.lead = lead;
     this.lanes = lanes;
+    survey = new DeadlineSurvey(closes.depot(), log, streams);
   }
 
   /** It costs nothing while facts are kept for ever. */
@@ -156,6 +159,7 @@ final class Reaper {
       return;
     }
     long millis = fleet.retention().factsMillis().getAsLong();
+    surveyDeadlines();
     long due = due(millis, fleet.retention().expiredThrough());
     // The catalog hears first, so that it takes no program that would need what goes.
     long wanted = limits.closesByClock() ? due : Math.min(due, pastAllFacts(millis));
@@ -169,9 +173,28 @@ final class Reaper {
     long through = Math.min(due, fleet.retention().expiredThrough());
     if (aged == null || aged.through() > through) {
       look(through);
-    } else if (aged.isDone()) {
+    } else if (aged.isDone() && survey.isReportedThrough(aged.through(), fleet)) {
       reap(aged, fleet);
     }
+  }
+
+  private void surveyDeadlines() {
+    Fleet fleet = catalog.current();
+    if (surveyIsDue || fleet.retention().factsMillis().isEmpty()) {
+      return;
+    }
+    if (survey.proceed(fleet, fleet.retention().factsMillis().getAsLong())) {
+      long now = limits.followsTimeOfDay() ? lead.now() : Time.FOR_EVER - 1;
+      survey.report(fleet, now).ifPresent(report -> propose(report, fleet.sites().size()));
+      return;
+    }
+    surveyIsDue = true;
+    lead.later(
+        1,
+        () -> {
+          surveyIsDue = false;
+          surveyDeadlines();
+        });
   }
 
   /** Tells the catalog whatever could move the {@link RetentionTime} by a step. */
@@ -273,7 +296,7 @@ final class Reaper {
     return time - Math.floorMod(time, step(millis));
   }
 
-  private static long step(long millis) {
+  static long step(long millis) {
     return Math.max(1, millis / STEPS);
   }
 

@@ -43,6 +43,40 @@ public record RestartRequest(
    */
   public void resume(OptionalInt quotas) {
     int multiple = quotas.orElse(program.quotas());
+    orAsANewVersion(Optional.empty(), () -> resumeRuns(Set.of(), multiple, SwitchedOffSites.NONE))
+        .resume(multiple);
+  }
+
+  public void setPriority(Priority priority, boolean mayMoveCritical) {
+    Runnable reply = () -> programNow().map(RestartOutcome.Done::new).ifPresent(done);
+    orAsANewVersion(Optional.of(priority), reply).moveRuns(priority, mayMoveCritical);
+  }
+
+  /**
+   * A wait for a fact's own deadline reads all facts from any start. Once some are gone, only a new
+   * version can go on with it, since that takes the open waits over.
+   */
+  private RestartRequest orAsANewVersion(Optional<Priority> priority, Runnable then) {
+    Consumer<RestartOutcome> unlessFactsAreGone =
+        outcome -> {
+          if (!(outcome instanceof RestartOutcome.FactsMissing gone && gone.later().isEmpty())) {
+            done.accept(outcome);
+            return;
+          }
+          Consumer<ReplaceOutcome> end =
+              made -> {
+                switch (made) {
+                  case ReplaceOutcome.Done _ -> then.run();
+                  case ReplaceOutcome.CannotStart _ -> done.accept(outcome);
+                  default -> done.accept(new RestartOutcome.NoNewVersion(made));
+                }
+              };
+          tally.replacements().restart(catalog, program, priority, end);
+        };
+    return new RestartRequest(tally, catalog, planner, program, unlessFactsAreGone);
+  }
+
+  private void resume(int multiple) {
     tally.usage(
         program,
         usage -> {
@@ -64,8 +98,8 @@ public record RestartRequest(
         });
   }
 
-  /** Moves its runs, oldest first. */
-  public void setPriority(Priority priority, boolean mayMoveCritical) {
+  /** Oldest first. */
+  private void moveRuns(Priority priority, boolean mayMoveCritical) {
     if (!(toMove(program, priority, mayMoveCritical).orElse(null) instanceof Deployment first)) {
       return;
     }

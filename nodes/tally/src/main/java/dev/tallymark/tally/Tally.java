@@ -338,7 +338,8 @@ public interface Tally {
 
   /** Calls back once, with the retention that a change would need now. */
   default void findRetentionForChanges(Deployment program, Consumer<RetentionForChanges> done) {
-    done.accept(new RetentionForChanges(OptionalLong.empty(), false));
+    done.accept(
+        new RetentionForChanges(OptionalLong.empty(), RetentionForChanges.Expiry.BARS_CHANGES));
   }
 
   /** Gives programs and static relations new versions. */

@@ -197,6 +197,9 @@ public interface Engine {
   /** Shows one column of each of them, in the form of {@link Values}. Not during a run. */
   void forEachValue(String relation, int column, Consumer<byte[]> reader);
 
+  /** No row that it can find in a table has a later stamp. Not during a run. */
+  long latestStamp(String relation);
+
   /** About how many candidates wait for their needs. */
   long pendingCandidates();
 

@@ -99,6 +99,18 @@ final class Derivations {
         : Optional.empty();
   }
 
+  /** The same, but for a reference's row, which holds at any age. */
+  Optional<Term> expiringClockOf(Literal literal) {
+    return literal instanceof Literal.Atom atom && program.relation(atom.relation()).isReference()
+        ? Optional.empty()
+        : clockOf(literal);
+  }
+
+  /** How long after its clock a fact of the stream still counts. */
+  long latenessOf(Relation stream) {
+    return lateness.getOrDefault(stream.name(), 0L);
+  }
+
   /** The stream of which the literal is a fact. */
   Optional<Relation> streamOf(Literal literal) {
     return literal instanceof Literal.Atom atom
@@ -141,8 +153,7 @@ final class Derivations {
   List<List<Term>> waitsOf(Literal literal) {
     if (streamOf(literal).orElse(null) instanceof Relation stream) {
       Term clock = clockOf(literal).orElseThrow();
-      long late = lateness.getOrDefault(stream.name(), 0L);
-      return List.of(List.of(Linear.of(clock).plus(late).toTerm()));
+      return List.of(List.of(Linear.of(clock).plus(latenessOf(stream)).toTerm()));
     }
     List<Wait> waits =
         literal instanceof Literal.Point point

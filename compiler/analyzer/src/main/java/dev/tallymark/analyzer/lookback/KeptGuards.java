@@ -7,7 +7,6 @@ import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * Rewrites a program so that it needs no fact that has expired. It then gives no row that rests on
@@ -29,9 +29,9 @@ import java.util.function.LongFunction;
 public final class KeptGuards {
   /**
    * @param first no row rests on an earlier fact
-   * @param ofWindows whether each window gets a guard of its own
+   * @param ofWindows says which points' windows get a guard of their own
    */
-  private record Guard(String suffix, long first, boolean ofWindows) {}
+  private record Guard(String suffix, long first, Predicate<Literal.Point> ofWindows) {}
 
   private record Copy(String relation, Guard guard) {}
 
@@ -39,6 +39,7 @@ public final class KeptGuards {
   private static final int TRIES = 4;
 
   private static final int MOST_RULES_DEEP = 32;
+  private static final String TAKEN = "/taken";
 
   private final Derivations version;
   private final long kept;
@@ -59,16 +60,19 @@ public final class KeptGuards {
     if (kept == Time.NEVER || neededFor(whole, start) >= kept) {
       return whole;
     }
-    Optional<Guard> single = scope.taken().map(waits -> ofClocks(waits.first()));
-    boolean isForAll = scope.taken().filter(TakenWaits::ofAllRules).isPresent();
     // A catch-up's tests may reach further back than any open wait does.
-    boolean guardsOthers = single.isEmpty() || scope.catchUp().isPresent();
+    boolean isCatchUp = scope.catchUp().isPresent();
+    // No wait of an aggregate is handed over, so its guard can drop none.
+    Predicate<Literal.Point> ofCounts = point -> isCatchUp && point instanceof Literal.Aggregate;
+    Optional<Guard> single = scope.taken().map(waits -> new Guard(TAKEN, waits.first(), ofCounts));
+    boolean isForAll = scope.taken().filter(TakenWaits::ofAllRules).isPresent();
+    boolean guardsOthers = single.isEmpty() || isCatchUp;
     return raised(
             kept,
             start,
             first -> {
               Optional<Guard> other =
-                  Optional.of(new Guard("/kept", first, true)).filter(_ -> guardsOthers);
+                  Optional.of(new Guard("/kept", first, _ -> true)).filter(_ -> guardsOthers);
               return new KeptGuards(whole, kept)
                   .rewritten(single.or(() -> other), isForAll ? single : other);
             })
@@ -88,14 +92,10 @@ public final class KeptGuards {
             kept,
             start,
             first -> {
-              Optional<Guard> guard = Optional.of(ofClocks(first));
+              Optional<Guard> guard = Optional.of(new Guard(TAKEN, first, _ -> false));
               return new KeptGuards(whole, kept).rewritten(guard, guard.filter(_ -> ofAllRules));
             })
         .map(fitted -> new TakenWaits(fitted.first, ofAllRules, 0));
-  }
-
-  private static Guard ofClocks(long first) {
-    return new Guard("/taken", first, false);
   }
 
   private record Fitted(Analysis analysis, long first) {}
@@ -126,13 +126,6 @@ public final class KeptGuards {
             RestrictedProgram.of(analysis, FirstFact.narrow(analysis, start))
                 .lookBack()
                 .firstRead());
-  }
-
-  private Optional<Term> expiringClockOf(Literal literal) {
-    return literal instanceof Literal.Atom atom
-            && version.program().relation(atom.relation()).isReference()
-        ? Optional.empty()
-        : version.clockOf(literal);
   }
 
   private Program rewritten(Optional<Guard> single, Optional<Guard> other) {
@@ -192,9 +185,10 @@ public final class KeptGuards {
         guarded.add(new Literal.Atom(copy, atom.arguments(), atom.span()));
       } else {
         guarded.add(literal);
-        expiringClockOf(literal)
+        version
+            .expiringClockOf(literal)
             .ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, guard.first)));
-        if (guard.ofWindows && literal instanceof Literal.Point point) {
+        if (literal instanceof Literal.Point point && guard.ofWindows.test(point)) {
           guarded.addAll(windowsAreKept(point));
         }
       }
@@ -209,7 +203,7 @@ public final class KeptGuards {
     Function<Linear, List<Linear>> above =
         version.needs().upperBounds(point.body(), new LinkedHashSet<>(point.outer()));
     return point.body().stream()
-        .flatMap(literal -> expiringClockOf(literal).stream())
+        .flatMap(literal -> version.expiringClockOf(literal).stream())
         .flatMap(
             clock ->
                 above.apply(Linear.of(clock).times(-1)).stream()

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -23,26 +24,26 @@ final class ColumnsForChanges {
   /** {@code waits} are the body's points that wait. Private columns stay at their depot. */
   static Set<Variable> in(List<Literal> body, List<Literal> waits, Feeds feeds, Namespace names) {
     List<Literal> inputs =
-        body.stream()
-            .filter(literal -> literal instanceof Atom && !feeds.fixed(literal))
-            .<Literal>map(atom -> LateUnions.withoutLateFacts((Atom) atom))
-            .toList();
+        body.stream().filter(literal -> literal instanceof Atom && !feeds.fixed(literal)).toList();
     if (inputs.size() != 1
         || waits.size() != 1
         || !(waits.getFirst() instanceof Literal.Negation wait)
-        || !(inputs.getFirst() instanceof Atom fact && names.isStream(fact.relation()))) {
+        || !(inputs.getFirst() instanceof Atom fact)
+        || !names.isStream(LateUnions.writtenName(fact.relation()))) {
       return Set.of();
     }
     var open = new LinkedHashSet<Variable>();
     var deadlines = new LinkedHashSet<Variable>();
     var hidden = new LinkedHashSet<Variable>();
-    List<Column> columns = names.relation(fact.relation()).columns();
-    int ownClock = names.schema().ownClockOf(names.relation(fact.relation()));
-    for (int i = 0; i < columns.size(); i++) {
+    Relation read = names.relation(fact.relation());
+    Relation stream = names.relation(LateUnions.writtenName(fact.relation()));
+    int ownClock = names.schema().ownClockOf(stream);
+    for (int i = 0; i < read.columns().size(); i++) {
       Term value = fact.arguments().get(i);
-      Column.Role role = columns.get(i).role();
+      int column = stream.columnNames().indexOf(read.columns().get(i).name());
+      Column.Role role = column < 0 ? Column.Role.PRIVATE : stream.columns().get(column).role();
       (role == Column.Role.PRIVATE ? hidden : open).addAll(Variables.of(value));
-      if (value.type() == Type.TIME && role == Column.Role.PLAIN && i != ownClock) {
+      if (value.type() == Type.TIME && role == Column.Role.PLAIN && column != ownClock) {
         deadlines.addAll(Variables.of(value));
       }
     }
@@ -55,7 +56,10 @@ final class ColumnsForChanges {
             .filter(literal -> feeds.fixed(literal) && !Literals.atoms(List.of(literal)).isEmpty())
             .toList();
     deadlines.addAll(withSources(Variables.of(ofTables), body));
-    open.retainAll(deadlines);
+    // A narrowed union has made some of those tests, and has only the columns that are needed.
+    if (read.columns().size() == stream.columns().size()) {
+      open.retainAll(deadlines);
+    }
     open.removeAll(hidden);
     return open;
   }

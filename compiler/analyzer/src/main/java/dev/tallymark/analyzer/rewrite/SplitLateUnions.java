@@ -45,6 +45,7 @@ public final class SplitLateUnions {
       Function<Atom, List<Literal>> punctual, Function<Atom, List<Literal>> late) {}
 
   private final Needs needs;
+  private final Feeds feeds;
   private final Namespace names;
   private final NarrowLateUnions narrowing;
   private final List<Rule> rules = new ArrayList<>();
@@ -55,7 +56,8 @@ public final class SplitLateUnions {
 
   private final Set<String> lateSelections = new HashSet<>();
 
-  private SplitLateUnions(Needs needs, Namespace names) {
+  private SplitLateUnions(Needs needs, Feeds feeds, Namespace names) {
+    this.feeds = feeds;
     this.needs = needs;
     this.names = names;
     narrowing = new NarrowLateUnions(needs.dependencies(), names, rules::add);
@@ -68,8 +70,9 @@ public final class SplitLateUnions {
     List<Clause> clauses =
         program.rules().stream().map(rule -> new Clause(rule, rule, Optional.empty())).toList();
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
-    Dependencies dependencies = Dependencies.of(NegateZeroCounts.apply(aligned).program(names));
-    var pass = new SplitLateUnions(needs, names);
+    Feeds feeds = Feeds.of(NegateZeroCounts.apply(aligned).program(names));
+    Dependencies dependencies = feeds.dependencies();
+    var pass = new SplitLateUnions(needs, feeds, names);
     for (List<String> component : dependencies.components()) {
       component.forEach(relation -> pass.add(relation, dependencies.rules(relation)));
     }
@@ -119,8 +122,16 @@ public final class SplitLateUnions {
     List<List<Literal>> bodies =
         unionsIn(body) <= mostSplit
             ? choices(body)
-            : List.of(narrowing.apply(body, Variables.of(rule.head()), _ -> true));
+            : List.of(narrowing.apply(body, usedAfterTheBody(rule), _ -> true));
     return bodies.stream().map(one -> new Rule(rule.head(), one, rule.span())).toList();
+  }
+
+  private Set<Variable> usedAfterTheBody(Rule rule) {
+    List<Literal> waits =
+        rule.body().stream().filter(one -> one instanceof Point && !feeds.fixed(one)).toList();
+    Set<Variable> used = Variables.of(rule.head());
+    used.addAll(ColumnsForChanges.in(rule.body(), waits, feeds, names));
+    return used;
   }
 
   private List<Literal> chainOf(Negation whole) {

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.waits;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -7,6 +8,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,6 +43,20 @@ record FactWay(
       case LESS -> below(left, right).map(time -> time + 1);
       default -> Optional.empty();
     };
+  }
+
+  /** As the tests of a run's start and end have. */
+  static boolean hasAFixedTime(Literal test) {
+    if (test instanceof Literal.Negation negation && !readsATable(negation)) {
+      return negation.body().stream().anyMatch(FactWay::hasAFixedTime);
+    }
+    return test instanceof Comparison(_, var left, var right, _)
+        && left.type() == Type.TIME
+        && (left instanceof Term.Numeric || right instanceof Term.Numeric);
+  }
+
+  static boolean readsATable(Literal test) {
+    return !Literals.atoms(List.of(test)).isEmpty();
   }
 
   boolean isLate() {

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.RuleTexts;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -52,6 +53,7 @@ final class PlanWays {
 
   private final Schema schema;
   private final List<Placed> steps = new ArrayList<>();
+  private final List<Send.Answer> answers = new ArrayList<>();
   private final Map<String, Table> tables = new HashMap<>();
   private final Map<String, List<Placed>> byHead = new HashMap<>();
   private final Set<String> changing = new HashSet<>();
@@ -64,6 +66,11 @@ final class PlanWays {
     for (int number = 0; number < plan.stages().size(); number++) {
       Stage stage = plan.stages().get(number);
       stage.tables().forEach(table -> tables.putIfAbsent(table.relation().name(), table));
+      for (Send send : stage.sends()) {
+        if (send instanceof Send.Answer answer) {
+          answers.add(answer);
+        }
+      }
       for (Step step : stage.strata().stream().flatMap(List::stream).toList()) {
         steps.add(new Placed(number, step));
         byHead.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>()).add(steps.getLast());
@@ -85,6 +92,18 @@ final class PlanWays {
 
   List<Placed> steps() {
     return steps;
+  }
+
+  List<Send.Answer> answers() {
+    return answers;
+  }
+
+  /** The positions of the outputs that a relation feeds. */
+  Set<Integer> outputsAbove(String relation) {
+    return answers.stream()
+        .filter(answer -> beneath(List.of(answer.relation())).contains(relation))
+        .map(Send.Answer::output)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   Table table(String name) {
@@ -156,8 +175,7 @@ final class PlanWays {
 
   /** The column that shows the clock of the oldest fact beneath each tuple. */
   Optional<Integer> clockColumnOf(Atom atom) {
-    Atom whole = new Atom(atom.relation(), rowOf(relation(atom.relation())), Span.NOWHERE);
-    return waysOf(whole)
+    return ofRows(atom.relation())
         .filter(Ways::areAll)
         .map(
             all -> all.each.stream().map(way -> way.row().indexOf(way.clock())).distinct().toList())
@@ -174,6 +192,11 @@ final class PlanWays {
   /** Empty if a candidate can rest on several facts, of which any may be the oldest. */
   Optional<Ways> ofCandidates(Step.Decide step) {
     return waysOf(step.candidate());
+  }
+
+  /** The same for the rows of any relation. */
+  Optional<Ways> ofRows(String relation) {
+    return waysOf(new Atom(relation, rowOf(relation(relation)), Span.NOWHERE));
   }
 
   private Optional<Ways> waysOf(Atom candidate) {

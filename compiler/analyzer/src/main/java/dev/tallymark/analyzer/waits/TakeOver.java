@@ -14,7 +14,6 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -48,8 +47,9 @@ public final class TakeOver {
    * @param since it reads no fact with an earlier clock
    * @param seen the old plans have met every witness up to this clock
    * @param progress of the old plans. Every fact from before {@code first} had come by then.
+   * @param start the new plan gives no row that is final by then
    */
-  public record Times(long first, long since, long seen, long progress) {}
+  public record Times(long first, long since, long seen, long progress, long start) {}
 
   /** {@code untaken} are the rows whose own rule may be unable to go on with them. */
   public record Outcome(Plan plan, List<OpenRows> untaken) {}
@@ -58,6 +58,7 @@ public final class TakeOver {
   private record Known(
       OpenRows rows,
       PlanWays plan,
+      Set<Integer> outputs,
       Relation candidates,
       List<FactWay> ways,
       List<Set<String>> witnesses) {}
@@ -87,8 +88,9 @@ public final class TakeOver {
       for (WaitingStep step : WaitingStep.in(pass.next)) {
         isTaken |= pass.offer(known, step);
       }
+      pass.requireNoStranger(known);
       // Another rule's use for the rows says nothing of their own, which may have been edited.
-      if (!isTaken || pass.takers(known, pass.next) < pass.takers(known, known.plan)) {
+      if (!isTaken || pass.hasFewerTakers(known)) {
         untaken.add(rows);
       }
     }
@@ -99,6 +101,24 @@ public final class TakeOver {
             .orElseThrow(
                 () -> new Impossible("its blinded or private values would leave the depots")),
         List.copyOf(untaken));
+  }
+
+  /**
+   * Whether each wait on an old fact that the old plans have ended, by a fact after their progress,
+   * would be ended by that fact in the new plan too. No node lists such a wait.
+   *
+   * @param outputs those for which the old plans can have had one
+   */
+  public static boolean refutesAlike(Plan plan, List<Plan> old, Set<String> outputs, Times times) {
+    List<RuleWait> before =
+        old.stream().flatMap(one -> RuleWait.in(new PlanWays(one)).stream()).toList();
+    return RuleWait.in(new PlanWays(plan)).stream()
+        .filter(
+            rule ->
+                rule.outputs().stream()
+                    .anyMatch(at -> outputs.contains(plan.outputs().get(at).name())))
+        .filter(rule -> rule.waits() && rule.outlasts(times.first, times.start))
+        .allMatch(rule -> before.stream().anyMatch(one -> rule.isRefutedLike(one, times.seen)));
   }
 
   private static Known knownOf(OpenRows rows, PlanWays old) throws Impossible {
@@ -118,40 +138,59 @@ public final class TakeOver {
     return new Known(
         rows,
         old,
+        old.outputsAbove(step.head().relation()),
         old.relation(step.candidate().relation()),
         ways,
-        witnesses.stream().map(one -> conditions(one, ways.getFirst(), old)).toList());
-  }
-
-  /** All that makes a fact a witness, but for the bounds of its time that play no part here. */
-  private static Set<String> conditions(FactWay witness, FactWay candidate, PlanWays plan) {
-    Set<Variable> outer = Variables.ofTerms(candidate.row());
-    Set<String> texts =
-        witness.tests().stream()
-            .filter(test -> !witness.isDeadline(test, outer) && witness.leastClock(test).isEmpty())
-            .map(plan::text)
-            .collect(Collectors.toCollection(HashSet::new));
-    texts.add(witness.fact().relation());
-    return texts;
+        witnesses.stream().map(one -> RuleWait.conditions(one, ways.getFirst(), old)).toList());
   }
 
   /**
-   * How many rules of a plan could go on with the rows. A start divides a rule into several steps,
-   * which differ only in tests against fixed times.
+   * Nothing tells an edited rule from an added one. So each rule that might give the rows' output a
+   * row for their facts must wait as some old rule of that output did.
    */
-  private int takers(Known known, PlanWays plan) {
+  private void requireNoStranger(Known known) throws Impossible {
+    List<RuleWait> before = RuleWait.in(known.plan);
+    for (RuleWait rule : RuleWait.in(next)) {
+      boolean mayOweARow =
+          rule.outlasts(times.first, times.start)
+              && rule.way().stream()
+                  .allMatch(way -> known.ways.stream().anyMatch(old -> mayHaveTheFacts(way, old)));
+      for (int output : known.outputs) {
+        if (mayOweARow
+            && rule.outputs().contains(output)
+            && before.stream()
+                .noneMatch(old -> old.outputs().contains(output) && rule.follows(old))) {
+          throw new Impossible(OTHER_FACTS);
+        }
+      }
+    }
+  }
+
+  private boolean hasFewerTakers(Known known) {
+    return known.outputs.stream()
+        .anyMatch(output -> takers(known, next, output) < takers(known, known.plan, output));
+  }
+
+  /**
+   * How many of an output's rules in a plan could go on with the rows. A start divides a rule into
+   * several steps, which differ only in tests against fixed times.
+   */
+  private int takers(Known known, PlanWays plan, int output) {
     FactWay old = known.ways.getFirst();
     Set<String> passed = textsOf(known.ways.stream(), known.plan);
     var rules = new HashSet<Set<String>>();
-    for (WaitingStep waiting : ownSteps(plan)) {
+    for (WaitingStep waiting : WaitingStep.ownIn(plan)) {
       Step.Decide step = waiting.step();
+      if (!plan.outputsAbove(step.head().relation()).contains(output)) {
+        continue;
+      }
       for (FactWay way : plan.ofCandidates(step).map(Ways::each).orElse(List.of())) {
         if (soughtWitnesses(known, plan, step, way).orElse(null) instanceof List<FactWay> all
             && canTest(way, plan, old, passed)) {
           Stream<String> tests =
               Stream.concat(Stream.of(way), all.stream())
                   .flatMap(one -> one.tests().stream())
-                  .filter(test -> !hasAFixedTime(test))
+                  .filter(test -> !FactWay.hasAFixedTime(test))
                   .map(plan::text);
           rules.add(
               Stream.concat(Stream.of(step.head().relation()), tests).collect(Collectors.toSet()));
@@ -159,16 +198,6 @@ public final class TakeOver {
       }
     }
     return rules.size();
-  }
-
-  private static boolean hasAFixedTime(Literal test) {
-    return test instanceof Literal.Comparison(_, var left, var right, _)
-        && left.type() == Type.TIME
-        && (left instanceof Term.Numeric || right instanceof Term.Numeric);
-  }
-
-  private static List<WaitingStep> ownSteps(PlanWays plan) {
-    return WaitingStep.in(plan).stream().filter(step -> !step.isTakenOver()).toList();
   }
 
   /** Present if the way may have the rows' facts, and the old plan has sought all its witnesses. */
@@ -182,7 +211,7 @@ public final class TakeOver {
         .filter(
             all ->
                 all.stream()
-                    .map(one -> conditions(one, way, plan))
+                    .map(one -> RuleWait.conditions(one, way, plan))
                     .allMatch(one -> known.witnesses.stream().anyMatch(one::containsAll)));
   }
 
@@ -225,7 +254,7 @@ public final class TakeOver {
   }
 
   private static Stream<FactWay> candidateWays(PlanWays plan) {
-    return ownSteps(plan).stream()
+    return WaitingStep.ownIn(plan).stream()
         .flatMap(waiting -> plan.ofCandidates(waiting.step()).stream())
         .flatMap(ways -> ways.each().stream());
   }

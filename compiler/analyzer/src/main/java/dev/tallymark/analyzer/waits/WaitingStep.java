@@ -70,7 +70,12 @@ public record WaitingStep(
     return List.copyOf(own);
   }
 
-  boolean isTakenOver() {
+  /** Without those that a take-over has added. */
+  static List<WaitingStep> ownIn(PlanWays plan) {
+    return in(plan).stream().filter(step -> !step.isTakenOver()).toList();
+  }
+
+  private boolean isTakenOver() {
     return step.candidate().relation().startsWith(TAKEN);
   }
 

@@ -83,6 +83,15 @@ public final class Streams {
     return Values.number(row, clockColumn(stream));
   }
 
+  /** A stored row ends before the added columns that have their defaults. */
+  public static boolean hasColumn(byte[] row, int column) {
+    int at = 0;
+    for (int passed = 0; passed < column && at < row.length; passed++) {
+      at = Values.next(row, at);
+    }
+    return at < row.length;
+  }
+
   /**
    * How many leading columns the index fingerprints, or 0 for all. They are those that the stream
    * began with. So no growth of the schema changes a fingerprint, and the facts which differ only

@@ -154,17 +154,26 @@ final class RetentionCalls {
         found -> {
           OptionalLong needed = found.millis();
           body.put("retention_for_changes", needed.isPresent() ? (Long) needed.getAsLong() : null);
-          if (kept.isPresent()
-              && !found.handsWaitsOver()
-              && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {
-            body.withArrayProperty("warnings")
-                .add(
-                    needed.isPresent()
-                        ? "an edit or a new table would read %d ms of facts, and the fleet keeps %d. It is refused once those have expired"
-                            .formatted(needed.getAsLong(), kept.getAsLong())
-                        : "an edit or a new table would read all facts, and the fleet lets them expire. It is then refused, or suspends the program. Bound the rules in time to avoid that");
+          if (kept.isPresent() && needed.orElse(Long.MAX_VALUE) > kept.getAsLong()) {
+            warningOf(found, kept.getAsLong())
+                .ifPresent(text -> body.withArrayProperty("warnings").add(text));
           }
           then.run();
         });
+  }
+
+  private static Optional<String> warningOf(RetentionForChanges found, long kept) {
+    return switch (found.expiry()) {
+      case IS_HARMLESS -> Optional.empty();
+      case MUST_FOLLOW_DEADLINES ->
+          Optional.of(
+              "an edit or a new table is refused while an expired fact names a deadline that is still ahead. Keep facts for longer than their deadlines reach");
+      case BARS_CHANGES ->
+          Optional.of(
+              found.millis().isPresent()
+                  ? "an edit or a new table would read %d ms of facts, and the fleet keeps %d. It is refused once those have expired"
+                      .formatted(found.millis().getAsLong(), kept)
+                  : "an edit or a new table would read all facts, and the fleet lets them expire. It is then refused, or suspends the program. Bound the rules in time to avoid that");
+    };
   }
 }

@@ -146,8 +146,38 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       String source,
       Examiner examiner,
       Consumer<Examiner.Refused> otherwise) {
+    ProgramCalls.requireAuthor(session.exchange(), program);
+    LocalWork place = program.options().localWork();
+    Consumer<Boolean> then =
+        keepsPlace ->
+            examine(
+                session,
+                program,
+                source,
+                Optional.of(place).filter(_ -> keepsPlace),
+                examiner,
+                otherwise);
+    // The place of the work lasts for a program's life. But the fleet chooses again for other
+    // rules, if it had left the work at the depots, or to the store alone.
+    if (place == LocalWork.AT_DEPOTS
+        || place == LocalWork.ON_SHARDS
+        || source.equals(program.source())) {
+      then.accept(true);
+    } else {
+      session.<Boolean>await(
+          (machines, done) -> machines.role().replacements().compareRules(program, source, done),
+          then::accept);
+    }
+  }
+
+  private void examine(
+      Session<Tally> session,
+      Deployment program,
+      String source,
+      Optional<LocalWork> keptPlace,
+      Examiner examiner,
+      Consumer<Examiner.Refused> otherwise) {
     Exchange exchange = session.exchange();
-    ProgramCalls.requireAuthor(exchange, program);
     if (program.priority() == Priority.CRITICAL && !exchange.bearer().isAdmin()) {
       throw new Problem(
           403, "`" + program.name() + "` is critical, so only the admin may replace it.");
@@ -177,8 +207,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));
     // The estimate needs only about the right start. The runs are planned once the time is sure.
     long likely = at.orElseGet(() -> session.ask(it -> it.role().replacements().progress(program)));
-    Optional<LocalWork> named =
-        ProgramCalls.localWork(exchange).or(() -> keptLocalWork(program, same));
+    Optional<LocalWork> named = ProgramCalls.localWork(exchange).or(() -> keptPlace);
     programs.examine(
         examiner,
         exchange,
@@ -225,15 +254,6 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               });
         },
         otherwise);
-  }
-
-  /**
-   * The place of the work lasts for a program's life. But the fleet chooses again for another text,
-   * if it had left the work at the depots, or to the store alone.
-   */
-  private static Optional<LocalWork> keptLocalWork(Deployment program, boolean sameText) {
-    return Optional.of(program.options().localWork())
-        .filter(where -> sameText || where == LocalWork.AT_DEPOTS || where == LocalWork.ON_SHARDS);
   }
 
   private void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {

@@ -120,6 +120,9 @@ final class Cutover {
   /** By the programs' names. */
   private SortedMap<String, ExpiredWaits> waits = new TreeMap<>();
 
+  /** Whether the time is to be after each scan that may have ended one of those waits. */
+  private boolean followsWitnesses;
+
   private int attempts;
   private boolean isRehearsal;
 
@@ -432,7 +435,19 @@ final class Cutover {
   private long chosenTime(LogPoll.Replies replies) {
     long reached = highWater(replies).max().orElse(Time.NEVER);
     long seen = questions.values().stream().reduce(past.seen(), Math::max);
-    return Math.max(revision.earliest(reached, seen, programs, fleet), seen);
+    long refuted =
+        programs.stream()
+            .filter(_ -> followsWitnesses)
+            .mapToLong(this::refutedThrough)
+            .max()
+            .orElse(Time.NEVER);
+    return Math.max(revision.earliest(Math.max(reached, refuted), seen, programs, fleet), seen);
+  }
+
+  private long refutedThrough(Deployment program) {
+    return waits.get(program.name()) instanceof ExpiredWaits.Found found
+        ? found.refutedThrough()
+        : Time.NEVER;
   }
 
   private boolean isInClosedPast() {
@@ -557,18 +572,26 @@ final class Cutover {
           var failures = new TreeMap<String, String>();
           var awaited = new TreeSet<String>();
           var schedules = new ArrayList<Change.Schedule>();
+          boolean mayBeLater = revision.at().isEmpty() && !followsWitnesses;
           for (int i = 0; i < verdicts.size(); i++) {
             awaited.addAll(verdicts.get(i).awaitedDepots);
             switch (verdicts.get(i).verdict) {
-              case RunPlanner.Failure(String reason) ->
-                  failures.put(programs.get(i).name(), reason);
+              case RunPlanner.Failure(String reason, boolean isTooEarly) -> {
+                failures.put(programs.get(i).name(), reason);
+                mayBeLater &=
+                    isTooEarly
+                        && !isFarAhead(refutedThrough(programs.get(i)), progress(replies, i));
+              }
               case RunPlanner.Draft(Deployment draft, List<String> itsWarnings) -> {
                 schedules.add(new Change.Schedule(programs.get(i).id(), draft));
                 warnings.addAll(itsWarnings);
               }
             }
           }
-          if (!failures.isEmpty()) {
+          if (!failures.isEmpty() && mayBeLater) {
+            followsWitnesses = true;
+            retry();
+          } else if (!failures.isEmpty()) {
             finish(new ReplaceOutcome.CannotStart(failures));
           } else if (!awaited.isEmpty()) {
             finish(new ReplaceOutcome.SwitchedOff(List.copyOf(awaited)));

@@ -50,8 +50,16 @@ record NewRuns(
   static final class Refused extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** Whether the change could be made after the newest scans. */
+    final boolean isTooEarly;
+
     Refused(String reason) {
+      this(reason, false);
+    }
+
+    Refused(String reason, boolean isTooEarly) {
       super(reason);
+      this.isTooEarly = isTooEarly;
     }
   }
 
@@ -201,9 +209,30 @@ record NewRuns(
       case ExpiredWaits.Found found when after < found.passed() ->
           throw unknown(
               "its answers up to %d have yet to be saved. Try again".formatted(found.passed()));
+      case ExpiredWaits.Found found when missesRefutedWaits(found, run, version) ->
+          throw new Refused(
+              ("it changes which scans end a wait, and a scan after its time may have ended one on a fact that has"
+                      + " expired. So it can begin only from %d on%s")
+                  .formatted(found.refutedThrough(), HOW_TO_GIVE_UP_WAITS),
+              true);
       case ExpiredWaits.Found found when found.lastDue() <= after -> run;
       case ExpiredWaits.Found found -> takingOver(found, run, version, after, isLastResort);
     };
+  }
+
+  /** A wait that a scan after the change's time has ended was open then, but is on no list. */
+  private boolean missesRefutedWaits(
+      ExpiredWaits.Found found, Deployment run, ProgramVersion version) {
+    return version.number() > program.tenure().version()
+        && version.from() < found.refutedThrough()
+        && !TakeOver.refutesAlike(
+            Planned.of(run, genesis).plan(), found.plans(), found.outputs(), timesOf(found, run));
+  }
+
+  private static TakeOver.Times timesOf(ExpiredWaits.Found found, Deployment run) {
+    long start = run.isCatchUp() ? Time.NEVER : run.startPoint().start();
+    return new TakeOver.Times(
+        found.guards().first(), run.since(), found.seen(), found.progress(), start);
   }
 
   private Deployment takingOver(
@@ -222,12 +251,7 @@ record NewRuns(
             .toList();
     TakeOver.Outcome outcome;
     try {
-      outcome =
-          TakeOver.of(
-              Planned.of(run, genesis).plan(),
-              open,
-              new TakeOver.Times(
-                  found.guards().first(), run.since(), found.seen(), found.progress()));
+      outcome = TakeOver.of(Planned.of(run, genesis).plan(), open, timesOf(found, run));
     } catch (TakeOver.Impossible impossible) {
       throw barredBy(found, String.valueOf(impossible.getMessage()));
     }

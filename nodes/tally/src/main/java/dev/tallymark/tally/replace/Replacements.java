@@ -283,8 +283,17 @@ public final class Replacements {
    * again} a new version, which catches up from its progress. Calls back once.
    */
   public void restart(Catalog asCaller, Deployment program, Consumer<ReplaceOutcome> done) {
-    new Cutover(context, asCaller, new Restart(program, context.host().clock().wallMillis()), done)
-        .start();
+    restart(asCaller, program, Optional.empty(), done);
+  }
+
+  /** The same, perhaps in the lane of another priority. */
+  public void restart(
+      Catalog asCaller,
+      Deployment program,
+      Optional<Priority> priority,
+      Consumer<ReplaceOutcome> done) {
+    long now = context.host().clock().wallMillis();
+    new Cutover(context, asCaller, new Restart(program, priority, now), done).start();
   }
 
   /**
@@ -336,6 +345,17 @@ public final class Replacements {
     return run.withBodiesFrom(bodies);
   }
 
+  /** Calls back once, and says whether the text has the rules of the program's newest version. */
+  public void compareRules(Deployment program, String source, Consumer<Boolean> done) {
+    Revisions revisions = catalog.current().revisions();
+    lookBackWorkers.map(
+        List.of(program.history().getLast()),
+        last ->
+            new VersionAnalyses(context.genesis(), revisions)
+                .haveSameRules(last, last.withSource(source)),
+        found -> done.accept(found.getFirst()));
+  }
+
   /** Calls back once, with the retention that a change would need now. */
   public void findRetentionForChanges(Deployment program, Consumer<RetentionForChanges> done) {
     Fleet fleet = catalog.current();
@@ -346,7 +366,10 @@ public final class Replacements {
         planner -> {
           OptionalLong millis = planner.lookBackOfChange(program, now, fleet.revisions());
           return new RetentionForChanges(
-              millis, millis.isEmpty() && new WaitsPoll(context, fleet).couldList(program, now));
+              millis,
+              millis.isEmpty()
+                  ? new WaitsPoll(context, fleet).outlook(program, now)
+                  : RetentionForChanges.Expiry.BARS_CHANGES);
         },
         found -> done.accept(found.getFirst()));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Handover;
+import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
@@ -14,13 +15,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Stops all of a program's runs, since one {@linkplain Deployment#canBePlannedAgain cannot be
- * planned again}. The text that is in force becomes a new version, and catches up from the
- * progress.
+ * Makes the text that is in force a new version, since one of the program's runs {@linkplain
+ * Deployment#canBePlannedAgain cannot be planned again}, or needs facts that are gone.
  *
  * @param asked the program as it was found
+ * @param priority present if the new version is to have another. The old runs then go on in their
+ *     lane up to its time. Otherwise they all stop, and it catches up from their progress.
  */
-record Restart(Deployment asked, long madeAt) implements Revision {
+record Restart(Deployment asked, Optional<Priority> priority, long madeAt) implements Revision {
   @Override
   public OptionalLong at() {
     return OptionalLong.empty();
@@ -42,7 +44,9 @@ record Restart(Deployment asked, long madeAt) implements Revision {
         || program.origin() != asked.origin()) {
       return Optional.of(new ReplaceOutcome.Gone());
     }
-    return program.tenure().version() == asked.tenure().version()
+    return priority
+            .map(wanted -> wanted != program.priority())
+            .orElse(program.tenure().version() == asked.tenure().version())
         ? Optional.empty()
         : Optional.of(new ReplaceOutcome.Done(Time.NEVER, List.of(asked.name())));
   }
@@ -72,7 +76,17 @@ record Restart(Deployment asked, long madeAt) implements Revision {
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner) {
-    Deployment program = subject.program();
+    boolean goesOn = priority.isPresent() && !subject.isSuspendedBefore(at);
+    return goesOn && plan(subject, at, fleet, planner, true) instanceof RunPlanner.Draft draft
+        ? draft
+        : plan(subject, at, fleet, planner, false);
+  }
+
+  private RunPlanner.Verdict plan(
+      Subject subject, long at, Fleet fleet, RunPlanner planner, boolean goesOn) {
+    Deployment held = subject.program();
+    Deployment program = held.with(held.options().withPriority(priority.orElse(held.priority())));
+    long stop = goesOn ? Time.FOR_EVER : subject.progress();
     var timeline = new Timeline(program.history());
     var made = new ArrayList<ProgramVersion>();
     for (Timeline.Period period : timeline.periods()) {
@@ -91,11 +105,14 @@ record Restart(Deployment asked, long madeAt) implements Revision {
                 old.tables(),
                 old.author(),
                 madeAt,
-                Handover.asked(
-                    isFirst ? timeline.stopFor(at, subject.progress()) : old.from(), catchesUp)));
+                Handover.asked(isFirst ? timeline.stopFor(at, stop) : old.from(), catchesUp)));
       }
     }
     return planner.plan(
-        program, timeline.with(made), List.of(), Math.min(subject.progress(), at), fleet);
+        program,
+        timeline.with(made),
+        goesOn ? subject.healthy() : List.of(),
+        Math.min(goesOn ? subject.covered() : stop, at),
+        fleet);
   }
 }

@@ -64,7 +64,12 @@ final class RunPlanner {
     }
   }
 
-  record Failure(String reason) implements Verdict {}
+  /** {@code isTooEarly} if it could be planned for a time after the newest scans. */
+  record Failure(String reason, boolean isTooEarly) implements Verdict {
+    Failure(String reason) {
+      this(reason, false);
+    }
+  }
 
   /** Which new runs are {@linkplain Deployment#isStranded stranded}. */
   enum Stranding {
@@ -129,7 +134,7 @@ final class RunPlanner {
         verdicts -> {
           switch (verdicts.getFirst()) {
             case Draft(Deployment draft, _) -> then.accept(draft);
-            case Failure(String reason) -> otherwise.accept(reason);
+            case Failure(String reason, _) -> otherwise.accept(reason);
           }
         });
   }
@@ -425,7 +430,7 @@ final class RunPlanner {
       }
       runs.sort(Comparator.comparingInt(run -> run.tenure().version()));
     } catch (NewRuns.Refused refused) {
-      return new Failure(String.valueOf(refused.getMessage()));
+      return new Failure(String.valueOf(refused.getMessage()), refused.isTooEarly);
     }
     Revisions revisions = fresh.fleet().revisions();
     List<ProgramVersion> versions =

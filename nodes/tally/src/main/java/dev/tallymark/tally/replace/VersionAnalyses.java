@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.TakenWaits;
@@ -106,6 +107,13 @@ public final class VersionAnalyses {
   /** The least clock that a change of the version at this time would read. */
   long firstFactOfChange(ProgramVersion version, long at) {
     return ask(version, rules -> Changes.firstFactOfChange(rules, at, tables)).orElse(Time.NEVER);
+  }
+
+  /** For each output, by when its rows that rest on a fact before {@code first} are final. */
+  Optional<SortedMap<String, Long>> endsOfWaitsBefore(
+      ProgramVersion version, long first, FactDeadlines deadlines) {
+    return ask(version, rules -> Changes.endsOfWaitsBefore(rules, first, deadlines, tables))
+        .flatMap(found -> found);
   }
 
   long lateness(ProgramVersion version) {

@@ -1,14 +1,17 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.waits.OpenRows;
 import dev.tallymark.analyzer.waits.PlanWaits;
 import dev.tallymark.analyzer.waits.WaitingStep;
 import dev.tallymark.engine.Constants;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.FleetDeadlines;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramVersion;
@@ -17,11 +20,15 @@ import dev.tallymark.tally.twin.PendingRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Asks the shards which waits of some programs are open on facts that are gone. */
@@ -37,14 +44,23 @@ public final class WaitsPoll {
 
   private record Run(Deployment run, Plan plan, List<WaitingStep> steps) {}
 
-  /** {@code runs} are to be asked, unless it is clear already what they could tell. */
+  /**
+   * @param ends by output. No wait on the facts that the guards leave out lasts longer.
+   * @param runs are to be asked, unless it is clear already what they could tell
+   */
   private record Inquiry(
-      TakenWaits guards, long progress, long seen, List<Run> runs, Optional<ExpiredWaits> clear) {
+      TakenWaits guards,
+      long progress,
+      long seen,
+      Map<String, Long> ends,
+      List<Run> runs,
+      Optional<ExpiredWaits> clear) {
     static Inquiry needless(ExpiredWaits waits) {
       return new Inquiry(
           new TakenWaits(Time.NEVER, false, 0),
           Time.NEVER,
           Time.NEVER,
+          Map.of(),
           List.of(),
           Optional.of(waits));
     }
@@ -54,7 +70,13 @@ public final class WaitsPoll {
     }
   }
 
-  private record Asked(Deployment program, long kept, long progress, boolean hasStopped) {}
+  /** {@code supposed} stands in for what the depots have told. */
+  private record Asked(
+      Deployment program,
+      long kept,
+      long progress,
+      boolean hasStopped,
+      Optional<FactDeadlines> supposed) {}
 
   private final Cutover.Context context;
   private final Fleet fleet;
@@ -67,14 +89,25 @@ public final class WaitsPoll {
     this.fleet = fleet;
   }
 
-  /** Whether the shards could tell at that time, under the present retention. On any thread. */
-  boolean couldList(Deployment program, long now) {
-    return fleet.retention().factsMillis().stream()
-        .anyMatch(
-            kept ->
-                inquiryOf(new Asked(program, now + 1 - kept, now, false), Optional.empty())
-                    .clear
-                    .isEmpty());
+  /** What a change at that time could do, under the present retention. On any thread. */
+  RetentionForChanges.Expiry outlook(Deployment program, long now) {
+    OptionalLong kept = fleet.retention().factsMillis();
+    if (kept.isEmpty()) {
+      return RetentionForChanges.Expiry.BARS_CHANGES;
+    }
+    LongFunction<Optional<ExpiredWaits>> ifAllAreDueAt =
+        due -> {
+          FactDeadlines deadlines = (_, _, _) -> due;
+          var asked =
+              new Asked(program, now + 1 - kept.getAsLong(), now, false, Optional.of(deadlines));
+          return inquiryOf(asked, Optional.empty()).clear;
+        };
+    if (ifAllAreDueAt.apply(Time.FOR_EVER).isEmpty()) {
+      return RetentionForChanges.Expiry.IS_HARMLESS;
+    }
+    return ifAllAreDueAt.apply(Time.NEVER).orElse(null) instanceof ExpiredWaits.Found
+        ? RetentionForChanges.Expiry.MUST_FOLLOW_DEADLINES
+        : RetentionForChanges.Expiry.BARS_CHANGES;
   }
 
   /** {@code edit} gives a program's next version, if that has other rules. */
@@ -91,7 +124,8 @@ public final class WaitsPoll {
                         one,
                         MissingFacts.firstKept(fleet, one.origin()),
                         Math.max(context.answers().progress(one), one.requestedStart().start()),
-                        one.versionRuns().stream().anyMatch(context.answers()::hasStopped)))
+                        one.versionRuns().stream().anyMatch(context.answers()::hasStopped),
+                        Optional.empty()))
             .filter(one -> one.kept > one.program.requestedStart().firstFact())
             .toList();
     unanswered = asked.size();
@@ -142,8 +176,20 @@ public final class WaitsPoll {
     TakenWaits guards =
         firsts.stream().flatMap(Optional::stream).reduce(TakenWaits::and).orElseThrow();
     long first = guards.first();
+    var ends = new TreeMap<String, Long>();
+    for (Deployment run : runs) {
+      if (!(endsOfWaits(run, asked, first, analyses).orElse(null)
+          instanceof Map<String, Long> own)) {
+        return Inquiry.futile("its rules cannot be read again");
+      }
+      own.forEach((output, last) -> ends.merge(output, last, Math::max));
+    }
+    long end = lastOf(ends);
+    if (end <= asked.progress) {
+      return Inquiry.needless(ExpiredWaits.Found.endedBy(end, guards, asked.progress));
+    }
     if (asked.hasStopped) {
-      return Inquiry.futile("it is suspended, so its shards cannot tell");
+      return Inquiry.futile("it is suspended, so its shards cannot tell" + untilWhen(end));
     }
     long lateness = versions.stream().mapToLong(analyses::lateness).max().orElseThrow();
     if (asked.progress < first - 1 + lateness) {
@@ -156,12 +202,36 @@ public final class WaitsPoll {
       PlanWaits waits = PlanWaits.of(loaded.plan(), guards, asked.progress);
       if (loaded.unusable().isPresent() || waits.hidesSome()) {
         return Inquiry.futile(
-            "its shards cannot tell, since it waits at the depots or joins several facts");
+            "its shards cannot tell, since it waits at the depots or joins several facts"
+                + untilWhen(end));
       }
       planned.add(new Run(run, loaded.plan(), waits.steps()));
     }
     return new Inquiry(
-        guards, asked.progress, asked.progress - lateness, planned, Optional.empty());
+        guards, asked.progress, asked.progress - lateness, ends, planned, Optional.empty());
+  }
+
+  /** By the deadlines that the depots have seen in the facts before {@code first}. */
+  private Optional<SortedMap<String, Long>> endsOfWaits(
+      Deployment run, Asked asked, long first, VersionAnalyses analyses) {
+    long since = run.startPoint().scope().hasTakenWaits() ? Time.NEVER : run.since();
+    Schema schema = context.genesis().atRevision(run.schemaRevision()).schema();
+    FactDeadlines deadlines =
+        asked.supposed.orElseGet(() -> new FleetDeadlines(fleet, schema, run.origin(), since));
+    return asked.program.history().stream()
+        .filter(version -> version.number() == run.tenure().version())
+        .findAny()
+        .flatMap(version -> analyses.endsOfWaitsBefore(version, first, deadlines));
+  }
+
+  private static long lastOf(Map<String, Long> ends) {
+    return ends.values().stream().reduce(Time.NEVER, Math::max);
+  }
+
+  private static String untilWhen(long end) {
+    return end == Time.FOR_EVER
+        ? ""
+        : ". By the deadlines in those facts, a wait can last until " + end;
   }
 
   private void ask(String name, Inquiry inquiry, List<List<PendingRows>> replies) {
@@ -230,7 +300,14 @@ public final class WaitsPoll {
         all.stream().mapToLong(PendingRows::passed).max().orElse(Time.NEVER),
         List.copyOf(open),
         all.stream().mapToLong(PendingRows::lastDue).max().orElse(Time.NEVER),
-        areFew);
+        areFew,
+        inquiry.runs.stream().map(Run::plan).toList(),
+        inquiry.ends.keySet().stream()
+            .filter(output -> inquiry.ends.getOrDefault(output, Time.NEVER) > inquiry.progress)
+            .collect(Collectors.toSet()),
+        Math.min(
+            lastOf(inquiry.ends),
+            all.stream().mapToLong(PendingRows::latestWitness).max().orElse(Time.NEVER)));
   }
 
   private static OpenRows.Row rowOf(PendingRows.Row row, WaitingStep waiting) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Wait;
@@ -8,6 +9,7 @@ import dev.tallymark.analyzer.waits.WaitingStep;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.JoinedRows;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
@@ -27,9 +29,15 @@ import java.util.function.ObjLongConsumer;
  * @param passed it may have decided others already, but only such as were due by this time
  * @param areAll false if some may still lie in an arrangement, where none is listed
  * @param joinsUntil the latest time in a row of an old fact that later ones can still join
+ * @param latestWitness a fact with a stamp up to this time may have refuted others
  */
 public record PendingRows(
-    List<Row> rows, long lastDue, long passed, boolean areAll, long joinsUntil) {
+    List<Row> rows,
+    long lastDue,
+    long passed,
+    boolean areAll,
+    long joinsUntil,
+    long latestWitness) {
   /** A new run's plan holds the rows, and a plan's size is limited. */
   public static final int MOST = 10_000;
 
@@ -68,6 +76,7 @@ public record PendingRows(
             plan, new TakenWaits(question.first, question.ofAllRules, 0), question.progress);
     List<WaitingStep> steps = waits.steps();
     long joinsUntil = Time.NEVER;
+    long latestWitness = Time.NEVER;
     for (PlanWaits.JoinedTable joined : waits.joined()) {
       Engine engine = evaluation.engine(joined.stage());
       joinsUntil = Math.max(joinsUntil, JoinedRows.latestTime(engine, joined, question.first));
@@ -84,6 +93,10 @@ public record PendingRows(
         if (waiting.stage() == stage) {
           passed =
               Math.max(passed, metThrough(waiting.step().need(), plan.schema(), cut, question));
+          for (Literal.Atom witness : Literals.atoms(waiting.step().point().body())) {
+            latestWitness =
+                Math.max(latestWitness, evaluation.engine(stage).latestStamp(witness.relation()));
+          }
           ObjLongConsumer<byte[]> note =
               (values, due) -> {
                 lastDue.accumulateAndGet(due, Math::max);
@@ -97,7 +110,8 @@ public record PendingRows(
         }
       }
     }
-    return new PendingRows(List.copyOf(rows), lastDue.get(), passed, areAll, joinsUntil);
+    return new PendingRows(
+        List.copyOf(rows), lastDue.get(), passed, areAll, joinsUntil, latestWitness);
   }
 
   private static long metThrough(List<Wait> waits, Schema schema, Cut cut, Question question) {
@@ -123,6 +137,7 @@ public record PendingRows(
         .signed(passed)
         .flag(areAll)
         .signed(joinsUntil)
+        .signed(latestWitness)
         .toBytes();
   }
 
@@ -132,6 +147,7 @@ public record PendingRows(
         in.signed(),
         in.signed(),
         in.flag(),
+        in.signed(),
         in.signed());
   }
 }

@@ -630,6 +630,13 @@ public final class ArrangedEngine implements Engine {
   }
 
   @Override
+  public long latestStamp(String relation) {
+    return wiring.tables.get(relation) instanceof ArrangedTable table
+        ? table.arrangement().greatestClock()
+        : engine.latestStamp(relation);
+  }
+
+  @Override
   public long stateBytes() {
     return engine.stateBytes() + inputBytes();
   }

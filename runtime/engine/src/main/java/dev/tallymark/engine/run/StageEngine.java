@@ -11,6 +11,7 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.store.Codec;
+import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.engine.wait.Holdups;
@@ -618,6 +619,16 @@ public final class StageEngine implements Engine {
   @Override
   public void forEachValue(String relation, int column, Consumer<byte[]> reader) {
     circuit.storesOf(relation).forEach(store -> codec.encodeColumn(store, column, reader));
+  }
+
+  @Override
+  public long latestStamp(String relation) {
+    Store store = circuit.store(relation);
+    long latest = Time.NEVER;
+    for (int row = store.rows().after(Rows.NONE); row != Rows.NONE; row = store.rows().after(row)) {
+      latest = Math.max(latest, store.stamp(row));
+    }
+    return latest;
   }
 
   @Override

@@ -196,6 +196,8 @@ public sealed interface Change {
 
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
+  record ReportDeadlines(String depot, SiteDeadlines deadlines) implements Change {}
+
   record OfferJoin(String depot, JoinOffer offer) implements Change {}
 
   /** A new depot, which takes no facts until it is admitted. */

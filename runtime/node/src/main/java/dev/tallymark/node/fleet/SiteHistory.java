@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param restoredBefore its log was last restored in an earlier epoch than this. 0 if it never was
  * @param addedIn the version of the catalog that added it. 0 for a founder, or if formats 8 did
  * @param vouchers until it has joined. They are stored under a tag of their own
+ * @param deadlines so are these
  */
 public record SiteHistory(
     Optional<JoinOffer> offer,
@@ -18,40 +19,60 @@ public record SiteHistory(
     long restoredBefore,
     long addedIn,
     Optional<PairOrigin> pairOrigin,
-    Vouchers vouchers) {
+    Vouchers vouchers,
+    SiteDeadlines deadlines) {
   static final SiteHistory NONE = beginningIn(0);
 
   static SiteHistory beginningIn(long version) {
     return new SiteHistory(
-        Optional.empty(), Optional.empty(), 0, version, Optional.empty(), Vouchers.NONE);
+        Optional.empty(),
+        Optional.empty(),
+        0,
+        version,
+        Optional.empty(),
+        Vouchers.NONE,
+        SiteDeadlines.NONE);
   }
 
   SiteHistory withPairOrigin(Optional<PairOrigin> origin) {
-    return new SiteHistory(offer, ended, restoredBefore, addedIn, origin, vouchers);
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, origin, vouchers, deadlines);
   }
 
   SiteHistory with(JoinOffer made) {
-    return new SiteHistory(Optional.of(made), ended, restoredBefore, addedIn, pairOrigin, vouchers);
+    return new SiteHistory(
+        Optional.of(made), ended, restoredBefore, addedIn, pairOrigin, vouchers, deadlines);
   }
 
   SiteHistory with(Vouchers all) {
-    return new SiteHistory(offer, ended, restoredBefore, addedIn, pairOrigin, all);
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, pairOrigin, all, deadlines);
+  }
+
+  SiteHistory with(SiteDeadlines all) {
+    return new SiteHistory(offer, ended, restoredBefore, addedIn, pairOrigin, vouchers, all);
   }
 
   SiteHistory withoutOffer() {
-    return new SiteHistory(Optional.empty(), ended, restoredBefore, addedIn, pairOrigin, vouchers);
+    return new SiteHistory(
+        Optional.empty(), ended, restoredBefore, addedIn, pairOrigin, vouchers, deadlines);
   }
 
   /** Reports may come in any order, and the first about some streams is the most exact. */
   SiteHistory with(EndedFacts told) {
     return knowsEndOf(told.streams())
         ? this
-        : new SiteHistory(offer, Optional.of(told), restoredBefore, addedIn, pairOrigin, vouchers);
+        : new SiteHistory(
+            offer, Optional.of(told), restoredBefore, addedIn, pairOrigin, vouchers, deadlines);
   }
 
   SiteHistory restoredIn(long epoch) {
     return new SiteHistory(
-        offer, ended, Math.max(restoredBefore, epoch + 1), addedIn, pairOrigin, vouchers);
+        offer,
+        ended,
+        Math.max(restoredBefore, epoch + 1),
+        addedIn,
+        pairOrigin,
+        vouchers,
+        deadlines);
   }
 
   public boolean knowsEndOf(List<Integer> streams) {
@@ -75,6 +96,7 @@ public record SiteHistory(
         // Formats 8 end here.
         in.hasMore() ? in.natural() : 0,
         in.hasMore() ? Optional.of(PairOrigin.read(in)) : Optional.empty(),
-        Vouchers.NONE);
+        Vouchers.NONE,
+        SiteDeadlines.NONE);
   }
 }

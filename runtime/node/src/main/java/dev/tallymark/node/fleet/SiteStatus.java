@@ -52,6 +52,7 @@ public record SiteStatus(
   private static final int HISTORY_TAG = 37;
   private static final int OFFICE_TAG = 41;
   private static final int VOUCHERS_TAG = 47;
+  private static final int DEADLINES_TAG = 53;
 
   /** That of a new office. */
   public static final SiteStatus OFFICE =
@@ -200,6 +201,10 @@ public record SiteStatus(
             VOUCHERS_TAG,
             Optional.of(history.vouchers()).filter(it -> !it.equals(Vouchers.NONE)),
             Vouchers::write)
+        .putIfPresent(
+            DEADLINES_TAG,
+            Optional.of(history.deadlines()).filter(it -> !it.equals(SiteDeadlines.NONE)),
+            SiteDeadlines::write)
         .putIfPresent(OFFICE_TAG, Optional.of(isOffice).filter(it -> it), (it, o) -> o.flag(it))
         .write(out);
   }
@@ -218,7 +223,8 @@ public record SiteStatus(
         fields
             .get(HISTORY_TAG, SiteHistory::read)
             .orElse(SiteHistory.NONE)
-            .with(fields.get(VOUCHERS_TAG, Vouchers::read).orElse(Vouchers.NONE)),
+            .with(fields.get(VOUCHERS_TAG, Vouchers::read).orElse(Vouchers.NONE))
+            .with(fields.get(DEADLINES_TAG, SiteDeadlines::read).orElse(SiteDeadlines.NONE)),
         fields.get(OFFICE_TAG, In::flag).orElse(false));
   }
 }

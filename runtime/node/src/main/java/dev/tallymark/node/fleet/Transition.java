@@ -117,6 +117,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
           SiteChanges.note(fleet, depot, history -> history.restoredIn(epoch));
       case Change.ReportEndedFacts(String depot, EndedFacts ended) ->
           SiteChanges.note(fleet, depot, history -> history.with(ended));
+      case Change.ReportDeadlines(String depot, SiteDeadlines told) ->
+          SiteChanges.note(
+              fleet,
+              depot,
+              history ->
+                  history.with(history.deadlines().and(told, fleet.retention().expiredThrough())));
       case Change.OfferJoin made -> SiteChanges.offerJoin(fleet, made);
       case Change.ReportTail report -> SiteChanges.reportTail(fleet, report);
       case Change.ReportPause report -> SiteChanges.reportPause(fleet, report);

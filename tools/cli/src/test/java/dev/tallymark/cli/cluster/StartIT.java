@@ -118,6 +118,22 @@ class StartIT {
   }
 
   @Test
+  void anEditOfACommentMovesNoWorkAndMakesNoVersion() throws Exception {
+    String daily = PARCELS.replace("at: t}", "at: t, status: \"commented\"}");
+    assertThat(put("commented", daily).is(201).json().get("local_work").asString())
+        .isEqualTo("depots");
+    put("sender?local_work=shards", daily).is(201);
+
+    JsonNode reply = put("commented?replace=true", "// Parcels a day.\n" + daily).is(200).json();
+
+    assertThat(reply.get("local_work").asString()).isEqualTo("depots");
+    assertThat(reply.get("version").asInt()).isEqualTo(1);
+    for (String name : List.of("commented", "sender")) {
+      tally.insist("DELETE", "/v1/programs/" + name, "").is(204);
+    }
+  }
+
+  @Test
   void thePlaceOfTheWorkLastsThroughAReplacementAndARestore() throws Exception {
     String edited =
         PARCELS.replace("n = count : { seen(_, d, w) }", "n = count : { seen(_, d, w) }, n > 1");
