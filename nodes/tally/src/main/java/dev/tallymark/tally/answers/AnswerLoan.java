@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import java.util.HashMap;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
  * least what those places say, and nothing need stand still meanwhile.
  */
 public final class AnswerLoan {
-  private static final int PIECE_BYTES = 64 << 10;
+  private static final int PIECE_BYTES = 256 << 10;
   private static final int READ_ITEMS = 512;
 
   private enum Part {
@@ -149,11 +150,8 @@ public final class AnswerLoan {
     // An answer that expires before its turn is among the tombstones, or below this time.
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     if (at.part == Part.ANSWERS) {
-      List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
-      out.list(entries, AnswerLog.Entry::writeCopy);
-      return entries.isEmpty()
-          ? at.inSameLog(Part.CENSUS, 0, START)
-          : at.inSameLog(at.part, entries.getLast().position() + 1, START);
+      long next = log.lend(at.position, at.end, Math.max(1, PIECE_BYTES - out.size()), out);
+      return next < at.end ? at.inSameLog(at.part, next, START) : at.inSameLog(Part.CENSUS, 0, START);
     }
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
     out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
@@ -204,6 +202,10 @@ public final class AnswerLoan {
     private final Consumer<Boolean> ended;
     private Trails places = new Trails();
     private final Set<Long> skipped = new HashSet<>();
+
+/** By the origins of their logs. */
+private final Map<Long, AnswerLog.Entry> lastTaken = new HashMap<>();
+
     private long lostThrough;
 
     private final boolean merging;
@@ -243,8 +245,8 @@ public final class AnswerLoan {
           case EVIDENCE -> evidence.addAll(in.list(_ -> new Disk.Item(in.bytes(), in.bytes())));
           case ANSWERS -> {
             Optional<AnswerLog> log = logAt(in, logs);
-            var entries = in.list(AnswerLog.Entry::readCopy);
-            log.ifPresent(it -> it.addCopies(entries));
+            List<AnswerLog.Entry> entries = StoredAnswers.readLent(in);
+if (log.isPresent() && !takeAnswers(log.get(), entries)) { return false; }
           }
           case TOMBSTONES -> {
             Optional<AnswerLog> log = logAt(in, logs);
@@ -281,7 +283,17 @@ public final class AnswerLoan {
       ended.accept(whole);
     }
 
-    /** It is saved at once, since no twin states the progress of a program that is suspended. */
+    private boolean takeAnswers(AnswerLog log, List<AnswerLog.Entry> entries) {
+      if (!log.addCopies(Optional.ofNullable(lastTaken.get(log.program())), entries)) {
+        return false;
+      }
+      if (!entries.isEmpty()) {
+        lastTaken.put(log.program(), entries.getLast());
+      }
+      return true;
+    }
+
+/** It is saved at once, since no twin states the progress of a program that is suspended. */
     private void takeProgress(AnswerLog log, long progress, int intact) {
       log.noteIntact(intact);
       log.progressed(progress);

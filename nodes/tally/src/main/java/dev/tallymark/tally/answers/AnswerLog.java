@@ -1,5 +1,7 @@
 package dev.tallymark.tally.answers;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -85,7 +87,10 @@ final class AnswerLog {
     }
   }
 
-  static final long NO_SUM = 0;
+  /** What a sync makes durable, and who waits for that. */
+private record Sync(long length, long progress, List<Runnable> waiting) {}
+
+static final long NO_SUM = 0;
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -99,6 +104,7 @@ final class AnswerLog {
   private static final int TOMBSTONES = 4;
 
   static final int MILESTONES = 5;
+static final int COPIES = 6;
   private static final int EARLY = 16;
   private static final int INTACT = 25;
 
@@ -121,6 +127,7 @@ final class AnswerLog {
   private List<LastChance> chances = List.of();
 
   private final Alarm releasing;
+private final Alarm syncingAhead;
 
   private final AnswerWriter writer;
 
@@ -141,9 +148,13 @@ final class AnswerLog {
   /** It has the rows of each {@link Overrun} that a version up to this one has stopped, or will. */
   private int intact;
 
+/** The earliest date of a row that has had to wait for the index. */
+private long wantedDate = Time.FOR_EVER;
+
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private long durableLength;
+private @Nullable Sync syncing;
   private long durableProgress = Time.NEVER;
 
   /** The progress that it will have once the answers at its gate have come in. */
@@ -169,6 +180,7 @@ final class AnswerLog {
     gate = new VersionGate(this, disk, this::keyOf);
     differences = new StateDifferences(this, disk, this::keyOf);
     releasing = writer.alarm(this::giveParkedAnswers);
+syncingAhead = writer.alarm(this::syncAhead);
 
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
@@ -177,7 +189,7 @@ final class AnswerLog {
     intact =
         disk.get(keyOf(INTACT).toBytes()) instanceof byte[] version ? new In(version).index() : 0;
     if (!isIndexed()) {
-      writer.indexUpgrade.add(this);
+      writer.laterIndex.add(this);
     }
   }
 
@@ -440,8 +452,94 @@ final class AnswerLog {
     return run <= lastWriteOffRound && !writtenOff(through).isEmpty();
   }
 
-  /** From another node's log. One that has expired is taken too, for its identity. */
-  void addCopies(List<Entry> copies) {
+  /**
+   * From another node's log, in its order. One that has expired is taken too, for its identity.
+   *
+   * @param before the answer that precedes them there
+   * @return false if it cannot take them yet
+   */
+  boolean addCopies(Optional<Entry> before, List<Entry> copies) {
+    if (copies.isEmpty() || beginsLike(copies.getLast())) {
+      return true;
+    }
+    int known = 0;
+    while (known < copies.size() && copies.get(known).position < length()) {
+      known++;
+    }
+    Optional<Entry> last = known == 0 ? before : Optional.of(copies.get(known - 1));
+    List<Entry> rest = copies.subList(known, copies.size());
+    if (last.map(one -> one.position + 1 == length() && beginsLike(one)).orElse(length() == 0)
+        && mayAdopt(rest)) {
+      
+      tail.adopt(rest, copy -> dateOf(copy.output, copy.tuple), this::timeOf);
+      writer.laterIndex.add(this);
+      wake();
+      return true;
+    }
+    if (!copies.stream().allMatch(copy -> canTell(copy.output, copy.tuple))) {
+      return false;
+    }
+    merge(copies);
+    return true;
+  }
+
+  /** Whether it has had all the rows that another log has had, up to that answer. */
+  private boolean beginsLike(Entry theirs) {
+    return theirs.sum != NO_SUM && sumOfFirst(theirs.position + 1) == theirs.sum && !hasState();
+  }
+
+  private boolean mayAdopt(List<Entry> copies) {
+    for (Entry copy : copies) {
+      if (copy.sum == NO_SUM || (copy.tuple.stamp() == Time.NEVER && !hasBegun(copy.version, progress()))) {
+        return false;
+      }
+    }
+    return !hasState();
+  }
+
+  /** The tuples of a state are read from the identities, so those cannot wait. */
+  private boolean hasState() {
+    return outputs().stream().anyMatch(StateOutput::is);
+  }
+
+  /**
+   * Whether it can tell at once if that row is a repeat. If not, it hastens to index the copies
+   * among which the row may be.
+   */
+  boolean canTell(int output, Tuple row) {
+    if (!hasUnindexedCopies()) {
+      return true;
+    }
+    long date = dateOf(output, row);
+    if (tail.copies().mayHave(date)) {
+      tail.indexNewestCopies();
+    }
+    if (tail.copies().mayHave(date)) {
+      wantedDate = Math.min(wantedDate, date);
+      writer.laterIndex.hasten(this);
+      return false;
+    }
+    return true;
+  }
+
+  boolean hasUnindexedCopies() {
+    return tail.copies().newest().isPresent();
+  }
+
+  /** Whether answers wait for its index. */
+  boolean isIndexWanted() {
+    return tail.copies().mayHave(wantedDate);
+  }
+
+  private long dateOf(int output, Tuple row) {
+    return Sightings.dateOf(outputs().get(output), row.values());
+  }
+
+  private long timeOf(Entry answer) {
+    return answer.tuple.stamp() == Time.NEVER ? heldThrough(answer.version) : answer.tuple.stamp();
+  }
+
+  private void merge(List<Entry> copies) {
     for (Entry copy : copies) {
       // That node has held its totals against all the earlier ones.
       var _ =
@@ -571,7 +669,7 @@ final class AnswerLog {
         if (!stillHolds(entry.output, entry.tuple)) {
           Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
           erased.put(entry.position, entry);
-          batch.put(tombstone.toBytes(), new byte[0]);
+          batch.put(tombstone.toBytes(), new byte[0]).put(tail.identityOf(entry), new byte[0]);
         }
       } else if (last <= expiredThrough) {
         erased.put(entry.position, entry);
@@ -619,11 +717,7 @@ final class AnswerLog {
   }
 
   private boolean append(Entry answer) {
-    long stamp = answer.tuple.stamp();
-    return tail.offer(
-        answer,
-        outputs().get(answer.output),
-        stamp == Time.NEVER ? heldThrough(answer.version) : stamp);
+    return tail.offer(answer, outputs().get(answer.output), timeOf(answer));
   }
 
   /** The log has all that this run gives up to a time. */
@@ -718,17 +812,25 @@ final class AnswerLog {
       task.run();
       return;
     }
-    long savedLength = length();
-    long savedProgress = progress();
-    writer.whenDurable(
-        tail,
-        lane.priority(),
-        () -> {
-          durableLength = Math.max(durableLength, savedLength);
-          durableProgress = Math.max(durableProgress, savedProgress);
-          checkInvariants();
-          task.run();
-        });
+    if (!(syncing instanceof Sync under && answers <= under.length && through <= under.progress)) {
+      var sync = new Sync(length(), progress(), new ArrayList<>());
+      syncing = sync;
+      writer.whenDurable(tail, lane.priority(), () -> synced(sync));
+    }
+    requireNonNull(syncing).waiting.add(task);
+  }
+
+  private void synced(Sync sync) {
+    durableLength = Math.max(durableLength, sync.length);
+    durableProgress = Math.max(durableProgress, sync.progress);
+    checkInvariants();
+    sync.waiting.forEach(Runnable::run);
+    sync.waiting.clear();
+  }
+
+  /** Sets the disk to work, so that the subscribers' events are made while it syncs. */
+  private void syncAhead() {
+    whenDurable(length(), progress(), () -> {});
   }
 
   /** After a restart, no twin would state the progress of an earlier run again. */
@@ -815,18 +917,27 @@ final class AnswerLog {
 
   /** Whether the identity of each answer has its position. */
   boolean isIndexed() {
-    return tail.unindexedFrom() == tail.unindexedTo();
+    return tail.unindexedFrom() == tail.unindexedTo() && !hasUnindexedCopies();
   }
 
   void indexOlderAnswers(int max) {
-    tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max));
+    if (hasUnindexedCopies()) { tail.indexNewestCopies(); } else {
+tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max)); }
   }
 
   List<Entry> entries(long from, long to, int max) {
     return tail.entries(from, to, max, BYTES_A_READ);
   }
 
-  /** The next rows that have tombstones, in the order of their bytes. */
+  /** Writes some of the answers between two positions for a copy, and says where the rest begin. */
+  long lend(long from, long to, int maxBytes, Out out) {
+    if (tail.written() < to) {
+      tail.write();
+    }
+    return tail.stored().lend(from, to, maxBytes, out);
+  }
+
+/** The next rows that have tombstones, in the order of their bytes. */
   List<byte[]> tombstonesAfter(byte[] row, int max) {
     byte[] prefix = keyOf(TOMBSTONES).toBytes();
     byte[] from = row.length == 0 ? prefix : keyOf(TOMBSTONES).raw(row).octet(0).toBytes();
@@ -864,7 +975,8 @@ final class AnswerLog {
   /** To be called after each step that subscribers may hear of. */
   void wake() {
     checkInvariants();
-    sleepers.forEach(this::wake);
+    if (lane.isCritical() && !sleepers.isEmpty()) { syncingAhead.within(0); }
+sleepers.forEach(this::wake);
   }
 
   private void checkInvariants() {

@@ -40,7 +40,7 @@ final class AnswerWriter {
 
   final Disk disk;
   final DeliveryQueue deliveries;
-  final IndexUpgrade indexUpgrade;
+  final LaterIndex laterIndex;
   final Stretches stretches;
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
@@ -77,7 +77,7 @@ final class AnswerWriter {
     disk = host.disk();
     clock = host.clock();
     deliveries = new DeliveryQueue(host.clock());
-    indexUpgrade = new IndexUpgrade(host.clock());
+    laterIndex = new LaterIndex(host.clock());
     stretches = new Stretches(host.clock());
     step = new Alarm(host.clock(), this::step);
     syncing = new Alarm(host.clock(), this::sync);

@@ -18,7 +18,7 @@ final class IndexSearch {
   enum State {
     SEARCHING,
     FOUND,
-    /** The value is too common, or an earlier build has left positions out. Read the log. */
+    /** The value is too common, or the index lacks positions. Read the log. */
     GIVEN_UP
   }
 
@@ -39,7 +39,7 @@ final class IndexSearch {
   private final LongHeapPriorityQueue positions = new LongHeapPriorityQueue();
   private byte[] nextKey;
   private long identities;
-  private State state = State.SEARCHING;
+  private State state;
 
   /** All of the log must be written. Answers before {@code from} are not wanted. */
   IndexSearch(Disk disk, AnswerLog log, byte[] prefix, long from) {
@@ -52,6 +52,7 @@ final class IndexSearch {
     maxIdentities = Math.min(Math.min(breakEven, end - from), MAX_POSITIONS);
     nextKey = prefix;
     lastKey = Space.after(prefix);
+state = log.hasUnindexedCopies() ? State.GIVEN_UP : State.SEARCHING;
   }
 
   /** The log's length when the search began. */

@@ -121,7 +121,12 @@ final class Sightings {
     filter.latest = Math.max(filter.latest, date);
   }
 
-  /** No row of the log is later. */
+  /** The log has been given rows up to this date that have not passed through here. */
+  void passOver(long date) {
+    forgottenThrough = Math.max(forgottenThrough, date);
+  }
+
+/** No row of the log is later. */
   long latest() {
     return filters.stream().mapToLong(filter -> filter.latest).reduce(forgottenThrough, Math::max);
   }

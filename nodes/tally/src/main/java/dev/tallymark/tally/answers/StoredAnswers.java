@@ -98,7 +98,28 @@ final class StoredAnswers {
     return entries;
   }
 
-  private Optional<Disk.Item> blockOf(long position) {
+  /**
+   * Writes the next blocks as they are, for a copy.
+   *
+   * @return the position after them
+   */
+  long lend(long from, long to, int maxBytes, Out out) {
+    List<Disk.Item> blocks = disk.scan(keyAt(from), Space.after(prefix), Integer.MAX_VALUE, maxBytes);
+    out.natural(from).natural(to).list(blocks, (block, o) -> o.natural(lastOf(block)).bytes(block.value()));
+    return blocks.isEmpty() ? to : lastOf(blocks.getLast()) + 1;
+  }
+
+  static List<Entry> readLent(In in) {
+    long from = in.natural();
+    long to = in.natural();
+    var entries = new ArrayList<Entry>();
+    for (int left = in.index(); left > 0; left--) {
+      decode(in.natural(), in.bytes(), from, to, Integer.MAX_VALUE, entries);
+    }
+    return entries;
+  }
+
+private Optional<Disk.Item> blockOf(long position) {
     return disk.scan(keyAt(position), Space.after(prefix), 1, 1).stream().findFirst();
   }
 
@@ -109,11 +130,12 @@ final class StoredAnswers {
   }
 
   /** Adds those between the positions to a list, until that is so long. */
-  private void decode(Disk.Item block, long from, long to, int max, List<Entry> entries) {
-    var in = new In(block.value());
+  private void decode(Disk.Item block, long from, long to, int max, List<Entry> entries) { decode(lastOf(block), block.value(), from, to, max, entries); }
+
+private static void decode(long last, byte[] block, long from, long to, int max, List<Entry> entries) { var in = new In(block);
     if (in.natural() != BLOCK) {
-      if (lastOf(block) < to && entries.size() < max) {
-        entries.add(Entry.read(lastOf(block), block.value()));
+      if (last < to && entries.size() < max) {
+        entries.add(Entry.read(last, block));
       }
       return;
     }

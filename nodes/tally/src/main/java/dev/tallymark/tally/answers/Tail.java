@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import java.util.function.ToLongFunction;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
@@ -38,6 +39,9 @@ final class Tail {
 
   private static final int REPLAYED_A_BATCH = 4_096;
 
+/** They are indexed in about a millisecond. */
+private static final int COPIES_A_PART = 512;
+
   /** An answer that is not indexed, and the generation of {@link Recent} in which it came. */
   private record Fresh(byte[] identity, Entry entry, int weight, long generation) {}
 
@@ -46,6 +50,7 @@ final class Tail {
   private final byte[] identities;
   private final StoredAnswers stored;
   private final Sightings sightings;
+private final UnindexedCopies copies;
   private final List<Milestone> milestones = new ArrayList<>();
   private List<Fresh> fresh = new ArrayList<>();
 
@@ -84,8 +89,8 @@ final class Tail {
     this.keyOf = keyOf;
     identities = keyOf.apply(AnswerLog.BY_IDENTITY).toBytes();
     stored = new StoredAnswers(writer.disk, keyOf.apply(AnswerLog.BY_POSITION).toBytes());
-    long latest = Time.NEVER;
-    long indexed = 0;
+    copies = new UnindexedCopies(writer.disk, keyOf.apply(AnswerLog.COPIES).toBytes());
+long latest = Time.NEVER; long indexed = 0;
     if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] saved) {
       var in = new In(saved);
       length = in.natural();
@@ -168,13 +173,14 @@ final class Tail {
     }
     long date = Sightings.dateOf(relation, tuple.values());
     writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
-    if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
+    while (copies.mayHave(date)) {
+ indexNewestCopies();
+ }
+ if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
       return false;
     }
     sightings.add(hash, date);
-    sum += hash;
-    latestStamp = Math.max(latestStamp, time);
-    coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
+    sum += hash; noteStamp(tuple, time);
     int weight = 1 + (identity.length + (int) tuple.need().nameBytes()) / BYTES_AN_ANSWER;
     fresh.add(
         new Fresh(identity, answer.placed(length++, sum), weight, writer.recent.generation()));
@@ -182,7 +188,51 @@ final class Tail {
     return true;
   }
 
-  /** The disk is about to get identities that have not passed through here. */
+  /**
+   * Appends the answers that follow in a log which begins with the same rows as this. So they are
+   * all new, and keep their positions and sums.
+   */
+  void adopt(List<Entry> entries, ToLongFunction<Entry> dateOf, ToLongFunction<Entry> timeOf) {
+    index();
+    var batch = new Batch();
+    for (int from = 0; from < entries.size(); from += COPIES_A_PART) {
+      List<Entry> part = entries.subList(from, Math.min(entries.size(), from + COPIES_A_PART));
+      long latest = Time.NEVER;
+      for (Entry entry : part) {
+        latest = Math.max(latest, dateOf.applyAsLong(entry));
+        noteStamp(entry.tuple(), timeOf.applyAsLong(entry));
+      }
+      length = part.getLast().position() + 1;
+      sum = part.getLast().sum();
+      sightings.passOver(latest);
+      copies.add(part.getFirst().position(), length, latest, batch);
+    }
+    stored.append(entries, batch);
+    written = length;
+    writeLength(batch);
+    writer.disk.write(batch);
+  }
+
+  UnindexedCopies copies() {
+    return copies;
+  }
+
+  void indexNewestCopies() {
+    UnindexedCopies.Part part = copies.newest().orElseThrow();
+    var batch = new Batch();
+    for (Entry entry : stored.read(part.from(), part.to(), COPIES_A_PART, Integer.MAX_VALUE)) {
+      putIdentity(identityOf(entry), entry, batch);
+    }
+    copies.removeNewest(batch);
+    writer.disk.write(batch);
+  }
+
+  private void noteStamp(Tuple tuple, long time) {
+    latestStamp = Math.max(latestStamp, time);
+    coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
+  }
+
+/** The disk is about to get identities that have not passed through here. */
   void distrust() {
     sightings.giveUp();
     index();

@@ -53,7 +53,29 @@ class CoveredAnswersTest {
     assertThat(countNew(ANSWERS)).isEqualTo(ANSWERS);
   }
 
-  private Tail start() {
+  @Test
+  void andAmongCopiesThatAreNotIndexedYet() {
+    List<AnswerLog.Entry> copies =
+        LongStream.range(0, 5_000).mapToObj(i -> dated(i, i / 3).placed(i, i + 1)).toList();
+    tail.adopt(copies, copy -> Sightings.dateOf(RELATION, copy.tuple().values()), _ -> 1);
+    tail = start();
+
+    assertThat(tail.offer(dated(5_000, 2_000), RELATION, 1)).isTrue();
+    assertThat(tail.copies().newest().orElseThrow().to()).as("a later row needs no index").isEqualTo(5_000);
+    for (AnswerLog.Entry copy : copies.reversed()) {
+      assertThat(tail.offer(copy, RELATION, 1)).isFalse();
+      tail = copy.position() % 1_000 == 0 ? start() : tail;
+    }
+    assertThat(tail.copies().newest()).isEmpty();
+    assertThat(tail.offer(dated(5_001, 7), RELATION, 1)).isTrue();
+  }
+
+  private static AnswerLog.Entry dated(long number, long at) {
+    byte[] row = Values.encode(List.of("p" + number, "d", at));
+    return new AnswerLog.Entry(0, new Tuple(row, 1, Need.NOTHING), 1, false);
+  }
+
+private Tail start() {
     return new Tail(
         new AnswerWriter(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
   }
