@@ -6,6 +6,7 @@ The fleet has two depots, an office, four tally nodes and two shards, on loopbac
 $TALLYMARK_HOME may name another checkout.
 """
 import argparse
+import contextlib
 import json
 import multiprocessing
 import os
@@ -44,8 +45,11 @@ def pid_of(fleet: pathlib.Path, node: str) -> int:
 
 def loop_seconds(pid: int) -> float:
     """The CPU time of the threads that keep the logs and serve the sockets."""
-    tasks = pathlib.Path(f"/proc/{pid}/task").iterdir()
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks if "eventloo" in (task / "comm").read_text()) / 1e9
+    nanos = 0
+    for task in pathlib.Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # the thread has ended
+            nanos += int((task / "schedstat").read_text().split()[0]) if "eventloo" in (task / "comm").read_text() else 0
+    return nanos / 1e9
 
 
 def open_stream(url: str, token: str, program: str) -> socket.socket:
