@@ -47,7 +47,8 @@ class AnswerCopyTest {
     fleet.close(HOUR, "d000", "d001");
     fleet.world.run(60_000);
     var old = fleet.tally("t2").disk().durableCopy();
-    fleet.scans(IntStream.range(0, PARCELS).mapToObj(i -> "P" + i).toList(), "d001", 2 * HOUR, "arrive");
+    fleet.scans(
+        IntStream.range(0, PARCELS).mapToObj(i -> "P" + i).toList(), "d001", 2 * HOUR, "arrive");
     fleet.close(3 * HOUR, "d000", "d001");
     fleet.world.run(60_000);
 

@@ -35,6 +35,7 @@ final class AnswerCalls {
   private static final long POLLED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   private final Map<Priority, PollRoom> pollRooms = new EnumMap<>(Priority.class);
+  private final SocketTexts texts = new SocketTexts();
   private final Genesis genesis;
   private final Supplier<Schema> schema;
   private final Supervisor<Tally> supervisor;
@@ -53,7 +54,8 @@ final class AnswerCalls {
           session.requireServing(tally -> tally.health(program.priority()));
           PollRoom room =
               pollRooms.computeIfAbsent(program.priority(), _ -> new PollRoom(POLLED_BYTES));
-          new AnswerStream(session, schema, room).start(program, filter(session, program), cursor);
+          new AnswerStream(session, schema, room, texts)
+              .start(program, filter(session, program), cursor);
         };
     cursor.ifPresentOrElse(
         given ->

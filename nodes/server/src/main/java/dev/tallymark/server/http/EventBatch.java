@@ -16,6 +16,9 @@ final class EventBatch {
     long textBytes;
     @Nullable Buffer text;
 
+    /** Stands for the text, and keeps nothing alive. */
+    final Object name = new Object();
+
     Part(List<? extends Tally.Event> events) {
       this.events = events;
       for (Tally.Event event : events) {
@@ -52,22 +55,29 @@ final class EventBatch {
     return first.textBytes + rest.textBytes;
   }
 
-  /** Does the work of {@link #text} ahead. */
+  /** Does the work of {@link #send} ahead. */
   void prepare() {
     var _ = textOf(first);
     var _ = textOf(rest);
   }
 
-  Buffer text() {
-    if (first.events.isEmpty() || rest.events.isEmpty()) {
-      return textOf(first.events.isEmpty() ? rest : first);
+  void send(SocketTexts texts, Exchange exchange) {
+    if (SocketTexts.isLong(textOf(first))) {
+      texts.write(first.name, textOf(first), exchange);
+      if (!rest.events.isEmpty()) {
+        exchange.writeLines(textOf(rest));
+      }
+    } else if (first.events.isEmpty() || rest.events.isEmpty()) {
+      exchange.writeLines(textOf(first.events.isEmpty() ? rest : first));
+    } else {
+      exchange.writeLines(
+          Buffer.buffer(textOf(first).length() + textOf(rest).length())
+              .appendBuffer(textOf(first))
+              .appendBuffer(textOf(rest)));
     }
-    return Buffer.buffer(textOf(first).length() + textOf(rest).length())
-        .appendBuffer(textOf(first))
-        .appendBuffer(textOf(rest));
   }
 
-  /** On any thread, in place of {@link #text}. */
+  /** On any thread, in place of {@link #send}. */
   void write(JsonText text) {
     Events.write(text, schema, since, first.events);
     Events.write(text, schema, since, rest.events);

@@ -383,6 +383,12 @@ public final class Exchange {
     lastPiece = response().write(text);
   }
 
+  /** The same, and the task runs once the socket has no more use for the buffer. */
+  void writeLines(Buffer text, Runnable done) {
+    writeLines(text);
+    lastPiece.onComplete(_ -> done.run());
+  }
+
   /** Whether the last piece has left a line unfinished. */
   boolean isMidLine() {
     return midLine;

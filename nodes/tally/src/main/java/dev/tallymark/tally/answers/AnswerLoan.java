@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import java.util.HashMap;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -9,6 +8,7 @@ import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trails;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +151,9 @@ public final class AnswerLoan {
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     if (at.part == Part.ANSWERS) {
       long next = log.lend(at.position, at.end, Math.max(1, PIECE_BYTES - out.size()), out);
-      return next < at.end ? at.inSameLog(at.part, next, START) : at.inSameLog(Part.CENSUS, 0, START);
+      return next < at.end
+          ? at.inSameLog(at.part, next, START)
+          : at.inSameLog(Part.CENSUS, 0, START);
     }
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
     out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
@@ -203,8 +205,8 @@ public final class AnswerLoan {
     private Trails places = new Trails();
     private final Set<Long> skipped = new HashSet<>();
 
-/** By the origins of their logs. */
-private final Map<Long, AnswerLog.Entry> lastTaken = new HashMap<>();
+    /** By the origins of their logs. */
+    private final Map<Long, AnswerLog.Entry> lastTaken = new HashMap<>();
 
     private long lostThrough;
 
@@ -246,7 +248,9 @@ private final Map<Long, AnswerLog.Entry> lastTaken = new HashMap<>();
           case ANSWERS -> {
             Optional<AnswerLog> log = logAt(in, logs);
             List<AnswerLog.Entry> entries = StoredAnswers.readLent(in);
-if (log.isPresent() && !takeAnswers(log.get(), entries)) { return false; }
+            if (log.isPresent() && !takeAnswers(log.get(), entries)) {
+              return false;
+            }
           }
           case TOMBSTONES -> {
             Optional<AnswerLog> log = logAt(in, logs);
@@ -293,7 +297,7 @@ if (log.isPresent() && !takeAnswers(log.get(), entries)) { return false; }
       return true;
     }
 
-/** It is saved at once, since no twin states the progress of a program that is suspended. */
+    /** It is saved at once, since no twin states the progress of a program that is suspended. */
     private void takeProgress(AnswerLog log, long progress, int intact) {
       log.noteIntact(intact);
       log.progressed(progress);

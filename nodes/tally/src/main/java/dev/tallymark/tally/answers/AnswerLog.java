@@ -1,7 +1,7 @@
 package dev.tallymark.tally.answers;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -27,6 +27,7 @@ import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.tally.replace.RunCoverage;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,9 +89,9 @@ final class AnswerLog {
   }
 
   /** What a sync makes durable, and who waits for that. */
-private record Sync(long length, long progress, List<Runnable> waiting) {}
+  private record Sync(long length, long progress, List<Runnable> waiting) {}
 
-static final long NO_SUM = 0;
+  static final long NO_SUM = 0;
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -104,7 +105,7 @@ static final long NO_SUM = 0;
   private static final int TOMBSTONES = 4;
 
   static final int MILESTONES = 5;
-static final int COPIES = 6;
+  static final int COPIES = 6;
   private static final int EARLY = 16;
   private static final int INTACT = 25;
 
@@ -127,7 +128,7 @@ static final int COPIES = 6;
   private List<LastChance> chances = List.of();
 
   private final Alarm releasing;
-private final Alarm syncingAhead;
+  private final Alarm syncingAhead;
 
   private final AnswerWriter writer;
 
@@ -148,13 +149,13 @@ private final Alarm syncingAhead;
   /** It has the rows of each {@link Overrun} that a version up to this one has stopped, or will. */
   private int intact;
 
-/** The earliest date of a row that has had to wait for the index. */
-private long wantedDate = Time.FOR_EVER;
+  /** The earliest date of a row that has had to wait for the index. */
+  private long wantedDate = Time.FOR_EVER;
 
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private long durableLength;
-private @Nullable Sync syncing;
+  private @Nullable Sync syncing;
   private long durableProgress = Time.NEVER;
 
   /** The progress that it will have once the answers at its gate have come in. */
@@ -180,7 +181,7 @@ private @Nullable Sync syncing;
     gate = new VersionGate(this, disk, this::keyOf);
     differences = new StateDifferences(this, disk, this::keyOf);
     releasing = writer.alarm(this::giveParkedAnswers);
-syncingAhead = writer.alarm(this::syncAhead);
+    syncingAhead = writer.alarm(this::syncAhead);
 
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
@@ -470,7 +471,7 @@ syncingAhead = writer.alarm(this::syncAhead);
     List<Entry> rest = copies.subList(known, copies.size());
     if (last.map(one -> one.position + 1 == length() && beginsLike(one)).orElse(length() == 0)
         && mayAdopt(rest)) {
-      
+
       tail.adopt(rest, copy -> dateOf(copy.output, copy.tuple), this::timeOf);
       writer.laterIndex.add(this);
       wake();
@@ -490,7 +491,8 @@ syncingAhead = writer.alarm(this::syncAhead);
 
   private boolean mayAdopt(List<Entry> copies) {
     for (Entry copy : copies) {
-      if (copy.sum == NO_SUM || (copy.tuple.stamp() == Time.NEVER && !hasBegun(copy.version, progress()))) {
+      if (copy.sum == NO_SUM
+          || (copy.tuple.stamp() == Time.NEVER && !hasBegun(copy.version, progress()))) {
         return false;
       }
     }
@@ -773,7 +775,7 @@ syncingAhead = writer.alarm(this::syncAhead);
 
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */
   boolean hasGap() {
-    return progress() < endOfGap();
+    return progress() < resumedFrom && progress() < endOfGap();
   }
 
   /** Nothing can give the answers of its gap again, so it tells subscribers that they are gone. */
@@ -921,8 +923,11 @@ syncingAhead = writer.alarm(this::syncAhead);
   }
 
   void indexOlderAnswers(int max) {
-    if (hasUnindexedCopies()) { tail.indexNewestCopies(); } else {
-tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max)); }
+    if (hasUnindexedCopies()) {
+      tail.indexNewestCopies();
+    } else {
+      tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max));
+    }
   }
 
   List<Entry> entries(long from, long to, int max) {
@@ -937,7 +942,7 @@ tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max)); }
     return tail.stored().lend(from, to, maxBytes, out);
   }
 
-/** The next rows that have tombstones, in the order of their bytes. */
+  /** The next rows that have tombstones, in the order of their bytes. */
   List<byte[]> tombstonesAfter(byte[] row, int max) {
     byte[] prefix = keyOf(TOMBSTONES).toBytes();
     byte[] from = row.length == 0 ? prefix : keyOf(TOMBSTONES).raw(row).octet(0).toBytes();
@@ -975,8 +980,10 @@ tail.indexOlder(entries(tail.unindexedFrom(), tail.unindexedTo(), max)); }
   /** To be called after each step that subscribers may hear of. */
   void wake() {
     checkInvariants();
-    if (lane.isCritical() && !sleepers.isEmpty()) { syncingAhead.within(0); }
-sleepers.forEach(this::wake);
+    if (lane.isCritical() && !sleepers.isEmpty()) {
+      syncingAhead.within(0);
+    }
+    sleepers.forEach(this::wake);
   }
 
   private void checkInvariants() {

@@ -52,7 +52,7 @@ final class IndexSearch {
     maxIdentities = Math.min(Math.min(breakEven, end - from), MAX_POSITIONS);
     nextKey = prefix;
     lastKey = Space.after(prefix);
-state = log.hasUnindexedCopies() ? State.GIVEN_UP : State.SEARCHING;
+    state = log.hasUnindexedCopies() ? State.GIVEN_UP : State.SEARCHING;
   }
 
   /** The log's length when the search began. */

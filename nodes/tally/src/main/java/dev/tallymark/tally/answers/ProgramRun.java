@@ -139,7 +139,13 @@ final class ProgramRun {
   }
 
   /** Only the plan that made an answer says which output it belongs to. */
-  boolean canAdd(List<Item.Derived> answers) { return planned().knowsOutputs() && (!log.hasUnindexedCopies() || answers.stream().allMatch(one -> log.canTell(planned().outputOf(one.stage(), one.send()), one.tuple()))); }
+  boolean canAdd(List<Item.Derived> answers) {
+    return planned().knowsOutputs()
+        && (!log.hasUnindexedCopies()
+            || answers.stream()
+                .allMatch(
+                    one -> log.canTell(planned().outputOf(one.stage(), one.send()), one.tuple())));
+  }
 
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {

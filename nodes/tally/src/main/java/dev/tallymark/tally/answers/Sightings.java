@@ -126,7 +126,7 @@ final class Sightings {
     forgottenThrough = Math.max(forgottenThrough, date);
   }
 
-/** No row of the log is later. */
+  /** No row of the log is later. */
   long latest() {
     return filters.stream().mapToLong(filter -> filter.latest).reduce(forgottenThrough, Math::max);
   }

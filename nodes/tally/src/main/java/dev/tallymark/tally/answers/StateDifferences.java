@@ -93,6 +93,9 @@ final class StateDifferences {
 
   /** The start of the first version that may owe deletions before a progress through this time. */
   OptionalLong owingBy(long through) {
+    if (successors.isEmpty()) {
+      return OptionalLong.empty(); // nearly every log, at every close
+    }
     return pending().stream()
         .filter(period -> period.tenure().from() <= through)
         .filter(period -> isInPass || nextDue <= through || period.tenure().until() <= through)

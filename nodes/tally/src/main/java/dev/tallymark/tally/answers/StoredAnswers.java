@@ -104,8 +104,11 @@ final class StoredAnswers {
    * @return the position after them
    */
   long lend(long from, long to, int maxBytes, Out out) {
-    List<Disk.Item> blocks = disk.scan(keyAt(from), Space.after(prefix), Integer.MAX_VALUE, maxBytes);
-    out.natural(from).natural(to).list(blocks, (block, o) -> o.natural(lastOf(block)).bytes(block.value()));
+    List<Disk.Item> blocks =
+        disk.scan(keyAt(from), Space.after(prefix), Integer.MAX_VALUE, maxBytes);
+    out.natural(from)
+        .natural(to)
+        .list(blocks, (block, o) -> o.natural(lastOf(block)).bytes(block.value()));
     return blocks.isEmpty() ? to : lastOf(blocks.getLast()) + 1;
   }
 
@@ -119,7 +122,7 @@ final class StoredAnswers {
     return entries;
   }
 
-private Optional<Disk.Item> blockOf(long position) {
+  private Optional<Disk.Item> blockOf(long position) {
     return disk.scan(keyAt(position), Space.after(prefix), 1, 1).stream().findFirst();
   }
 
@@ -130,9 +133,13 @@ private Optional<Disk.Item> blockOf(long position) {
   }
 
   /** Adds those between the positions to a list, until that is so long. */
-  private void decode(Disk.Item block, long from, long to, int max, List<Entry> entries) { decode(lastOf(block), block.value(), from, to, max, entries); }
+  private void decode(Disk.Item block, long from, long to, int max, List<Entry> entries) {
+    decode(lastOf(block), block.value(), from, to, max, entries);
+  }
 
-private static void decode(long last, byte[] block, long from, long to, int max, List<Entry> entries) { var in = new In(block);
+  private static void decode(
+      long last, byte[] block, long from, long to, int max, List<Entry> entries) {
+    var in = new In(block);
     if (in.natural() != BLOCK) {
       if (last < to && entries.size() < max) {
         entries.add(Entry.read(last, block));

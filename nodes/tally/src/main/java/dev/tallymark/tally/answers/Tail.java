@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import java.util.function.ToLongFunction;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * The end of one answer log, where answers are told from repeats and wait for the disk.
@@ -39,8 +39,8 @@ final class Tail {
 
   private static final int REPLAYED_A_BATCH = 4_096;
 
-/** They are indexed in about a millisecond. */
-private static final int COPIES_A_PART = 512;
+  /** They are indexed in about a millisecond. */
+  private static final int COPIES_A_PART = 512;
 
   /** An answer that is not indexed, and the generation of {@link Recent} in which it came. */
   private record Fresh(byte[] identity, Entry entry, int weight, long generation) {}
@@ -50,7 +50,7 @@ private static final int COPIES_A_PART = 512;
   private final byte[] identities;
   private final StoredAnswers stored;
   private final Sightings sightings;
-private final UnindexedCopies copies;
+  private final UnindexedCopies copies;
   private final List<Milestone> milestones = new ArrayList<>();
   private List<Fresh> fresh = new ArrayList<>();
 
@@ -90,7 +90,8 @@ private final UnindexedCopies copies;
     identities = keyOf.apply(AnswerLog.BY_IDENTITY).toBytes();
     stored = new StoredAnswers(writer.disk, keyOf.apply(AnswerLog.BY_POSITION).toBytes());
     copies = new UnindexedCopies(writer.disk, keyOf.apply(AnswerLog.COPIES).toBytes());
-long latest = Time.NEVER; long indexed = 0;
+    long latest = Time.NEVER;
+    long indexed = 0;
     if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] saved) {
       var in = new In(saved);
       length = in.natural();
@@ -174,13 +175,14 @@ long latest = Time.NEVER; long indexed = 0;
     long date = Sightings.dateOf(relation, tuple.values());
     writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     while (copies.mayHave(date)) {
- indexNewestCopies();
- }
- if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
+      indexNewestCopies();
+    }
+    if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
       return false;
     }
     sightings.add(hash, date);
-    sum += hash; noteStamp(tuple, time);
+    sum += hash;
+    noteStamp(tuple, time);
     int weight = 1 + (identity.length + (int) tuple.need().nameBytes()) / BYTES_AN_ANSWER;
     fresh.add(
         new Fresh(identity, answer.placed(length++, sum), weight, writer.recent.generation()));
@@ -232,7 +234,7 @@ long latest = Time.NEVER; long indexed = 0;
     coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
   }
 
-/** The disk is about to get identities that have not passed through here. */
+  /** The disk is about to get identities that have not passed through here. */
   void distrust() {
     sightings.giveUp();
     index();
@@ -398,20 +400,28 @@ long latest = Time.NEVER; long indexed = 0;
    */
   private void preferEarlierStamp(long position, Entry answer) {
     Tuple tuple = answer.tuple();
-    if (position >= indexed()) {
-      index();
-    }
-    if (stored.at(position).orElse(null) instanceof Entry later
+    int place = (int) Math.max(-1, position - indexed());
+    Optional<Entry> first =
+        place < 0
+            ? stored.at(position)
+            : Optional.of(place).filter(at -> at < fresh.size()).map(at -> fresh.get(at).entry);
+    if (first.orElse(null) instanceof Entry later
         && later.output() == answer.output()
         && later.version() == answer.version()
         && Arrays.equals(later.tuple().values(), tuple.values())
         && later.tuple().stamp() > tuple.stamp()
         && later.tuple().need().equals(tuple.need())) {
-      var batch = new Batch();
-      stored.replace(
-          new Entry(position, later.output(), tuple, later.version(), later.catchUp(), later.sum()),
-          batch);
-      writer.disk.write(batch);
+      var earlier =
+          new Entry(position, later.output(), tuple, later.version(), later.catchUp(), later.sum());
+      if (place >= 0) {
+        Fresh old = fresh.get(place);
+        fresh.set(place, new Fresh(old.identity, earlier, old.weight, old.generation));
+      }
+      if (position < written) {
+        var batch = new Batch();
+        stored.replace(earlier, batch);
+        writer.disk.write(batch);
+      }
       rewrites++;
     }
   }

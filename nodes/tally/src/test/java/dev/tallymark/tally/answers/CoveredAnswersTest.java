@@ -61,7 +61,9 @@ class CoveredAnswersTest {
     tail = start();
 
     assertThat(tail.offer(dated(5_000, 2_000), RELATION, 1)).isTrue();
-    assertThat(tail.copies().newest().orElseThrow().to()).as("a later row needs no index").isEqualTo(5_000);
+    assertThat(tail.copies().newest().orElseThrow().to())
+        .as("a later row needs no index")
+        .isEqualTo(5_000);
     for (AnswerLog.Entry copy : copies.reversed()) {
       assertThat(tail.offer(copy, RELATION, 1)).isFalse();
       tail = copy.position() % 1_000 == 0 ? start() : tail;
@@ -75,7 +77,7 @@ class CoveredAnswersTest {
     return new AnswerLog.Entry(0, new Tuple(row, 1, Need.NOTHING), 1, false);
   }
 
-private Tail start() {
+  private Tail start() {
     return new Tail(
         new AnswerWriter(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
   }
