@@ -13,7 +13,12 @@ Two things make a calendar harder here than in a database: every node must agree
 | **The compiler copies the zone's rules into the plan** | Plans are already stored and never change under a program, so every node has the same rules for free |
 
 The rules travel as one symbol, the call's last argument, so no stored format changed. They are the changes since 1970 and the yearly rules after them.
-The price is that a zone must be a constant, and that a change of law needs the program to be replaced.
+The price is that a change of law needs the program to be replaced.
+
+**A zone from a table** may be any, so such a call carries the rules of all zones, deflated (`PinnedZones`). Two such calls made the room's alert's plan 457 kB, against 372 without.
+Pinning only the zones that the table names would be smaller, but the compiler does not see tables, and a zone may come from a reference too.
+The call is opaque to the analysis, and is wrapped in `min` and `max` with the longest period of any zone. So `u <= end_of(w, "day", z)` waits exactly, and rows are still forgotten.
+The compiler's budget charges a long text by its characters at each look, which refused every such program at first. That one text is now free.
 
 **The need.** "At most 25 hours after the start" is safe, and was the first thing that I thought of. It would make 364 days of the year an hour late.
 So the analysis knows that `start_of` and `end_of` rise with their argument, and that `start_of(u) <= w` gives `u <= end_of(w)`. The need is then exact.

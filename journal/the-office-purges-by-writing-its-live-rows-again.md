@@ -38,7 +38,7 @@ The look-back's own analysis would not do: it goes down from the answers, and fi
 ## Reads that list keys
 
 They kept a copy of their own, which no purge could reach. Now they go through the shared arrangement (`RowListing`), and only the keys leave it.
-A read by a constant key, and one that looks each fact up by a value, still have their own. A pass over all rows for each fact would be worse.
+Reads by a constant key or by a value [followed later](every-read-of-a-reference-is-arranged.md).
 
 ## Checked by
 

@@ -1,7 +1,6 @@
 package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Relation;
@@ -31,12 +30,14 @@ final class EarlyChanges {
 
   private static boolean waitsForItsTime(Rule rule, Analysis analysis) {
     List<Term> row = rule.head().arguments();
-    Linear at = Linear.of(row.get(row.size() - 2));
+    Term justBefore = Linear.of(row.get(row.size() - 2)).plus(-1).toTerm();
     return Literals.points(rule.body()).stream()
         .flatMap(point -> analysis.needs().need(point).stream())
         .anyMatch(
             wait ->
-                wait.through().stream().allMatch(time -> Order.excess(at, Linear.of(time)) <= 1));
+                wait.through().stream()
+                    .allMatch(
+                        time -> analysis.needs().provesOfWaits(rule.body(), justBefore, time)));
   }
 
   private static Diagnostic refusal(Relation output) {

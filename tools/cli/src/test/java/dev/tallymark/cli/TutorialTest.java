@@ -28,7 +28,7 @@ class TutorialTest {
     Path tutorial = Path.of(System.getProperty("tallymark.home"), "docs", "tutorial.md");
     int commands = 0;
     for (var block = BLOCK.matcher(Files.readString(tutorial)); block.find(); ) {
-      // These commands need a fleet, and are CompleteAlertIT's.
+      // These commands need a fleet, and are OperationsRoomIT's.
       if (block.group(2).equals("sh")) {
         continue;
       }

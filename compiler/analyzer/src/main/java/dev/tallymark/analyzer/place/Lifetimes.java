@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.need.Needs;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a tuple is complete and when it is spent, by the analysis that gives answers their
@@ -83,8 +86,13 @@ final class Lifetimes {
     return needs.settle(body, new LinkedHashSet<>(row));
   }
 
-  List<Wait> settled(List<Literal> body, Set<Variable> known) {
-    return needs.settle(body, known);
+  /** By how much a value may exceed a variable, wherever the body holds. Null if by any amount. */
+  @Nullable Long excess(Term value, Variable limit, List<Literal> body) {
+    return needs.upperBounds(body, Set.of(limit), value).stream()
+        .map(bound -> Order.excess(Linear.of(bound), Linear.of(limit)))
+        .filter(excess -> excess != Order.UNBOUNDED)
+        .min(Long::compare)
+        .orElse(null);
   }
 
   private int ownClockIn(ArrangementSpec spec) {

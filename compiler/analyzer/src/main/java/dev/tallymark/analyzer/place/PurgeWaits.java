@@ -14,12 +14,10 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -31,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each arranged table of a reference its {@link Compaction.Purged}. All the tables of one
@@ -99,7 +96,7 @@ public final class PurgeWaits {
     for (Term time : times) {
       List<Wait> waits = lifetimes.settledUpTo(use, time, clock, row);
       if (waits.stream().anyMatch(PurgeWaits::isUnbounded)
-          && lateRead(use, time, spec).orElse(null) instanceof LateRead read) {
+          && lateRead(use, time).orElse(null) instanceof LateRead read) {
         lateReadsByTable.computeIfAbsent(table, _ -> new LinkedHashSet<>()).add(read);
         waits = waits.stream().map(wait -> isUnbounded(wait) ? cutOff(wait) : wait).toList();
       }
@@ -122,7 +119,7 @@ public final class PurgeWaits {
   }
 
   /** Empty unless each read of the step begins with one tuple, which bounds its time from below. */
-  private Optional<LateRead> lateRead(Use use, Term time, ArrangementSpec spec) {
+  private Optional<LateRead> lateRead(Use use, Term time) {
     List<Atom> askers =
         use.step() instanceof Step.Decide decide
             ? List.of(decide.candidate())
@@ -143,33 +140,12 @@ public final class PurgeWaits {
     for (int column = 0; column < row.size(); column++) {
       if (asker.arguments().get(column) instanceof Variable value
           && (value.type() == Type.TIME || value.type() == Type.NUMBER)
-          && excess(value, known, spec) instanceof Long excess) {
+          && lifetimes.excess(value, TIME, known) instanceof Long excess) {
         notBefore.add(Linear.of(row.get(column)).plus(-excess).toTerm());
       }
     }
     return Optional.of(new LateRead(asker.relation(), List.copyOf(notBefore)))
         .filter(_ -> !notBefore.isEmpty());
-  }
-
-  /** By how much the value may exceed {@link #TIME}: a change with that clock is as far past it. */
-  private @Nullable Long excess(Variable value, List<Literal> known, ArrangementSpec spec) {
-    Relation reference = names.schema().streams().get(spec.stream());
-    List<Term> change =
-        reference.columns().stream()
-            .<Term>map(
-                column ->
-                    column.role() == Column.Role.CLOCK
-                        ? value
-                        : names.fresh(column.name(), column.type()))
-            .toList();
-    var body = new ArrayList<>(known);
-    body.add(new Atom(reference.name(), change, Span.NOWHERE));
-    return lifetimes.settled(body, Set.of(TIME)).stream()
-        .filter(wait -> wait instanceof Wait.Close close && close.stream().equals(reference.name()))
-        .map(PurgeWaits::lag)
-        .max(Long::compare)
-        .filter(lag -> lag != RetentionLag.UNBOUNDED)
-        .orElse(null);
   }
 
   private static List<Comparison> comparisons(Use use) {

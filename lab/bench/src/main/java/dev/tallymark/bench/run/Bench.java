@@ -84,6 +84,9 @@ public final class Bench {
     if (settings.wallClock()) {
       offsets.measure(control, cluster.sites());
     }
+    if (settings.profile().room()) {
+      new Room(settings).load(control, cluster, settings.wallClock());
+    }
     try (var loader = new Loader(settings, cluster, Optional.empty())) {
       history = loader.load();
     }

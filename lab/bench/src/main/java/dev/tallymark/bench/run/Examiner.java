@@ -44,7 +44,8 @@ final class Examiner implements AutoCloseable {
     this.latestFact = latestFact;
     connection = judge.duplicate();
     sql = connection.createStatement();
-    for (String stream : List.of("scan", "dispatch", "packed", "customs")) {
+    for (String stream :
+        List.of("scan", "dispatch", "packed", "customs", "booked", "voided", "moved")) {
       sql.execute(
           "CREATE TEMP VIEW %s AS FROM memory.main.%s WHERE t BETWEEN getvariable('since') AND getvariable('until')"
               .formatted(stream, stream.equals("scan") ? "followed" : stream));

@@ -25,7 +25,7 @@ final class Gateway implements Uplink {
   static final String CLOCK = "/v1/clock";
   static final String MANUAL = "{\"mode\":\"manual\"}";
 
-  private static final String WALL =
+  static final String WALL =
       "{\"mode\":\"wall\",\"allowance_ms\":" + Settings.ALLOWANCE_MILLIS + "}";
 
   /** By this close, the scanners have sent what was due between the history and the timetable. */

@@ -31,6 +31,13 @@ final class Judge implements AutoCloseable {
           "dispatch(sent BIGINT, parcel TEXT, depot TEXT, onward TEXT, t BIGINT)",
           "packed(sent BIGINT, item TEXT, container TEXT, depot TEXT, t BIGINT)",
           "customs(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, action TEXT)",
+          "booked(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, customer TEXT)",
+          "voided(sent BIGINT, parcel TEXT, scanned BIGINT, depot TEXT, t BIGINT)",
+          "moved(sent BIGINT, container TEXT, depot TEXT, t BIGINT)",
+          "account(customer TEXT, level TEXT)",
+          "cancelled(parcel TEXT)",
+          "calendar(day TEXT, days BIGINT)",
+          "zone(depot TEXT, name TEXT)",
           "region(depot TEXT, name TEXT)",
           "route_stop(route TEXT, depot TEXT)");
 

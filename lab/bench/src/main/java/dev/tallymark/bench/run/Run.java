@@ -30,6 +30,9 @@ public record Run(
         .statics()
         .forEach(
             (table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
+    if (traffic.profile().room()) {
+      new Room(settings).record(ledger);
+    }
   }
 
   /** Call it when the warm-up starts. */

@@ -89,6 +89,7 @@ public record Settings(
             .flat()
             .with(hot)
             .withHubShare(hubShare)
+            .withRoom(programs.contains(Room.ALERT))
             .startingAt(history.from());
     return wallClock ? profile.withDisorder(REAL_DISORDER_MILLIS) : profile;
   }

@@ -37,6 +37,7 @@ public record Workload(String name, String source, String query) {
   private static final Map<String, Shape.Scope> SCOPES =
       Map.of(
           "missing", Shape.Scope.PARCEL,
+          "alert", Shape.Scope.PARCEL,
           "missing_unless_contained", Shape.Scope.PARCEL,
           "not_received", Shape.Scope.PARCEL,
           "moved_while_held", Shape.Scope.PARCEL,
@@ -85,6 +86,9 @@ public record Workload(String name, String source, String query) {
 
   /** The example, unless the benchmark has other rules under its name. */
   public static Path example(String name, Path home) {
+    if (name.equals(Room.ALERT)) {
+      return Room.program(home);
+    }
     Path own = home.resolve("examples/northgate/benchmark/" + name + ".dl");
     return Files.exists(own) ? own : home.resolve("examples/northgate/programs/" + name + ".dl");
   }

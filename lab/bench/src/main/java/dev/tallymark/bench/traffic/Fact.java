@@ -107,6 +107,58 @@ public sealed interface Fact {
     }
   }
 
+  /** Only in traffic {@linkplain Profile#room for the operations room}, as are the next two. */
+  record Booked(String parcel, String depot, long at, String customer) implements Fact {
+    @Override
+    public String stream() {
+      return "booked";
+    }
+
+    @Override
+    public List<String> columns() {
+      return List.of("parcel", "depot", "at", "customer");
+    }
+
+    @Override
+    public List<Object> values() {
+      return List.of(parcel, depot, at, customer);
+    }
+  }
+
+  record Voided(String parcel, long scanned, String depot, long at) implements Fact {
+    @Override
+    public String stream() {
+      return "voided";
+    }
+
+    @Override
+    public List<String> columns() {
+      return List.of("parcel", "scanned", "depot", "at");
+    }
+
+    @Override
+    public List<Object> values() {
+      return List.of(parcel, scanned, depot, at);
+    }
+  }
+
+  record Moved(String container, String depot, long at) implements Fact {
+    @Override
+    public String stream() {
+      return "moved";
+    }
+
+    @Override
+    public List<String> columns() {
+      return List.of("container", "depot", "at");
+    }
+
+    @Override
+    public List<Object> values() {
+      return List.of(container, depot, at);
+    }
+  }
+
   record Customs(String parcel, String depot, long at, String action) implements Fact {
     private static final List<String> COLUMNS = List.of("parcel", "depot", "at", "action");
 

@@ -38,6 +38,7 @@ public enum Hot {
       case Fact.Dispatch d -> new Fact.Dispatch(BARCODE, d.depot(), d.next(), d.at());
       case Fact.Packed p -> new Fact.Packed(BARCODE, p.container(), p.depot(), p.at());
       case Fact.Customs c -> new Fact.Customs(BARCODE, c.depot(), c.at(), c.action());
+      case Fact.Booked _, Fact.Voided _, Fact.Moved _ -> fact;
     };
   }
 

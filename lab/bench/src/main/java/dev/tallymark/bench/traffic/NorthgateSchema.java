@@ -14,6 +14,10 @@ public final class NorthgateSchema {
 
   /** Its text, for comparisons in which parcel numbers leave the depots in the clear. */
   public static String withoutBlinding(Path home) throws IOException {
-    return Files.readString(file(home)).replace(": symbol blinded", ": symbol");
+    return withoutBlinding(Files.readString(file(home)));
+  }
+
+  public static String withoutBlinding(String schema) {
+    return schema.replace(": symbol blinded", ": symbol");
   }
 }

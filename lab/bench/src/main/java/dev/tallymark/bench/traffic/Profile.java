@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param disorder an upload that is not late comes at most this many ms after each of its facts
  * @param lateShare the share of uploads that come one to six hours later than that
  * @param waves whether the night's sort peaks at twice the mean, and deliveries wait for daylight
+ * @param room whether it also has {@linkplain RoomData the operations room's facts}, on top of the
+ *     rate
  */
 public record Profile(
     long seed,
@@ -20,7 +22,8 @@ public record Profile(
     double lateShare,
     boolean waves,
     Hot hot,
-    double hubShare) {
+    double hubShare,
+    boolean room) {
   /** The hub of Northgate has a tenth of the facts. */
   public static final double HUB_SHARE = 0.1;
 
@@ -42,34 +45,44 @@ public record Profile(
         0.002,
         true,
         Hot.NONE,
-        HUB_SHARE);
+        HUB_SHARE,
+        false);
   }
 
   public Profile startingAt(long time) {
-    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves, hot, hubShare);
+    return new Profile(
+        seed, depots, factsPerHour, time, disorder, lateShare, waves, hot, hubShare, room);
   }
 
   public Profile withDisorder(long millis) {
-    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves, hot, hubShare);
+    return new Profile(
+        seed, depots, factsPerHour, start, millis, lateShare, waves, hot, hubShare, room);
   }
 
   public Profile withLateShare(double share) {
-    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves, hot, hubShare);
+    return new Profile(
+        seed, depots, factsPerHour, start, disorder, share, waves, hot, hubShare, room);
   }
 
   public Profile with(Hot key) {
     return new Profile(
-        seed, depots, factsPerHour, start, disorder, lateShare, waves, key, hubShare);
+        seed, depots, factsPerHour, start, disorder, lateShare, waves, key, hubShare, room);
   }
 
   public Profile withHubShare(double share) {
-    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, waves, hot, share);
+    return new Profile(
+        seed, depots, factsPerHour, start, disorder, lateShare, waves, hot, share, room);
+  }
+
+  public Profile withRoom(boolean wanted) {
+    return new Profile(
+        seed, depots, factsPerHour, start, disorder, lateShare, waves, hot, hubShare, wanted);
   }
 
   /** The same rate at every hour, as a benchmark at a stated load wants it. */
   public Profile flat() {
     return new Profile(
-        seed, depots, factsPerHour, start, disorder, lateShare, false, hot, hubShare);
+        seed, depots, factsPerHour, start, disorder, lateShare, false, hot, hubShare, room);
   }
 
   /** How far a depot may close once it has all uploads up to a time, refusing only late ones. */

@@ -185,6 +185,9 @@ public final class Traffic {
             labels, due.journey(), due.step(), due.bag(), due.until() - handling, due.until());
     facts.removeIf(fact -> fact.at() < profile.start());
     facts.replaceAll(profile.hot()::apply);
+    if (profile.room()) {
+      RoomData.addTo(facts, profile);
+    }
     return facts.isEmpty()
         ? null
         : new Upload(due.journey().depot(due.step()), due.time(), due.late(), facts);

@@ -12,6 +12,7 @@ import dev.tallymark.bench.run.Outage;
 import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Peak;
 import dev.tallymark.bench.run.Report;
+import dev.tallymark.bench.run.Room;
 import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Surroundings;
 import dev.tallymark.bench.run.Workload;
@@ -103,7 +104,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--programs",
       split = ",",
       description =
-          "Programs by name, `none`, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
+          "Programs by name, `none`, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy. `alert` is the complete alert. It needs --office, adds bookings to the traffic, and must be named to --write-statics and --only-load too.")
   private @Nullable List<String> programs;
 
   // With 2, a stall at one tally node costs a subscriber nothing (docs/clients.md). The default is
@@ -183,7 +184,7 @@ public final class BenchCommand implements Callable<Integer> {
       return ExitCode.USAGE;
     }
     if (load.statics != null) {
-      writeStatics(load.statics, settings);
+      var _ = writeSchemaAndStatics(load.statics, settings);
       return ExitCode.OK;
     }
     if (analysts.writePrograms(settings.profile())) {
@@ -221,11 +222,11 @@ public final class BenchCommand implements Callable<Integer> {
       var surroundings = new Surroundings(conditions, scratch.directory("conditions"));
       Path cluster = load.existing;
       if (cluster == null) {
-        Path written = writeStatics(scratch.directory("static"), settings);
+        Path written = scratch.directory("static");
         var options =
             new ArrayList<>(
                 List.of(
-                    "--schema=" + schema(home, scratch),
+                    "--schema=" + writeSchemaAndStatics(written, settings),
                     "--static=" + written,
                     "--depots=" + depots,
                     "--tallies=" + tallies,
@@ -249,11 +250,18 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Path schema(Path home, ScratchFleet scratch) throws IOException {
+  /** Returns the schema's file. */
+  private Path writeSchemaAndStatics(Path directory, Settings settings) throws IOException {
+    Path home = Path.of(System.getProperty("tallymark.home"));
+    TrafficFiles.writeStatics(directory, new Traffic(settings.profile()).geography());
+    String schema = Files.readString(NorthgateSchema.file(home));
+    Path file =
+        settings.profile().room()
+            ? new Room(settings).writeSchemaAndTable(directory, schema)
+            : Files.writeString(directory.resolve("schema.dl"), schema);
     return inTheClear
-        ? Files.writeString(
-            scratch.directory("schema").resolve("schema.dl"), NorthgateSchema.withoutBlinding(home))
-        : NorthgateSchema.file(home);
+        ? Files.writeString(file, NorthgateSchema.withoutBlinding(Files.readString(file)))
+        : file;
   }
 
   private Settings settings() {
@@ -304,11 +312,5 @@ public final class BenchCommand implements Callable<Integer> {
       case "variants" -> Programs.missingVariants().stream().map(Program::name);
       default -> Stream.of(name);
     };
-  }
-
-  private static Path writeStatics(Path directory, Settings settings) throws IOException {
-    TrafficFiles.writeStatics(
-        Files.createDirectories(directory), new Traffic(settings.profile()).geography());
-    return directory;
   }
 }

@@ -31,7 +31,7 @@ final class LoadOptions {
       names = "--write-statics",
       paramLabel = "DIR",
       description =
-          "Only writes the static data of this --seed and --depots, to found a fleet with.")
+          "Only writes the static data and schema.dl of this --seed, --depots and --programs, to found a fleet with.")
   @Nullable Path statics;
 
   long speedOr(long usual) {

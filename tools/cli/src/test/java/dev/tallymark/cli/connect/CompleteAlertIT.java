@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The tutorial's last step: examples/carrier on a fleet, with its answers in PostgreSQL. */
+/** The carrier's alert for a fleet with no office, with its answers in PostgreSQL. */
 class CompleteAlertIT {
   private static final long HOUR = 3_600_000;
   private static final Path EXAMPLE = Shell.HOME.resolve("examples/carrier");
