@@ -29,6 +29,9 @@ public interface FileStore {
     /** The bytes appended so far. */
     long size();
 
+    /** Returns once so little is left to write that {@link #finish} is quick. */
+    default void awaitWrites() {}
+
     /** Ends the file, which can be mapped at once. */
     StoredFile finish();
 

@@ -40,6 +40,14 @@ public final class PooledWorkers implements Workers {
     }
   }
 
+  @Override
+  public boolean offer(Runnable task) {
+    if (count > 1) {
+      pool.execute(task);
+    }
+    return count > 1;
+  }
+
   private final class Phase {
     private final int tasks;
     private final Task task;

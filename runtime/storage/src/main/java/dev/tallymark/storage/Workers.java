@@ -39,6 +39,14 @@ public interface Workers {
   void run(int tasks, Task task);
 
   /**
+   * Gives a task to a spare thread, which runs it beside the caller's later turns and phases. False
+   * if there is none. It may begin late or never, so the caller must be able to do it too.
+   */
+  default boolean offer(Runnable task) {
+    return false;
+  }
+
+  /**
    * Into how many tasks some small jobs are best divided.
    *
    * @param perTask so many are worth the waking of a thread

@@ -105,7 +105,7 @@ public final class KeyCosts {
 
   private void merge() {
     while (table.compactSome()) {}
-    Set<StoredFile> used = Set.copyOf(table.files());
+ Set<StoredFile> used = Set.copyOf(table.files());
     files.list().stream().filter(file -> !used.contains(file)).forEach(files::delete);
   }
 

@@ -69,6 +69,15 @@ final class FileAppender implements FileStore.Writer {
   }
 
   @Override
+  public void awaitWrites() {
+    try {
+      channel.writeLast(ByteBuffer.allocate(0));
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+  }
+
+  @Override
   public StoredFile finish() {
     try {
       channel.writeLast(takeBuffered());

@@ -66,6 +66,11 @@ public final class BlockFile implements AutoCloseable {
     return writer.size() + directory.size();
   }
 
+  /** See {@link FileStore.Writer#awaitWrites}. */
+  public void awaitWrites() {
+    writer.awaitWrites();
+  }
+
   public StoredFile finish() {
     byte[] entries = directory.toBytes();
     long salt = Hashes.of(0, entries, 0, entries.length);

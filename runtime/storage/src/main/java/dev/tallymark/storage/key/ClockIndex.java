@@ -41,7 +41,7 @@ public final class ClockIndex {
   private static final Entry AFTER_ALL = new Entry(Long.MAX_VALUE, 0, 0);
   private static final int SAMPLES_A_BLOCK = 2;
 
-  private final Workers workers;
+  
   private final TableLimits limits;
   private final Runs<EntryRun> runs;
 
@@ -53,9 +53,9 @@ public final class ClockIndex {
   private long tail;
 
   public ClockIndex(FileStore folder, Workers workers, TableLimits limits) {
-    this.workers = workers;
+    
     this.limits = limits;
-    runs = new Runs<>(folder, new EntryRuns());
+    runs = new Runs<>(folder, workers, new EntryRuns());
   }
 
   public Runs<?> runs() {
@@ -131,8 +131,7 @@ public final class ClockIndex {
 
   private BlockSource blocksOf(List<? extends SortedEntries> sources, long firstKept) {
     List<Entry> bounds = boundsOfBlocks(sources);
-    return BlockSource.inParallel(
-        workers,
+    return new BlockSource(
         bounds.size() - 1,
         (block, _) -> {
           List<EntryArray> parts =

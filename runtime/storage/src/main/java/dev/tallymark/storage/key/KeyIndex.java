@@ -31,9 +31,6 @@ public final class KeyIndex {
   /** Otherwise there is time to keep the runs few, and with them the old entries of each key. */
   private static final double CALM_MERGE_RATIO = 0.5;
 
-  /** About twice what merges need. A full buffer alone would have them do too much at once. */
-  private static final int MERGED_PER_APPENDED_BYTE = 3;
-
   /** Adds to a packer at least the keys from one id up to another. */
   @FunctionalInterface
   private interface KeySource {
@@ -61,7 +58,7 @@ public final class KeyIndex {
     this.hash = hash;
     this.workers = workers;
     this.limits = limits;
-    runs = new Runs<>(folder, new KeyRuns());
+    runs = new Runs<>(folder, workers, new KeyRuns());
     clearBuffers(0);
   }
 
@@ -85,8 +82,6 @@ public final class KeyIndex {
   public void endAdding(long head, long newBytes) {
     if (isFull(head, newBytes)) {
       flushFull(head);
-    } else if (isBusy) {
-      runs.mergeAbout(MERGED_PER_APPENDED_BYTE * newBytes);
     }
   }
 
@@ -193,8 +188,7 @@ public final class KeyIndex {
   private BlockSource pack(KeySource source, int blocks, long firstKept) {
     int rangeBits = KeyIds.BITS - Integer.numberOfTrailingZeros(blocks);
     List<KeyPacker> packers = Stream.generate(KeyPacker::new).limit(workers.count()).toList();
-    return BlockSource.inParallel(
-        workers,
+    return new BlockSource(
         blocks,
         (block, worker) -> {
           long from = (long) block << rangeBits;

@@ -45,6 +45,9 @@ public final class Segments {
 
   private int savedRows;
 
+  /** Of the segments that last left the buffer for a file. */
+  private long packingBytes;
+
   /** A ring, indexed by the number of a segment. */
   private @Nullable Segment[] ring = new Segment[1];
 
@@ -60,7 +63,7 @@ public final class Segments {
     this.seed = seed;
     this.limits = limits;
     segmentBits = limits.segmentBits();
-    runs = new Runs<>(folder, new RowRuns());
+    runs = new Runs<>(folder, workers, new RowRuns());
   }
 
   /** Every position below this one has been dropped. */
@@ -176,7 +179,7 @@ public final class Segments {
   }
 
   public long bufferBytes() {
-    return buffer.stream().mapToLong(BufferedSegment::heapBytes).sum();
+    return heapBytesOf(buffer) + (runs.isAdding() ? packingBytes : 0);
   }
 
   /** Writes the buffer to a file if it is full. */
@@ -195,21 +198,28 @@ public final class Segments {
     }
   }
 
+  /** The segments are read where they are until their file is there. */
   private void packEnded() {
-    List<BufferedSegment> ended = buffer.subList(0, buffer.size() - Integer.signum(rowOf(head)));
-    if (!ended.isEmpty()) {
-      runs.add(
+    List<BufferedSegment> front = buffer.subList(0, buffer.size() - Integer.signum(rowOf(head)));
+    if (!front.isEmpty()) {
+      List<BufferedSegment> ended = List.copyOf(front);
+      front.clear();
+      runs.addLater(
           ended.getFirst().start(),
           endOf(ended.getLast().start()),
-          BlockSource.inParallel(
-              workers, ended.size(), (i, _) -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
-      ended.clear();
+          new BlockSource(ended.size(), (i, _) -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
+      packingBytes = heapBytesOf(ended);
     }
+  }
+
+  private static long heapBytesOf(List<BufferedSegment> segments) {
+    return segments.stream().mapToLong(BufferedSegment::heapBytes).sum();
   }
 
   /** Puts every row in a file. The open segment stays open, so that saving makes no small ones. */
   public void save(Out out) {
     packEnded();
+    runs.finishAdding();
     if (savedRows < rowOf(head)) {
       int first = savedRows;
       while (!savedParts.isEmpty()
@@ -296,7 +306,7 @@ public final class Segments {
               .flatMap(run -> run.contents().stream())
               .filter(segment -> segment.start() >= firstKept)
               .toList();
-      return BlockSource.inParallel(workers, kept.size(), (i, _) -> kept.get(i).copy());
+      return new BlockSource(kept.size(), (i, _) -> kept.get(i).copy());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.tallymark.storage.run;
 
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import dev.tallymark.storage.Workers;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileStore;
@@ -16,39 +19,41 @@ import java.util.stream.Stream;
  * Runs in the order of their positions. Neighbours of about one size are merged, a step at a time,
  * so their number grows with the logarithm of their size however small each one begins.
  *
+ * <p>Spare threads write the merged files beside the owner, but only the owner's calls change the
+ * list. Without such threads, {@link #compactSome} takes the steps.
+ *
  * <p>It deletes no finished file. It only ceases to list it.
  */
 public final class Runs<C> {
-  /** A new run does so many times its bytes of the merging that nobody has found time for. */
-  private static final int MERGED_PER_ADDED_BYTE = 16;
-
-  /** But no more, since its owner does nothing else meanwhile. See {@link #mergeAbout}. */
-  private static final long MOST_MERGED_AT_ONCE = 64 << 20;
-
-  /**
-   * For each worker, where the caller waits for many steps anyway. A slow one then idles no other.
-   */
-  private static final int BLOCKS_A_LONG_STEP = 4;
+  /** A merge must write so many times the bytes of the runs that are added meanwhile. */
+  private static final int MERGED_PER_ADDED_BYTE = 2;
 
   /** A larger merge may take only a quarter of the disk's room, since several can be under way. */
   private static final long SMALL_MERGE_BYTES = 256 << 20;
 
+  /** A run on its way, in place of its inputs. One that has none is being added. */
   private record Merge<C>(
-      List<Run<C>> inputs, long start, long end, BlockSource source, BlockFile output) {}
+      List<Run<C>> inputs, long start, long end, RunWriter output, long addedBefore) {}
 
   private final FileStore folder;
+  private final Workers workers;
   private final RunFormat<C> format;
   private final List<Run<C>> runs = new ArrayList<>();
 
   /** In the order of their inputs. The last is the smallest, and is worked on first. */
   private final Deque<Merge<C>> merges = new ArrayDeque<>();
 
+  private @Nullable Merge<C> adding;
   private long bytes;
-  private long credit;
+
+  /** Of all the runs that were ever added. */
+  private long addedBytes;
+
   private long tail;
   private long purgedBelow;
 
-  public Runs(FileStore folder, RunFormat<C> format) {
+  public Runs(FileStore folder, Workers workers, RunFormat<C> format) {
+ this.workers = workers;
     this.folder = folder;
     this.format = format;
   }
@@ -82,29 +87,55 @@ public final class Runs<C> {
   }
 
   public void add(long start, long end, BlockSource source) {
-    try (var output = new BlockFile(folder)) {
-      while (source.step(BLOCKS_A_LONG_STEP, output::add)) {}
-      install(runs.size(), start, end, output.finish());
-    }
-    long added = runs.getLast().file().bytes();
-    credit = 0;
-    mergeAbout(Math.min(MOST_MERGED_AT_ONCE, MERGED_PER_ADDED_BYTE * added));
-    plan();
+    var _ = beginAdding(start, end, source);
+    finishAdding();
   }
 
-  /**
-   * Has the merges that are under way write so many bytes. The next call makes up for an excess.
-   */
-  public void mergeAbout(long wantedBytes) {
-    credit = Math.min(0, credit) + wantedBytes;
-    while (credit > 0 && !merges.isEmpty()) {
-      credit -= step(BLOCKS_A_LONG_STEP);
+  /** The same, but the file is written while the caller does a task that needs all blocks made. */
+  public void add(long start, long end, BlockSource source, Runnable task) {
+    RunWriter output = beginAdding(start, end, source);
+    output.makeAll();
+    output.goOnAlone();
+    task.run();
+    finishAdding();
+  }
+
+  /** The run is added by a later call, so the source must not change until then. */
+  public void addLater(long start, long end, BlockSource source) {
+    beginAdding(start, end, source).goOnAlone();
+  }
+
+  /** Whether a run is yet to be added. */
+  public boolean isAdding() {
+    return adding != null;
+  }
+
+  private RunWriter beginAdding(long start, long end, BlockSource source) {
+    finishAdding();
+    adding = new Merge<>(List.of(), start, end, new RunWriter(folder, workers, source), addedBytes);
+    return adding.output;
+  }
+
+  /** Adds the run that was left for later, if there is one. */
+  public void finishAdding() {
+    if (adding instanceof Merge<C> added) {
+      install(runs.size(), added.start, added.end, added.output.finish());
+      adding = null;
+      addedBytes += runs.getLast().file().bytes();
+      for (Merge<C> merge : merges.reversed()) {
+        merge.output.writeAtLeast(MERGED_PER_ADDED_BYTE * (addedBytes - merge.addedBefore));
+      }
+      var _ = installMerged();
+      plan();
     }
   }
 
   /** The rows below this position are gone. */
   public void dropBelow(long position) {
     tail = position;
+    if (adding != null && adding.start < tail) {
+      finishAdding();
+    }
     while (!merges.isEmpty() && merges.getFirst().end <= tail) {
       merges.removeFirst().output.close();
     }
@@ -118,38 +149,49 @@ public final class Runs<C> {
     purgedBelow = tail;
   }
 
-  /** Takes one step of merging or purging, and says whether there was one. */
+  /**
+   * Takes one step of adding, merging or purging, and says whether there was one. What a spare
+   * thread is doing counts only once it is done.
+   */
   public boolean compactSome() {
+    if (adding != null && adding.output.isOver()) {
+      finishAdding();
+      return true;
+    }
+    if (installMerged()) {
+      return true;
+    }
     if (merges.isEmpty()) {
       plan();
     }
-    if (merges.isEmpty()) {
-      return false;
-    }
-    var _ = step(1);
-    return true;
+    return (adding != null && adding.output.stepUnlessAlone())
+        || (!merges.isEmpty() && merges.getLast().output.stepUnlessAlone());
   }
 
-  /** Gives up the merges that are under way. */
+  /** Gives up the runs that are on their way. */
   public void close() {
     merges.forEach(merge -> merge.output.close());
     merges.clear();
+    if (adding != null) {
+      adding.output.close();
+      adding = null;
+    }
   }
 
-  /** Returns how many bytes it wrote. */
-  private long step(int blocksEach) {
-    Merge<C> merge = merges.getLast();
-    long before = merge.output.bytes();
-    boolean hasMore = merge.source.step(blocksEach, merge.output::add);
-    long written = merge.output.bytes() - before;
-    if (!hasMore) {
-      int first = indexOf(merge.inputs.getFirst());
-      install(first, merge.start, merge.end, merge.output.finish());
-      runs.subList(first + 1, first + 1 + merge.inputs.size()).clear();
-      bytes -= bytesOf(merge.inputs);
-      merges.removeLast();
+  /** Says whether a merge had ended. */
+  private boolean installMerged() {
+    int before = merges.size();
+    for (Iterator<Merge<C>> each = merges.iterator(); each.hasNext(); ) {
+      Merge<C> merge = each.next();
+      if (merge.output.isOver()) {
+        int first = indexOf(merge.inputs.getFirst());
+        install(first, merge.start, merge.end, merge.output.finish());
+        runs.subList(first + 1, first + 1 + merge.inputs.size()).clear();
+        bytes -= bytesOf(merge.inputs);
+        each.remove();
+      }
     }
-    return written;
+    return merges.size() < before;
   }
 
   private void install(int index, long start, long end, StoredFile file) {
@@ -194,8 +236,9 @@ public final class Runs<C> {
     }
     List<Run<C>> inputs = List.copyOf(some);
     long start = Math.max(tail, inputs.stream().mapToLong(Run::start).min().orElseThrow());
-    BlockSource source = format.merge(inputs, tail);
-    merges.add(new Merge<>(inputs, start, inputs.getLast().end(), source, new BlockFile(folder)));
+    var output = new RunWriter(folder, workers, format.merge(inputs, tail));
+    merges.add(new Merge<>(inputs, start, inputs.getLast().end(), output, addedBytes));
+    output.goOnAlone();
     return true;
   }
 
