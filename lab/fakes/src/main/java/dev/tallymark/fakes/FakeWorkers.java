@@ -34,6 +34,16 @@ public final class FakeWorkers implements Workers {
     return jobs;
   }
 
+  /** A spare thread is done at once, but its owner hears of that only when it next asks. */
+  @Override
+  public boolean offer(Runnable task) {
+    boolean hasSpareThread = count > 2;
+    if (hasSpareThread) {
+      task.run();
+    }
+    return hasSpareThread;
+  }
+
   @Override
   public void run(int tasks, Task task) {
     Invariant.check(!running, "a task starts no phase");

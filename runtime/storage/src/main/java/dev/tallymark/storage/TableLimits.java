@@ -26,9 +26,14 @@ public record TableLimits(int segmentBits, int hotKeyRows) {
     return Math.max(1, segmentRows() / 2);
   }
 
-  /** The buffer of keys is so many times as large in a table that spans so many positions. */
-  public int keyBufferScale(long positions) {
-    return Math.clamp(positions / bufferRows() / 16, 1, 4);
+  /** The keys of rows that take so many bytes together skip the buffer, and become a run. */
+  public long ownRunBytes() {
+    return bufferBytes() / 4;
+  }
+
+  /** Rows of more bytes are appended in parts, since they take five times as much on their way. */
+  public long batchBytes(int workers) {
+    return bufferBytes() * Math.min(workers, 12);
   }
 
   /** A smaller run of keys has its directory on the heap. Those take about 30 MiB at most. */

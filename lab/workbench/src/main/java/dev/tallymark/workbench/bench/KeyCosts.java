@@ -26,12 +26,12 @@ import java.util.stream.LongStream;
 
 /**
  * What the indexes of one table cost, in real files: {@code KeyCosts SCRATCH-DIR MILLIONS-OF-ROWS
- * WORKERS tokens|names|hot}. Its rows have only a key and a clock, and are much quicker to make
+ * WORKERS tokens|names|hot ROWS-A-BATCH}. Its rows have only a key and a clock, and are much quicker to make
  * than those of {@link StoreCosts}.
  */
 public final class KeyCosts {
   private static final int PIECE_ROWS = 2_500;
-  private static final int BATCH_ROWS = 250_000;
+  
   private static final int SEARCHES = 1 << 20;
   private static final int SEARCHED_AT_ONCE = 256;
 
@@ -74,18 +74,18 @@ public final class KeyCosts {
               new PooledWorkers(pool, cores),
               Long.parseLong(arguments[1]) * 1_000_000,
               Keys.valueOf(arguments[3].toUpperCase(Locale.ROOT)));
-      costs.fill();
+      costs.fill(Integer.parseInt(arguments[4]));
       costs.search();
       costs.calmDown();
       costs.search();
     }
   }
 
-  private void fill() {
-    for (long first = 0; first < rows; first += BATCH_ROWS) {
+  private void fill(int batchRows) {
+    for (long first = 0; first < rows; first += batchRows) {
       List<Long> starts =
           LongStream.iterate(first, row -> row + PIECE_ROWS)
-              .limit(BATCH_ROWS / PIECE_ROWS)
+              .limit(batchRows / PIECE_ROWS)
               .boxed()
               .toList();
       List<byte[]> pieces = workers.map(starts, 1, (start, _) -> pieceFrom(start));

@@ -15,17 +15,6 @@ final class KeyBuffer {
    */
   private long[] slots = NO_SLOTS;
 
-  private int expectedKeys;
-  private int expectedBytes;
-
-  /** An empty one that will take as much room at once, which spares it the growing. */
-  KeyBuffer successor() {
-    var next = new KeyBuffer();
-    next.expectedKeys = keys.size;
-    next.expectedBytes = keys.stemBytes;
-    return next;
-  }
-
   long heapBytes() {
     return keys.size == 0 ? 0 : (long) Long.BYTES * slots.length + keys.heapBytes();
   }
@@ -55,8 +44,13 @@ final class KeyBuffer {
     return ~takenOrdinals;
   }
 
-  /** Adds a key that {@link #find} does not find. */
-  void add(long id, long state, byte[] stems, long span) {
+  /** Gives a key a new state. It is added unless it is here with a row from the tail on. */
+  void put(long id, long state, long tail, byte[] stems, long span) {
+    int place = find(id, 0, tail, null, span);
+    if (place >= 0) {
+      keys.states[place] = state;
+      return;
+    }
     if (2 * (keys.size + 1) > slots.length) {
       grow();
     }
@@ -65,10 +59,7 @@ final class KeyBuffer {
   }
 
   private void grow() {
-    if (keys.size == 0) {
-      keys.reserve(expectedKeys + expectedKeys / 8, expectedBytes + expectedBytes / 8);
-    }
-    slots = new long[4 * Integer.highestOneBit(Math.max(expectedKeys, keys.size) | 1)];
+    slots = new long[4 * Integer.highestOneBit(keys.size | 1)];
     for (int place = 0; place < keys.size; place++) {
       insert(place);
     }

@@ -38,6 +38,11 @@ public final class KeyIds {
     return (int) (id >>> PARTITION_SHIFT);
   }
 
+  /** The first id of one of the {@link #PARTITIONS}, or the end of the last. */
+  public static long startOfPartition(int partition) {
+    return (long) partition << PARTITION_SHIFT;
+  }
+
   static long state(long lastRow, int count) {
     return lastRow << Byte.SIZE | count;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.storage.key;
 
+import org.jspecify.annotations.Nullable;
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.TableLimits;
@@ -15,18 +16,21 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Finds the last row of each key of a table. A key that gains a row enters a buffer, and buffers
- * become runs. So the newest entry of a key is the one that counts, and a run is of no more use
+ * Finds the last row of each key of a table. The keys of a few new rows enter a buffer, which
+ * becomes a run once it is full, and those of many become a run at once. So the newest entry of a key is the one that counts, and a run is of no more use
  * once the rows of its time have been dropped. {@link KeyProbe} searches it.
  */
 public final class KeyIndex {
   private static final int BYTES_PER_BLOCK_ENTRY = 64;
 
-  /** While buffers fill between saves, four small runs become one, so keys are seldom copied. */
-  private static final double SMALL_MERGE_RATIO = 2.5;
+  /** It only guesses how many keys some rows have, before they are decoded. */
+  private static final int USUAL_ROW_BYTES = 32;
 
-  /** A search pays more for each large run, so two of those become one. */
-  private static final double LARGE_MERGE_RATIO = 0.9;
+  /** During a backfill, six small runs become one, so keys are seldom copied. */
+  private static final double SMALL_MERGE_RATIO = 4.5;
+
+  /** A search pays more for each large run, so four of those become one. */
+  private static final double LARGE_MERGE_RATIO = 2.5;
 
   /** Otherwise there is time to keep the runs few, and with them the old entries of each key. */
   private static final double CALM_MERGE_RATIO = 0.5;
@@ -42,6 +46,9 @@ public final class KeyIndex {
   private final TableLimits limits;
   private final Runs<KeyRun> runs;
   private final KeyBuffer[] buffers = new KeyBuffer[KeyIds.PARTITIONS];
+
+/** For the appends of a few rows, which are too frequent to make their own. */
+private final KeyJoin smallJoin = new KeyJoin(this);
 
   /** The buffers have the keys of the rows from this position on. */
   private long bufferedFrom;
@@ -78,21 +85,85 @@ public final class KeyIndex {
     return bytes;
   }
 
-  /** Rows of so many bytes have been added, and reach this position. */
-  public void endAdding(long head, long newBytes) {
-    if (isFull(head, newBytes)) {
-      flushFull(head);
+  /** For the {@link PieceKeys} of rows that take so many bytes together. */
+  public int partitionBitsFor(long rowBytes) {
+    return Math.max(KeyIds.PARTITION_BITS, blockBitsFor(rowBytes));
+  }
+
+  private int blockBitsFor(long rowBytes) {
+    return Integer.numberOfTrailingZeros(blocksFor(rowBytes / USUAL_ROW_BYTES, 0));
+  }
+
+  /**
+   * Makes some new rows the last of their keys, and tells the pieces what it has found.
+   *
+   * @param rowBytes what the rows take together
+   * @param task is run once the pieces know, and must not search the index
+   */
+  public void add(List<PieceKeys> pieces, long rowBytes, Workers cores, Runnable task) {
+    long first = pieces.getFirst().firstPosition();
+    long head = pieces.getLast().firstPosition() + pieces.getLast().size();
+    if (rowBytes >= limits.ownRunBytes()) {
+      writeBuffers(first);
+      noteBackfill();
+      runs.add(first, head, joinAsRun(pieces, blockBitsFor(rowBytes)), task);
+      bufferedFrom = head;
+      return;
+    }
+    if (rowBytes < (long) limits.parallelRows() * USUAL_ROW_BYTES) {
+      smallJoin.joinAndBuffer(pieces, 0, KeyIds.BITS);
+    } else {
+      joinIntoBuffers(pieces, cores);
+    }
+    task.run();
+    if (isFull(head, rowBytes)) {
+      noteBackfill();
+      writeBuffers(head);
     }
   }
 
+  private BlockSource joinAsRun(List<PieceKeys> pieces, int blockBits) {
+    int rangeBits = KeyIds.BITS - blockBits;
+    List<KeyJoin> joins = joinsFor(workers);
+    return new BlockSource(
+        1 << blockBits,
+        (block, worker) ->
+            joins.get(worker).joinAndPack(pieces, (long) block << rangeBits, rangeBits));
+  }
+
+  /** Even one core takes many keys a partition at a time, since that fits its caches better. */
+  private void joinIntoBuffers(List<PieceKeys> pieces, Workers cores) {
+List<KeyJoin> joins = joinsFor(cores);
+    cores.run(
+        KeyIds.PARTITIONS,
+        (partition, worker) ->
+            joins
+                .get(worker)
+                .joinAndBuffer(pieces, KeyIds.startOfPartition(partition), KeyIds.PARTITION_SHIFT));
+  }
+
+  private List<KeyJoin> joinsFor(Workers cores) {
+    return Stream.generate(() -> new KeyJoin(this)).limit(cores.count()).toList();
+  }
+
   private boolean isFull(long head, long newBytes) {
-    int scale = limits.keyBufferScale(head - tail);
     mostText += newBytes;
-    if (mostText >= scale * limits.bufferBytes()) {
+    if (mostText >= limits.bufferBytes()) {
       mostText = bufferedText();
     }
-    return head - bufferedFrom >= (long) scale * limits.bufferRows()
-        || mostText >= scale * limits.bufferBytes();
+    return head - bufferedFrom >= limits.bufferRows() || mostText >= limits.bufferBytes();
+  }
+
+  /** So many keys have come at once, or since the last save, that as many are likely to follow. */
+  private void noteBackfill() {
+    isBusy = true;
+    hasFilledSinceSave = true;
+  }
+
+  /** Few keys will follow, so it is time to merge the runs that the many have left. */
+  public void endBackfill() {
+    isBusy = false;
+    hasFilledSinceSave = false;
   }
 
   /** Writes the buffers as a run, since the table is being saved. */
@@ -100,15 +171,6 @@ public final class KeyIndex {
     isBusy = hasFilledSinceSave;
     hasFilledSinceSave = false;
     writeBuffers(head);
-  }
-
-  /** The same since they are full, so that as many keys are likely to follow. */
-  private void flushFull(long head) {
-    isBusy = true;
-    hasFilledSinceSave = true;
-    KeyBuffer[] full = buffers.clone();
-    writeBuffers(head);
-    Arrays.setAll(buffers, i -> full[i].successor());
   }
 
   private void writeBuffers(long head) {

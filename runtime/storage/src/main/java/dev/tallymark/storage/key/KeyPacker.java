@@ -10,20 +10,19 @@ import java.util.Arrays;
 
 /** Makes {@link RecordBlock}s of keys in any order. It is the scratch memory of one thread. */
 final class KeyPacker {
-  private static final int PLACE_BITS = Long.SIZE - 1 - KeyIds.BITS;
+  
   private static final int LONGEST_PREFIX = 64;
 
   /** Stems lie in their records if that wastes no more than this for each. */
   private static final int MOST_PADDING_BYTES = 6;
 
-  private final KeyEntries keys = new KeyEntries();
+  final KeyEntries keys = new KeyEntries();
+
+  /** The keys of the block. */
+  final KeyOrder order = new KeyOrder();
+
   private final StoredKey scratch = new StoredKey();
-
-  /** For each key of the block, its id and then its place among {@link #keys}. */
-  private long[] order = {};
-
   private int size;
-  private int[] bins = {};
   private long[] directory = {};
 
   void add(KeyEntries buffered) {
@@ -39,8 +38,14 @@ final class KeyPacker {
    * forgets all keys. The range has two to the power of {@code rangeBits} ids.
    */
   BlockImage pack(long firstId, int rangeBits, long tail) {
-    sort(firstId, rangeBits);
-    keepNewest(firstId, rangeBits, tail);
+    order.sort(keys, firstId, rangeBits);
+    keepNewest(tail);
+    return packInOrder(firstId, rangeBits);
+  }
+
+  /** Packs the keys that are in {@link #order}, whose ids all differ, and forgets all keys. */
+  BlockImage packInOrder(long firstId, int rangeBits) {
+    size = order.size;
     RecordLayout layout = layoutOf(firstId, rangeBits);
     int bytes = writeRecords(layout);
     fillDirectory(rangeBits);
@@ -56,65 +61,24 @@ final class KeyPacker {
     return block.finish();
   }
 
-  /** Ids are spread evenly, so a counting sort by their first bits leaves few out of order. */
-  private void sort(long firstId, int rangeBits) {
-    size = keys.size;
-    int binBits = Math.min(rangeBits, RecordLayout.bitsOf(size) + 1);
-    int shift = rangeBits - binBits;
-    int mask = (1 << binBits) - 1;
-    long[] ids = keys.ids;
-    order = LongArrays.grow(order, size, 0);
-    bins = IntArrays.grow(bins, mask + 2, 0);
-    Arrays.fill(bins, 0, mask + 2, 0);
-    long lastId = firstId + (1L << rangeBits) - 1;
-    for (int i = 0; i < size; i++) {
-      bins[((int) (Math.clamp(ids[i], firstId, lastId) >>> shift) & mask) + 1]++;
-    }
-    for (int bin = 1, sum = 0; bin <= mask; bin++) {
-      sum += bins[bin];
-      bins[bin] = sum;
-    }
-    for (int i = 0; i < size; i++) {
-      int bin = (int) (Math.clamp(ids[i], firstId, lastId) >>> shift) & mask;
-      order[bins[bin]++] = ids[i] << PLACE_BITS | i;
-    }
-    sortByInsertion(order, size);
-  }
-
-  private static void sortByInsertion(long[] values, int count) {
-    for (int i = 1; i < count; i++) {
-      long value = values[i];
-      long before = values[i - 1];
-      // Most moves are of one step, and are made without a branch.
-      long excess = (before - value) & ((value - before) >> 63);
-      values[i] = value + excess;
-      value = before - excess;
-      int at = i - 1;
-      for (; at > 0 && values[at - 1] > value; at--) {
-        values[at] = values[at - 1];
-      }
-      values[at] = value;
-    }
-  }
-
   /** Of two entries with one id, the newer has the later row, and so the greater state. */
-  private void keepNewest(long firstId, int rangeBits, long tail) {
+  private void keepNewest(long tail) {
     int kept = 0;
     long lastId = KeyIds.NONE;
     long lastState = 0;
-    for (int i = 0; i < size; i++) {
+    for (int i = 0; i < order.size; i++) {
       long id = idAt(i);
       long state = keys.states[placeAt(i)];
       int isNew = (int) ((lastId - id) >>> 63);
       long toBeat = lastState & (isNew - 1L);
-      if ((id - firstId) >>> rangeBits == 0 && KeyIds.lastRow(state) >= tail && state > toBeat) {
+      if (KeyIds.lastRow(state) >= tail && state > toBeat) {
         kept += isNew;
-        order[kept - 1] = order[i];
+        order.move(i, kept - 1);
         lastId = id;
         lastState = state;
       }
     }
-    size = kept;
+    order.size = kept;
   }
 
   /** It would also suit the entries that are left out, since all are quicker to read than most. */
@@ -219,10 +183,10 @@ final class KeyPacker {
   }
 
   private long idAt(int index) {
-    return order[index] >>> PLACE_BITS;
+    return order.idAt(index);
   }
 
   private int placeAt(int index) {
-    return (int) order[index] & ((1 << PLACE_BITS) - 1);
+    return order.placeAt(index);
   }
 }

@@ -26,7 +26,7 @@ public final class KeyProbe {
   /** In the stems that are wanted, or else in those that were found. */
   private final long[] spans;
 
-  /** A bit for each ordinal that another key with the same hash has in a run. */
+  /** A bit for each ordinal that another key with the same hash has. */
   private final int[] takenOrdinals;
 
   /** The slots that have not been found yet. */
@@ -160,43 +160,54 @@ public final class KeyProbe {
   }
 
   /**
-   * Makes the rows that a piece has in some partitions the last of their keys, in order. Only one
-   * thread at a time may add the keys of a partition.
+   * Finds some consecutive keys of an order by their stems, one in each slot.
+   *
+   * @param areDense whether they lie so close that the processor reads ahead in each directory by
+   *     itself. The buffers must then be empty.
    */
-  public void add(
-      KeyIndex index, PieceKeys piece, long firstPosition, int firstPartition, int endPartition) {
-    int end = piece.starts[endPartition];
-    for (int first = piece.starts[firstPartition]; first < end; first += ids.length) {
-      int size = Math.min(ids.length, end - first);
-      System.arraycopy(piece.ids, first, ids, 0, size);
-      System.arraycopy(piece.spans, first, spans, 0, size);
-      search(index, size, BY_HASH, piece.stems);
-      for (int slot = 0; slot < size; slot++) {
-        enter(index, slot, piece.stems, firstPosition + piece.rows[first + slot]);
-      }
-      System.arraycopy(ids, 0, piece.ids, first, size);
-      System.arraycopy(states, 0, piece.earlierStates, first, size);
+  void findInOrder(
+      KeyIndex index, KeyEntries keys, KeyOrder order, int first, int count, boolean areDense) {
+    for (int slot = 0; slot < count; slot++) {
+      ids[slot] = order.idAt(first + slot);
+      spans[slot] = keys.spans[order.placeAt(first + slot)];
+    }
+    if (areDense) {
+      sweep(index, count, keys.stems);
+    } else {
+      search(index, count, BY_HASH, keys.stems);
     }
   }
 
-  /** It looks in the buffer once more, since an earlier slot may have had the same hash. */
-  private void enter(KeyIndex index, int slot, byte[] stems, long position) {
-    KeyBuffer buffer = index.bufferOf(ids[slot]);
-    int place = buffer.find(KeyIds.firstOf(ids[slot]), BY_HASH, tail, stems, spans[slot]);
-    if (place >= 0) {
-      ids[slot] = buffer.keys.ids[place];
-      states[slot] = buffer.keys.states[place];
-    } else if ((takenOrdinals[slot] | ~place) != 0 && states[slot] == KeyIds.NO_ROWS) {
-      int ordinal = Integer.numberOfTrailingZeros(~takenOrdinals[slot] & place);
-      Invariant.check(ordinal <= KeyIds.LAST_ORDINAL, "few keys have one hash");
-      ids[slot] += ordinal;
+  long idAt(int slot) {
+    return ids[slot];
+  }
+
+  long stateAt(int slot) {
+    return states[slot];
+  }
+
+  /** It is whole only if the key was not found. */
+  int takenOrdinalsAt(int slot) {
+    return takenOrdinals[slot];
+  }
+
+  /** As {@link #search}, for hashes in ascending order . */
+  private void sweep(KeyIndex index, int count, byte[] stems) {
+    spread = BY_HASH;
+    tail = index.tail();
+    wantedStems = stems;
+    for (int slot = 0; slot < count; slot++) {
+      pending[slot] = slot;
+      states[slot] = KeyIds.NO_ROWS;
+      takenOrdinals[slot] = 0;
     }
-    int count = Math.min(index.hotKeyRows(), KeyIds.count(states[slot]) + 1);
-    if (place >= 0) {
-      buffer.keys.states[place] = KeyIds.state(position, count);
-    } else {
-      buffer.add(ids[slot], KeyIds.state(position, count), stems, spans[slot]);
+    pendingCount = count;
+    for (int number = index.runCount() - 1; number >= 0 && pendingCount > 0; number--) {
+      KeyRun run = index.run(number);
+      run.locateAscending(ids, pending, pendingCount, scratch, places);
+      confirmLocated(run);
     }
+    wantedStems = null;
   }
 
   /** Searches, and copies the stem of each key that it finds. */
@@ -251,7 +262,7 @@ public final class KeyProbe {
     for (int slot = 0; slot < count; slot++) {
       KeyBuffer buffer = index.bufferOf(ids[slot]);
       int place = buffer.find(ids[slot], spread, tail, wantedStems, spans[slot]);
-      takenOrdinals[slot] = 0;
+      takenOrdinals[slot] = ~place;
       if (place < 0) {
         states[slot] = KeyIds.NO_ROWS;
         pending[pendingCount++] = slot;
@@ -267,7 +278,15 @@ public final class KeyProbe {
 
   private void searchRun(KeyRun run) {
     prefetched += run.touchDirectory(ids, pending, pendingCount, scratch);
-    int count = locate(run);
+    for (int i = 0; i < pendingCount; i++) {
+      places[i] = run.locate(ids[pending[i]]);
+    }
+    confirmLocated(run);
+  }
+
+  /** Each pending slot has a place in the run, or none. Those that are found there leave. */
+  private void confirmLocated(KeyRun run) {
+    int count = keepLocated();
     prefetched += run.touchKeys(ids, tried, places, count, scratch);
     for (int i = 0; i < count; i++) {
       confirm(tried[i], run.blockOf(ids[tried[i]]), places[i]);
@@ -281,10 +300,10 @@ public final class KeyProbe {
   }
 
   /** Returns how many of the pending slots are to be tried. */
-  private int locate(KeyRun run) {
+  private int keepLocated() {
     int count = 0;
     for (int i = 0; i < pendingCount; i++) {
-      int place = run.locate(ids[pending[i]]);
+      int place = places[i];
       tried[count] = pending[i];
       places[count] = place;
       count += ~place >>> 31;

@@ -93,6 +93,28 @@ final class KeyRun {
     return Directory.locate(directory[wordOf(id)], id, rangeBits, size);
   }
 
+  /** Does {@link #locate} for the ids in some slots, which ascend, and lists the places. */
+  void locateAscending(long[] ids, int[] slots, int count, long[] scratch, int[] places) {
+    for (int first = 0, end; first < count; first = end) {
+      int block = (int) (ids[slots[first]] >>> rangeBits);
+      end = ids[slots[count - 1]] >>> rangeBits == block ? count : first + 1;
+      while (end < count && ids[slots[end]] >>> rangeBits == block) {
+        end++;
+      }
+      if (directory.length == 0) {
+        blocks[block].locateAscending(ids, slots, first, end, scratch, places);
+        continue;
+      }
+      int size = Spans.length(shapes[block]);
+      int firstWord = Spans.start(shapes[block]);
+      for (int i = first; i < end; i++) {
+        long id = ids[slots[i]];
+        long word = directory[firstWord + Directory.wordOf(id, rangeBits, size)];
+        places[i] = Directory.locate(word, id, rangeBits, size);
+      }
+    }
+  }
+
   /** Loads the records at some places, each for the id in a slot. */
   long touchKeys(long[] ids, int[] slots, int[] places, int count, long[] scratch) {
     for (int i = 0; i < count; i++) {

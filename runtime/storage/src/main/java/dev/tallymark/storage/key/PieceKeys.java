@@ -5,18 +5,26 @@ import dev.tallymark.storage.block.Spans;
 /** The keys of some consecutive new rows, by partition and then in the order of their rows. */
 public final class PieceKeys {
   /** Another core reads those of a partition, and should not have to load whole rows for them. */
-  final byte[] stems;
+  private final byte[] stems;
 
-  final long[] ids;
-  final long[] spans;
-  final int[] rows;
-  final long[] earlierStates;
+  private final long[] ids;
+private final long[] spans;
+private final int[] rows;
+private final long[] earlierStates;
 
   /** By partition. */
-  final int[] starts = new int[KeyIds.PARTITIONS + 2];
+  private final int[] starts;
 
-  /** The key of each row lies at its span of the source, and is not empty. */
-  public PieceKeys(KeyHash hash, byte[] source, long[] spansByRow, int count) {
+  private final int partitionShift;
+  private long firstPosition;
+
+  /**
+   * The key of each row lies at its span of the source, and is not empty. The first {@code
+   * partitionBits} of its id choose its partition.
+   */
+  public PieceKeys(KeyHash hash, byte[] source, long[] spansByRow, int count, int partitionBits) {
+    starts = new int[(1 << partitionBits) + 2];
+    partitionShift = KeyIds.BITS - partitionBits;
     ids = new long[count];
     spans = new long[count];
     rows = new int[count];
@@ -36,7 +44,7 @@ public final class PieceKeys {
     for (int row = 0; row < idsByRow.length; row++) {
       long span = spansByRow[row];
       idsByRow[row] = hash.firstIdOf(source, Spans.start(span), Spans.length(span));
-      starts[KeyIds.partitionOf(idsByRow[row]) + 2]++;
+      starts[partitionOf(idsByRow[row]) + 2]++;
       bytes += Spans.length(span) + KeyHash.MOST_EXTRA_BYTES;
     }
     return bytes;
@@ -44,7 +52,7 @@ public final class PieceKeys {
 
   private void partition(long[] idsByRow, long[] spansByRow) {
     for (int row = 0; row < idsByRow.length; row++) {
-      int at = starts[KeyIds.partitionOf(idsByRow[row]) + 1]++;
+      int at = starts[partitionOf(idsByRow[row]) + 1]++;
       ids[at] = idsByRow[row];
       spans[at] = spansByRow[row];
       rows[at] = row;
@@ -62,9 +70,51 @@ public final class PieceKeys {
     return rows.length;
   }
 
-  /** The index of a partition's first key. */
-  public int startOf(int partition) {
-    return starts[partition];
+  private int partitionOf(long id) {
+    return (int) (id >>> partitionShift);
+  }
+
+  public long firstPosition() {
+    return firstPosition;
+  }
+
+  /** To be called before it is added to an index. */
+  public void beginAt(long position) {
+    firstPosition = position;
+  }
+
+  /** The index of the first key from an id on, which begins a partition or ends the last. */
+  public int startOf(long id) {
+    return starts[partitionOf(id)];
+  }
+
+  /** Adds an entry for each row of some partitions, with its position and a count of zero. */
+  void copyRange(long fromId, long toId, KeyEntries into) {
+    int from = startOf(fromId);
+    int count = startOf(toId) - from;
+    if (count > 0) {
+      int firstByte = Spans.start(spans[from]);
+      int bytes = Spans.end(spans[from + count - 1]) - firstByte;
+      into.reserve(count, bytes);
+      System.arraycopy(stems, firstByte, into.stems, into.stemBytes, bytes);
+      long shift = Spans.of(into.stemBytes, 0) - Spans.of(firstByte, 0);
+      for (int i = 0, at = into.size; i < count; i++) {
+        into.ids[at + i] = ids[from + i];
+        into.spans[at + i] = spans[from + i] + shift;
+        into.states[at + i] = KeyIds.state(firstPosition + rows[from + i], 0);
+      }
+      into.size += count;
+      into.stemBytes += bytes;
+    }
+  }
+
+  /** Takes what has been found for those entries, from a place on. Returns where they end. */
+  int takeRange(long fromId, long toId, long[] foundIds, long[] foundStates, int place) {
+    int from = startOf(fromId);
+    int count = startOf(toId) - from;
+    System.arraycopy(foundIds, place, ids, from, count);
+    System.arraycopy(foundStates, place, earlierStates, from, count);
+    return place + count;
   }
 
   public int row(int index) {

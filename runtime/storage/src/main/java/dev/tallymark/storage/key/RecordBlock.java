@@ -46,6 +46,20 @@ final class RecordBlock implements KeyBlock {
   }
 
   @Override
+  public void locateAscending(
+      long[] ids, int[] slots, int from, int to, long[] scratch, int[] places) {
+    int rangeBits = layout.rangeBits();
+    int size = size();
+    for (int i = from; i < to; i++) {
+      scratch[i - from] = Directory.wordOf(ids[slots[i]], rangeBits, size);
+    }
+    directory.gather(scratch, to - from);
+    for (int i = from; i < to; i++) {
+      places[i] = Directory.locate(scratch[i - from], ids[slots[i]], rangeBits, size);
+    }
+  }
+
+  @Override
   public boolean read(int place, long id, StoredKey into) {
     if (place >= layout.size()) {
       return false;

@@ -41,9 +41,10 @@ final class RunWriter {
     output = new BlockFile(folder);
   }
 
-  /** Leaves the steps to a spare thread, if there is one. */
-  void goOnAlone() {
-    hasSpareThread = workers.offer(this::writeAlone);
+  /** Leaves the steps to a spare thread, and says whether there is one. */
+  boolean goOnAlone() {
+ hasSpareThread = workers.offer(this::writeAlone);
+return hasSpareThread;
   }
 
   /** Whether {@link #finish} would be quick. */

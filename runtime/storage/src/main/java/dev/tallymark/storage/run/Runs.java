@@ -95,14 +95,16 @@ public final class Runs<C> {
   public void add(long start, long end, BlockSource source, Runnable task) {
     RunWriter output = beginAdding(start, end, source);
     output.makeAll();
-    output.goOnAlone();
+var _ = output.goOnAlone();
     task.run();
     finishAdding();
   }
 
-  /** The run is added by a later call, so the source must not change until then. */
+  /** A spare thread writes it, if there is one, so the source must not change any more. */
   public void addLater(long start, long end, BlockSource source) {
-    beginAdding(start, end, source).goOnAlone();
+    if (!beginAdding(start, end, source).goOnAlone()) {
+finishAdding();
+}
   }
 
   /** Whether a run is yet to be added. */
@@ -164,8 +166,12 @@ public final class Runs<C> {
     if (merges.isEmpty()) {
       plan();
     }
-    return (adding != null && adding.output.stepUnlessAlone())
-        || (!merges.isEmpty() && merges.getLast().output.stepUnlessAlone());
+    for (Merge<C> merge : merges.reversed()) {
+      if (merge.output.isOver() || merge.output.stepUnlessAlone()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Gives up the runs that are on their way. */
@@ -238,7 +244,7 @@ public final class Runs<C> {
     long start = Math.max(tail, inputs.stream().mapToLong(Run::start).min().orElseThrow());
     var output = new RunWriter(folder, workers, format.merge(inputs, tail));
     merges.add(new Merge<>(inputs, start, inputs.getLast().end(), output, addedBytes));
-    output.goOnAlone();
+var _ = output.goOnAlone();
     return true;
   }
 

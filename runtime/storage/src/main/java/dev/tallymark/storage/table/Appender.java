@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * by piece, indexing by partition of the keys, and filling the columns by piece.
  */
 final class Appender {
-  private static final int PROBED_KEYS = 256;
+  
 
   /** Every partition visits every piece, so smaller ones are joined. */
-  private static final int PIECE_BYTES = 128 << 10;
+  private static final int PIECE_BYTES = 512 << 10;
+
+/** So that a slow one idles no other worker. */
+private static final int PIECES_A_WORKER = 4;
 
   /** Less than any row takes. It only guesses whether some bytes are worth several cores. */
   private static final int LEAST_ROW_BYTES = 16;
@@ -35,7 +38,7 @@ final class Appender {
     final NewRows rows;
     final PieceKeys keys;
     final LongSummaryStatistics clocks;
-    long firstPosition;
+    
     boolean hasHotKeys;
 
     Piece(NewRows rows, PieceKeys keys, LongSummaryStatistics clocks) {
@@ -49,14 +52,14 @@ final class Appender {
   private final Segments segments;
   private final Workers workers;
   private final TableLimits limits;
-  private final @Nullable KeyProbe[] probes;
+  
 
   Appender(RowTable table, Segments segments, Workers workers, TableLimits limits) {
     this.table = table;
     this.segments = segments;
     this.workers = workers;
     this.limits = limits;
-    probes = new KeyProbe[workers.count()];
+    
   }
 
   /** Returns the least and the greatest of their clocks. If decoding fails, nothing is appended. */
@@ -69,26 +72,32 @@ final class Appender {
         bytes / LEAST_ROW_BYTES
             < (arrival == RowTable.Arrival.LIVE ? limits.segmentRows() : limits.parallelRows());
     Workers cores = areFew ? Workers.ALONE : workers;
-    List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, bytes / cores.count()));
+    long pieceBytes = areFew ? bytes : bytes / cores.count() / PIECES_A_WORKER;
+    List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, pieceBytes));
     var pieces = new Piece[groups.size()];
-    cores.run(pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(joined(groups.get(i)))));
+    int partitionBits = table.keys().partitionBitsFor(bytes);
+    cores.run(
+        pieces.length,
+        (i, _) -> pieces[i] = pieceOf(decoder.apply(joined(groups.get(i))), partitionBits));
+    var keys = new ArrayList<PieceKeys>(pieces.length);
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
-      piece.firstPosition = segments.head() + clocks.getCount();
+      piece.keys.beginAt(segments.head() + clocks.getCount());
+ keys.add(piece.keys);
       clocks.combine(piece.clocks);
     }
     segments.extend((int) clocks.getCount());
-    // Even one core takes a partition at a time, since its part of the index fits the caches
-    // better.
-    int step = areFew ? KeyIds.PARTITIONS : 1;
-    cores.run(KeyIds.PARTITIONS / step, (i, worker) -> index(pieces, i, i + step, worker));
+    table.keys().add(keys, bytes, cores, () -> fillAll(pieces, cores));
+    return clocks;
+  }
+
+  private void fillAll(Piece[] pieces, Workers cores) {
     cores.run(pieces.length, (i, _) -> fill(pieces[i]));
     if (Stream.of(pieces).anyMatch(piece -> piece.hasHotKeys)) {
       long[] added = new long[KeyIds.PARTITIONS];
       cores.run(added.length, (i, _) -> added[i] = indexHotRows(pieces, i));
       table.hotRows().endAdding(LongStream.of(added).sum(), segments.head());
-    }
-    return clocks;
+}
   }
 
   /** Each but the last has at least so many bytes. */
@@ -113,22 +122,11 @@ final class Appender {
     return all;
   }
 
-  private Piece pieceOf(NewRows rows) {
+  private Piece pieceOf(NewRows rows, int partitionBits) {
     return new Piece(
         rows,
-        new PieceKeys(table.keys().hash(), rows.source, rows.words[table.keyColumn()], rows.size),
-        rows.words(table.clockColumn()).summaryStatistics());
-  }
-
-  private void index(Piece[] pieces, int firstPartition, int endPartition, int worker) {
-    KeyProbe probe = probes[worker];
-    if (probe == null) {
-      probe = new KeyProbe(PROBED_KEYS);
-      probes[worker] = probe;
-    }
-    for (Piece piece : pieces) {
-      probe.add(table.keys(), piece.keys, piece.firstPosition, firstPartition, endPartition);
-    }
+        new PieceKeys(table.keys().hash(), rows.source, rows.words[table.keyColumn()], rows.size, partitionBits),
+ rows.words(table.clockColumn()).summaryStatistics());
   }
 
   private void fill(Piece piece) {
@@ -139,12 +137,12 @@ final class Appender {
       long earlier = piece.keys.earlierState(i);
       rows.words[table.keyColumn()][row] = piece.keys.id(i);
       links[row] =
-          earlier == KeyIds.NO_ROWS ? 0 : piece.firstPosition + row - KeyIds.lastRow(earlier);
+          earlier == KeyIds.NO_ROWS ? 0 : piece.keys.firstPosition() + row - KeyIds.lastRow(earlier);
       piece.hasHotKeys |= KeyIds.count(earlier) + 1 >= limits.hotKeyRows();
     }
     for (int done = 0; done < rows.size; ) {
-      var segment = (BufferedSegment) segments.at(piece.firstPosition + done);
-      int at = segments.rowOf(piece.firstPosition + done);
+      var segment = (BufferedSegment) segments.at(piece.keys.firstPosition() + done);
+      int at = segments.rowOf(piece.keys.firstPosition() + done);
       int count = Math.min(rows.size - done, segment.size() - at);
       for (int column = 0; column < rows.words.length; column++) {
         System.arraycopy(rows.words[column], done, segment.words(column), at, count);
@@ -164,8 +162,9 @@ final class Appender {
     var fields = new LongArrayList();
     int count = 0;
     for (Piece piece : pieces) {
-      for (int i = piece.keys.startOf(partition); i < piece.keys.startOf(partition + 1); i++) {
-        long position = piece.firstPosition + piece.keys.row(i);
+      int end = piece.keys.startOf(KeyIds.startOfPartition(partition + 1));
+for (int i = piece.keys.startOf(KeyIds.startOfPartition(partition)); i < end; i++) {
+        long position = piece.keys.firstPosition() + piece.keys.row(i);
         int earlierRows = KeyIds.count(piece.keys.earlierState(i));
         for (; earlierRows + 1 >= limits.hotKeyRows() && position >= segments.tail(); count++) {
           fields.add(piece.keys.id(i));

@@ -54,6 +54,7 @@ public final class RowTable {
   private static final int INVERTIBLE_HASH = 8;
 
   private final TableLimits limits;
+  private final long batchBytes;
   private final int keyColumn;
   private final int clockColumn;
   private final int linkColumn;
@@ -72,6 +73,7 @@ public final class RowTable {
       KeyHash hash,
       TableLimits limits) {
     this.limits = limits;
+    batchBytes = limits.batchBytes(workers.count());
     keyColumn = columns.indexOf(ColumnKind.KEY);
     clockColumn = columns.indexOf(ColumnKind.CLOCK);
     linkColumn = columns.size();
@@ -155,13 +157,10 @@ public final class RowTable {
       Function<byte[], NewRows> decoder,
       LongConsumer listener,
       Arrival arrival) {
-    // The keys of a larger batch share more of a large index's pages.
-    long mostBytes =
-        Math.clamp(segments.rows() / 4, limits.bufferBytes() / 8, limits.bufferBytes());
     long latest = Long.MIN_VALUE;
     for (int first = 0, end = 0; first < pieces.size(); first = end) {
       long bytes = 0;
-      while (end < pieces.size() && bytes < mostBytes) {
+      while (end < pieces.size() && bytes < batchBytes) {
         bytes += pieces.get(end++).length;
       }
       long position = segments.head();
@@ -172,7 +171,7 @@ public final class RowTable {
       greatestClock = Math.max(greatestClock, latest);
       listener.accept(position);
       segments.packIfFull();
-      keys.endAdding(segments.head(), bytes);
+      
     }
     return latest;
   }
