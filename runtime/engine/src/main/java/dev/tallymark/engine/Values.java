@@ -247,19 +247,24 @@ public final class Values {
 
     /** Moves to the next value, and tells whether it is a symbol. */
     public boolean next() {
-      int first = octet();
-      number = first & LOW;
+      // With locals, since a field would be stored for each byte.
+      byte[] values = bytes;
+      int at = position;
+      int first = octet(values, at++);
+      long read = first & LOW;
       for (int shift = LOW_BITS, last = first; (last & MORE) != 0; shift += 7) {
-        last = octet();
-        number |= (long) (last & ~MORE) << shift;
+        last = octet(values, at++);
+        read |= (long) (last & ~MORE) << shift;
       }
+      number = read;
       if ((first & SYMBOL) == 0) {
+        position = at;
         return false;
       }
-      if (number < 0 || number > bytes.length - position) {
+      if (read < 0 || read > values.length - at) {
         throw new In.Malformed("ends early");
       }
-      position += (int) number;
+      position = at + (int) read;
       return true;
     }
 
@@ -276,11 +281,11 @@ public final class Values {
       return (int) number;
     }
 
-    private int octet() {
-      if (!hasMore()) {
+    private static int octet(byte[] values, int at) {
+ if (at >= values.length) {
         throw new In.Malformed("ends early");
       }
-      return bytes[position++] & 0xFF;
+      return values[at] & 0xFF;
     }
   }
 

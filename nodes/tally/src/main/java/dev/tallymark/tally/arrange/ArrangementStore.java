@@ -37,6 +37,9 @@ final class ArrangementStore {
   /** Each takes some ten microseconds, unless it has to read the disk. */
   private static final int SLICES_PER_STEP = 8;
 
+  /** Of the arrangements' heap. Rows take eight times their bytes while they are appended. */
+  private static final int APPENDED_PART = 32;
+
   /** A smaller buffer is not worth a file, however short the heap is. */
   private static final long LEAST_FLUSH_BYTES = 64 << 10;
 
@@ -153,6 +156,10 @@ final class ArrangementStore {
   /** Whether its arrangements are too many for the heap even after {@link #makeRoom}. */
   boolean isOutOfMemory() {
     return !live.isEmpty() && accountedBytes >= memory.limitBytes();
+  }
+
+  long mostBytesAtOnce() {
+    return Math.min(memory.limitBytes() / APPENDED_PART, context.batchBytes());
   }
 
   long freeBytes() {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.query.Saturating;
@@ -94,6 +95,17 @@ public final class RowHistory {
             > one.windowMillis
         && !one.readers.isEmpty()
         && one.readers.stream().noneMatch(reader -> reader.owner.isAtRest());
+  }
+
+  /** The programs that read an arrangement whose first backfill has not ended. */
+  public int countWaitingPrograms() {
+    var programs = new LongOpenHashSet();
+    for (SharedArrangement one : store.all()) {
+      if (!one.hasCaughtUp) {
+        one.readers.forEach(reader -> programs.add(reader.name.program()));
+      }
+    }
+    return programs.size();
   }
 
   /** Notes how far each backfill has come. */

@@ -150,6 +150,11 @@ public final class RowIntake {
     return store.freeBytes();
   }
 
+  /** Of the rows that the heap has room to append together. */
+  public long mostBytesAtOnce() {
+    return store.mostBytesAtOnce();
+  }
+
   public long rowsOf(ProgramSet arrangements) {
     return store.all().stream()
         .filter(one -> arrangements.has(one.id))
@@ -308,8 +313,12 @@ public final class RowIntake {
   }
 
   private Cut cutOf(SharedArrangement one, Cut newest) {
-    one.hasCaughtUp |=
-        one.supply.phase == Supply.Phase.ORDERED && !frontier.backfilling().contains(one.id);
+    if (!one.hasCaughtUp
+        && one.supply.phase == Supply.Phase.ORDERED
+        && !frontier.backfilling().contains(one.id)) {
+      one.hasCaughtUp = true;
+      one.rows.endBackfill();
+    }
     if (withheld.contains(one)) {
       if (one.cut instanceof Cut before && !one.hasCaughtUp) {
         return before;

@@ -70,7 +70,8 @@ final class BackfillScheduler {
                 context.place(),
                 context.frontier(),
                 context.frontier().rows(),
-                context.evaluations()::areHurried),
+                context.evaluations()::areHurried,
+ () -> context.evaluations().all().size()),
             () -> ++lastNumber,
             turn);
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.seal.Time;
+import java.util.function.IntSupplier;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Item;
@@ -29,39 +31,43 @@ import org.jspecify.annotations.Nullable;
  * <p>It keeps the depots level in event time, by taking from the one that is furthest back. Rows
  * leave an arrangement in the order in which they came, so a small depot that ran days ahead of the
  * hub would pin them all.
+ *
+ * <p>The larger its arrangements are, the more rows it gathers before it appends any. Their keys
+ * then lie close together in the index, and the workers are woken seldom. It gathers the next
+ * meanwhile, so the depots go on sending. See journal/history-is-indexed-in-large-sorted-batches.md.
  */
 final class RowPass implements BackfillFlow.Owner {
-  /** {@code isUrgent} tells whether live answers are waiting for the twin. */
+  /**
+   * @param isUrgent tells whether the programs that are furthest ahead are answering a close
+   * @param programs counts those of the twin
+   */
   record Context(
-      Host host, LaneShard place, Frontier frontier, RowIntake rows, BooleanSupplier isUrgent) {}
+      Host host,
+      LaneShard place,
+      Frontier frontier,
+      RowIntake rows,
+      BooleanSupplier isUrgent,
+      IntSupplier programs) {}
 
-  /** A message of rows that has been taken from its flow, and is yet to be appended. */
-  private static final class Message {
-    final BackfillFlow flow;
-    final byte[] body;
+  /** Unpacked. That is about a millisecond, which is how long it can keep live programs waiting. */
+  private static final int URGENT_BYTES_A_WORKER = 64 << 10;
 
-    /** Null if it is malformed. */
-    @Nullable List<Item> items;
+  /** Otherwise it takes at least so much, if it is there, since it is dear to wake the workers. */
+  private static final int LEAST_BYTES_A_WORKER = 256 << 10;
 
-    Message(BackfillFlow flow, byte[] body) {
-      this.flow = flow;
-      this.body = body;
-    }
-  }
+  /** A close that comes meanwhile waits for about a tenth of a second. */
+  private static final long MOST_BYTES_A_WORKER = 12 << 20;
 
-  /** Packed. That is about a millisecond, which is how long it can keep live programs waiting. */
-  private static final int BYTES_A_WORKER = 32 << 10;
+  /** It gathers about a sixth of the rows that are there. */
+  private static final int BYTES_A_STORED_ROW = 8;
 
-  /** Otherwise it takes this many times as much, since it is dear to wake the workers. */
-  private static final int CALM_FACTOR = 4;
+  /** It waits for them for no longer than about six times what it takes to append them. */
+  private static final int BYTES_A_MILLI = 96 << 10;
 
-  /** The larger an index of keys is, the more rows it takes to share its pages. */
-  private static final long ROWS_A_FACTOR = 1 << 21;
+  private static final long LONGEST_GATHERING_MILLIS = 1_000;
 
-  private static final int LARGEST_FACTOR = 32;
-
-  /** A close that comes meanwhile waits for up to a tenth of a second. */
-  private static final long MOST_BYTES_A_TURN = 8 << 20;
+  /** Closes that keep coming put a long turn off for only so long. */
+  private static final long LONGEST_URGENCY_MILLIS = 300;
 
   /** While room is short, a turn takes this part of the room that is left beyond the least. */
   private static final int ROOM_PART = 256;
@@ -84,11 +90,24 @@ final class RowPass implements BackfillFlow.Owner {
   private final long beganAt;
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
   private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>(LEAD_MILLIS);
-  private final List<Message> taken = new ArrayList<>();
+  
   private final Set<BackfillFlow> moved = new LinkedHashSet<>();
   private ProgramSet members;
   private List<RowSelection> selections = List.of();
-  private int takenBytes;
+  private GatheredRows gathering;
+  private @Nullable GatheredRows appending;
+
+  /** When it last had nothing gathered, and when it last had no reason to put a turn off. */
+  private long gatheringSince;
+
+  private long putOffSince;
+
+  /** Whether the last seal of a flow is among what it has gathered. */
+  private boolean hasLastSeal;
+
+  /** Whether a program of the twin waits for no first backfill. */
+  private boolean servesLivePrograms = true;
+
   private long unhinderedAt;
 
   /** Whether a depot has yet to say how far behind the members are, or a member's readers lag. */
@@ -103,6 +122,7 @@ final class RowPass implements BackfillFlow.Owner {
     this.members = members;
     beganAt = now();
     unhinderedAt = beganAt;
+ gathering = newGathering();
   }
 
   long number() {
@@ -159,17 +179,61 @@ final class RowPass implements BackfillFlow.Owner {
       }
       waits |= now() - beganAt < STALL_MILLIS && history.awaitsReply(depot, members);
     }
-    mayTake = true;
-    return !members.isEmpty();
+    servesLivePrograms = history.countWaitingPrograms() < context.programs.getAsInt();
+mayTake = true;
+ return !members.isEmpty();
   }
 
-  /** Appends some rows, and lets the seals that count them take effect. Says whether it did. */
+  /** Takes some messages, or appends some rows, or both. Says whether it did. */
   boolean work() {
-    if (waits || !mayTake) {
+    boolean hasTaken = !waits && mayTake && takeMessages() > 0;
+    if (appending == null && isDue()) {
+      appending = gathering;
+      gathering = newGathering();
+      hasLastSeal = false;
+      putOffSince = now();
+    }
+    if (!(appending instanceof GatheredRows rows) || isPutOff(rows)) {
+      return hasTaken;
+    }
+    if (rows.append(this::refuse)) {
+      appending = null;
+      publishMoved();
+    }
+    putOffSince = now();
+    return true;
+  }
+
+  private GatheredRows newGathering() {
+    return new GatheredRows(context.rows, context.host.workers(), this::isOpen);
+  }
+
+  private boolean isOpen(BackfillFlow flow) {
+    return flows.get(flow.depot()) == flow;
+  }
+
+  /** A review brings a turn, so the wait needs no alarm of its own. */
+  private boolean isDue() {
+    if (gathering.isEmpty()) {
       return false;
     }
-    int messages = takeMessages();
-    appendTaken();
+    long wanted = bytesWorthWaitingFor();
+    return hasLastSeal
+        || gathering.bytes() >= wanted
+        || now() - gatheringSince >= Math.min(wanted / BYTES_A_MILLI, LONGEST_GATHERING_MILLIS);
+  }
+
+  private boolean isPutOff(GatheredRows rows) {
+    return isUrgent()
+        && rows.bytes() > 2L * URGENT_BYTES_A_WORKER * context.host.workers().count()
+        && now() - putOffSince < LONGEST_URGENCY_MILLIS;
+  }
+
+  private boolean isUrgent() {
+    return servesLivePrograms && context.isUrgent.getAsBoolean();
+  }
+
+  private void publishMoved() {
     for (BackfillFlow flow : List.copyOf(moved)) {
       flow.publish();
       if (flow.isOver()) {
@@ -177,10 +241,7 @@ final class RowPass implements BackfillFlow.Owner {
       }
     }
     moved.clear();
-    if (messages > 0) {
-      context.frontier.paceRows();
-    }
-    return messages > 0;
+    context.frontier.paceRows();
   }
 
   void abandon(String depot) {
@@ -212,19 +273,20 @@ final class RowPass implements BackfillFlow.Owner {
 
   @Override
   public void take(BackfillFlow flow, byte[] body) {
-    taken.add(new Message(flow, body));
-    takenBytes += body.length;
+    gathering.add(flow, body);
   }
 
-  /** Nothing is published before all that has been taken is appended. */
+  
   @Override
   public void afterTaken(Runnable task) {
-    task.run();
+    gathering.addSeal(task);
   }
 
   @Override
   public void moved(BackfillFlow flow) {
-    moved.add(flow);
+ if (isOpen(flow)) {
+moved.add(flow);
+}
   }
 
   @Override
@@ -234,11 +296,12 @@ final class RowPass implements BackfillFlow.Owner {
 
   /** Takes all that the hindmost flow has of one close, then of the next. Returns how many. */
   private int takeMessages() {
-    long bytes = bytesATurn();
-    int messages = 0;
+    long bytes = mostBytes();
+ gatheringSince = gathering.isEmpty() ? now() : gatheringSince;
+ int messages = 0;
     oldestFirst.chooseAgain();
     BackfillFlow flow = null;
-    for (; takenBytes < bytes && messages < MOST_MESSAGES_A_TURN; messages++) {
+    for (; gathering.bytes() < bytes && messages < MOST_MESSAGES_A_TURN; messages++) {
       if (flow == null) {
         flow = oldestFirst.next(flows.values(), this::mayGoOn, Long.MAX_VALUE, now()).orElse(null);
       }
@@ -251,15 +314,24 @@ final class RowPass implements BackfillFlow.Owner {
     return messages;
   }
 
-  private long bytesATurn() {
-    long usual = (long) BYTES_A_WORKER * context.host.workers().count();
-    long factor =
-        Math.clamp(context.rows.rowsOf(members) / ROWS_A_FACTOR, CALM_FACTOR, LARGEST_FACTOR);
-    long most =
-        context.isUrgent.getAsBoolean() ? usual : Math.min(factor * usual, MOST_BYTES_A_TURN);
+  private long mostBytes() {
+    long least =
+        (long) context.host.workers().count()
+            * (isUrgent() ? URGENT_BYTES_A_WORKER : LEAST_BYTES_A_WORKER);
     return context.rows.isShortOfRoom()
-        ? Math.clamp((context.rows.freeBytes() - LEAST_ROOM_BYTES) / ROOM_PART, 1, most)
-        : most;
+        ? Math.clamp((context.rows.freeBytes() - LEAST_ROOM_BYTES) / ROOM_PART, 1, least)
+        : Math.max(least, bytesWorthWaitingFor());
+  }
+
+  /** The closes of live critical programs must not wait behind a long turn at all. */
+  private long bytesWorthWaitingFor() {
+    if ((servesLivePrograms && context.place.lane().isCritical()) || context.rows.isShortOfRoom()) {
+      return 0;
+    }
+    long most = MOST_BYTES_A_WORKER * context.host.workers().count();
+    return Math.min(
+        BYTES_A_STORED_ROW * context.rows.rowsOf(members),
+        Math.min(most, context.rows.mostBytesAtOnce()));
   }
 
   /** Says whether the flow has more of the same close. */
@@ -271,6 +343,7 @@ final class RowPass implements BackfillFlow.Owner {
       refuse(flow);
       return false;
     }
+    hasLastSeal |= flow.horizon() == Time.FOR_EVER;
     return flow.horizon() == horizon && !flow.queue().isEmpty();
   }
 
@@ -286,38 +359,6 @@ final class RowPass implements BackfillFlow.Owner {
       }
     }
     return !isStopped;
-  }
-
-  private void appendTaken() {
-    context.host.workers().run(taken.size(), (task, _) -> unpack(taken.get(task)));
-    var rows = new ArrayList<Item>();
-    for (Message message : taken) {
-      if (message.items == null) {
-        refuse(message.flow);
-      } else {
-        rows.addAll(message.items);
-      }
-    }
-    taken.clear();
-    takenBytes = 0;
-    context.rows.appendHistory(rows);
-  }
-
-  /** On a worker. */
-  private void unpack(Message message) {
-    try {
-      List<Item> items = Item.readAll(Squeeze.unpack(message.body));
-      boolean fits =
-          items.stream()
-              .allMatch(
-                  item ->
-                      item instanceof Item.Rows some
-                          && message.flow.members().has(some.arrangement())
-                          && context.rows.areWellFormed(some));
-      message.items = fits ? items : null;
-    } catch (In.Malformed _) {
-      message.items = null;
-    }
   }
 
   /** Its later seals would count what has been dropped (I3). */

@@ -200,6 +200,11 @@ public final class Arrangement {
     return table.compactSome() || nextRows.extend(LINKS_A_STEP * context.workers.count());
   }
 
+  /** Few rows will follow, so {@link #compactSome} may merge what the many have left. */
+  public void endBackfill() {
+    table.keys().endBackfill();
+  }
+
   /** Every position below this one has been dropped. */
   public long tail() {
     return segments.tail();

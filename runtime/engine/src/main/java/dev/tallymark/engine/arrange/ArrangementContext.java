@@ -37,6 +37,11 @@ public final class ArrangementContext {
     this(files, Workers.ALONE, seed, limits, HintRoom.UNLIMITED);
   }
 
+  /** Rows of more bytes are appended in parts. */
+  public long batchBytes() {
+    return limits.table().batchBytes(workers.count());
+  }
+
   KeyHash keyHash() {
     return keyHash;
   }

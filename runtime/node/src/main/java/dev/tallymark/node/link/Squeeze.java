@@ -141,19 +141,22 @@ public final class Squeeze {
   public static int unpackedLength(byte[] body) {
     var in = new In(body);
     if (in.index() != JOINED) {
-      return lengthOfOne(body);
+      return lengthOfNext(new In(body), body.length);
     }
     int length = 0;
     while (in.hasMore()) {
-      length += lengthOfOne(in.bytes());
+      length += lengthOfNext(in, in.index());
     }
     return length;
   }
 
-  private static int lengthOfOne(byte[] body) {
-    var in = new In(body);
+  /** Passes a body of so many bytes, without a copy. */
+  private static int lengthOfNext(In in, int bytes) {
+    long end = (long) in.skip(0) + bytes;
     int kind = in.index();
-    return kind == PLAIN ? body.length - 1 : kind == ZSTD ? in.index() : kind;
+    int length = kind == PLAIN ? bytes - 1 : kind == ZSTD ? in.index() : kind;
+    var _ = in.skip(end - in.skip(0));
+    return length;
   }
 
   private static byte[] unpackOne(byte[] body, int maxLength) {

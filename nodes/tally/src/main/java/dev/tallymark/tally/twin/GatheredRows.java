@@ -1,0 +1,131 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.In;
+import dev.tallymark.storage.Workers;
+import dev.tallymark.tally.arrange.RowIntake;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages of a {@link RowPass} that are appended together, and the seals that came among them.
+ * That takes two turns, of which the second is for the arrangement with the most rows. The seals
+ * take effect only then (I3).
+ */
+final class GatheredRows {
+  private static final class Message {
+    final BackfillFlow flow;
+
+    /** Empty once it is unpacked. */
+    byte[] body;
+
+    /** Those that are yet to be appended. Null if it is malformed. */
+    @Nullable List<Item.Rows> rows;
+
+    Message(BackfillFlow flow, byte[] body) {
+      this.flow = flow;
+      this.body = body;
+    }
+  }
+
+  private final RowIntake intake;
+  private final Workers workers;
+  private final Predicate<BackfillFlow> isWanted;
+  private final List<Message> messages = new ArrayList<>();
+  private final List<Runnable> seals = new ArrayList<>();
+  private long bytes;
+  private boolean isUnpacked;
+
+  /** The rows of a flow that is no longer wanted are dropped, as if they had never come. */
+  GatheredRows(RowIntake intake, Workers workers, Predicate<BackfillFlow> isWanted) {
+    this.intake = intake;
+    this.workers = workers;
+    this.isWanted = isWanted;
+  }
+
+  void add(BackfillFlow flow, byte[] body) {
+    bytes += Math.max(body.length, Squeeze.unpackedLength(body));
+    messages.add(new Message(flow, body));
+  }
+
+  void addSeal(Runnable takeEffect) {
+    seals.add(takeEffect);
+  }
+
+  boolean isEmpty() {
+    return messages.isEmpty() && seals.isEmpty();
+  }
+
+  /** Once they are unpacked. */
+  long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Takes a turn, and says whether it was the last. Nothing may be added afterwards.
+   *
+   * @param refuse hears of each flow that has sent a malformed message, and ceases to want it
+   */
+  boolean append(Consumer<BackfillFlow> refuse) {
+    if (isUnpacked || messages.isEmpty()) {
+      appendAllBut(_ -> false);
+      seals.forEach(Runnable::run);
+      return true;
+    }
+    isUnpacked = true;
+    workers.run(messages.size(), (task, _) -> unpack(messages.get(task)));
+    var bytesByArrangement = new TreeMap<Long, Long>();
+    for (Message message : messages) {
+      if (message.rows != null) {
+        message.rows.forEach(
+            some -> bytesByArrangement.merge(some.arrangement(), (long) some.rows().length, Long::sum));
+      } else if (isWanted.test(message.flow)) {
+        refuse.accept(message.flow);
+      }
+    }
+    if (bytesByArrangement.size() > 1) {
+      long largest =
+          Collections.max(bytesByArrangement.entrySet(), Map.Entry.comparingByValue()).getKey();
+      appendAllBut(some -> some.arrangement() == largest);
+    }
+    return false;
+  }
+
+  private void appendAllBut(Predicate<Item.Rows> waits) {
+    var due = new ArrayList<Item>();
+    for (Message message : messages) {
+      if (message.rows instanceof List<Item.Rows> rows && isWanted.test(message.flow)) {
+        rows.stream().filter(waits.negate()).forEach(due::add);
+        rows.removeIf(waits.negate());
+      }
+    }
+    intake.appendHistory(due);
+  }
+
+  /** On a worker. */
+  private void unpack(Message message) {
+    var rows = new ArrayList<Item.Rows>();
+    try {
+      for (Item item : Item.readAll(Squeeze.unpack(message.body))) {
+        if (!(item instanceof Item.Rows some
+            && message.flow.members().has(some.arrangement())
+            && intake.areWellFormed(some))) {
+          return;
+        }
+        rows.add(some);
+      }
+      message.rows = rows;
+    } catch (In.Malformed _) {
+      message.rows = null;
+    } finally {
+      message.body = new byte[0];
+    }
+  }
+}
