@@ -1,5 +1,9 @@
 package dev.tallymark.workbench.bench;
 
+import java.util.concurrent.locks.LockSupport;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.LongAdder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.server.host.MappedFiles;
@@ -32,6 +36,7 @@ import java.util.stream.LongStream;
 public final class KeyCosts {
   private static final int PIECE_ROWS = 2_500;
   
+  private static final long REST_NANOS = 200_000_000;
   private static final int SEARCHES = 1 << 20;
   private static final int SEARCHED_AT_ONCE = 256;
 
@@ -81,17 +86,31 @@ public final class KeyCosts {
     }
   }
 
+  /** Spare threads work on while the next rows are made, so only that making is taken out. */
   private void fill(int batchRows) {
+    var making = new LongAdder();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long cpuBefore = StoreCosts.cpuOfAllThreads();
     for (long first = 0; first < rows; first += batchRows) {
       List<Long> starts =
           LongStream.iterate(first, row -> row + PIECE_ROWS)
               .limit(batchRows / PIECE_ROWS)
               .boxed()
               .toList();
-      List<byte[]> pieces = workers.map(starts, 1, (start, _) -> pieceFrom(start));
+      List<byte[]> pieces =
+          workers.map(
+              starts,
+              1,
+              (start, _) -> {
+                making.add(-threads.getCurrentThreadCpuTime());
+                byte[] piece = pieceFrom(start);
+                making.add(threads.getCurrentThreadCpuTime());
+                return piece;
+              });
       timed(() -> table.append(pieces, KeyCosts::decode, _ -> {}));
       timed(this::merge);
     }
+    cpuNanos = StoreCosts.cpuOfAllThreads() - cpuBefore - making.sum();
     report("append and merge", rows);
   }
 
@@ -99,8 +118,18 @@ public final class KeyCosts {
   private void calmDown() {
     timed(table::flush);
     timed(table::flush);
-    timed(this::merge);
+    timed(this::awaitMerges);
     report("merge when calm", rows);
+  }
+
+  /** A merge on a spare thread shows only in the process's CPU time. */
+  private void awaitMerges() {
+    for (long before = 0; StoreCosts.cpuOfAllThreads() - before > REST_NANOS / 10; ) {
+      before = StoreCosts.cpuOfAllThreads();
+      merge();
+      LockSupport.parkNanos(REST_NANOS);
+    }
+    merge();
   }
 
   private void merge() {

@@ -26,6 +26,9 @@ public final class KeyIndex {
   /** It only guesses how many keys some rows have, before they are decoded. */
   private static final int USUAL_ROW_BYTES = 32;
 
+  /** A join's blocks are so much smaller than a merge's, since it must stay in the core's cache. */
+  private static final int SMALLER_BLOCKS = 4;
+
   /** During a backfill, six small runs become one, so keys are seldom copied. */
   private static final double SMALL_MERGE_RATIO = 4.5;
 
@@ -91,7 +94,7 @@ private final KeyJoin smallJoin = new KeyJoin(this);
   }
 
   private int blockBitsFor(long rowBytes) {
-    return Integer.numberOfTrailingZeros(blocksFor(rowBytes / USUAL_ROW_BYTES, 0));
+    return Integer.numberOfTrailingZeros(blocksFor(SMALLER_BLOCKS * rowBytes / USUAL_ROW_BYTES, 0));
   }
 
   /**
