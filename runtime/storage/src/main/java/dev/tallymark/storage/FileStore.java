@@ -29,6 +29,9 @@ public interface FileStore {
     /** The bytes appended so far. */
     long size();
 
+    /** So many more bytes may follow, so {@link #room} lacks them until then. */
+    default void reserve(long bytes) {}
+
     /** Returns once so little is left to write that {@link #finish} is quick. */
     default void awaitWrites() {}
 

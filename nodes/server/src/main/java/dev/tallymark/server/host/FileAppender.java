@@ -33,6 +33,7 @@ final class FileAppender implements FileStore.Writer {
   private byte[] buffer = new byte[BUFFER_BYTES];
   private int buffered;
   private long size;
+  private long reserved;
   private boolean finished;
 
   FileAppender(Volume volume, FileFolder folder, long id, Executor threads) {
@@ -69,6 +70,12 @@ final class FileAppender implements FileStore.Writer {
   }
 
   @Override
+  public void reserve(long bytes) {
+    volume.reserve(bytes - reserved);
+    reserved = bytes;
+  }
+
+  @Override
   public void awaitWrites() {
     try {
       channel.writeLast(ByteBuffer.allocate(0));
@@ -93,6 +100,7 @@ final class FileAppender implements FileStore.Writer {
 
   @Override
   public void close() {
+ reserve(0);
     try {
       channel.close();
       if (!finished) {
@@ -115,6 +123,7 @@ final class FileAppender implements FileStore.Writer {
   private ByteBuffer takeBuffered() {
     sum.update(buffer, 0, buffered);
     volume.wrote(buffered);
+ reserve(Math.max(0, reserved - buffered));
     var taken = ByteBuffer.wrap(buffer, 0, buffered);
     buffered = 0;
     return taken;

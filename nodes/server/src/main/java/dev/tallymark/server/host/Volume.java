@@ -12,6 +12,7 @@ final class Volume {
   private final Path directory;
   private final LongSupplier freeBytes;
   private final AtomicLong room = new AtomicLong();
+  private final AtomicLong reserved = new AtomicLong();
   private volatile long lookAt = System.nanoTime();
 
   Volume(Path directory) {
@@ -32,7 +33,12 @@ final class Volume {
       room.set(freeBytes.getAsLong());
       lookAt = System.nanoTime() + LOOK_NANOS;
     }
-    return Math.max(0, room.get());
+    return Math.max(0, room.get() - reserved.get());
+  }
+
+  /** For files that are being written. A negative number gives room back. */
+  void reserve(long bytes) {
+    reserved.addAndGet(bytes);
   }
 
   void wrote(long bytes) {

@@ -66,6 +66,11 @@ public final class BlockFile implements AutoCloseable {
     return writer.size() + directory.size();
   }
 
+  /** See {@link FileStore.Writer#reserve}. */
+  public void reserve(long bytes) {
+    writer.reserve(bytes);
+  }
+
   /** See {@link FileStore.Writer#awaitWrites}. */
   public void awaitWrites() {
     writer.awaitWrites();

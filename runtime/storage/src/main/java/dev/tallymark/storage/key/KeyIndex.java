@@ -32,8 +32,8 @@ public final class KeyIndex {
   /** During a backfill, six small runs become one, so keys are seldom copied. */
   private static final double SMALL_MERGE_RATIO = 4.5;
 
-  /** A search pays more for each large run, so four of those become one. */
-  private static final double LARGE_MERGE_RATIO = 2.5;
+  /** A search pays more for each large run, and the disk for its old entries, so three do. */
+  private static final double LARGE_MERGE_RATIO = 1.5;
 
   /** Otherwise there is time to keep the runs few, and with them the old entries of each key. */
   private static final double CALM_MERGE_RATIO = 0.5;

@@ -41,6 +41,11 @@ final class RunWriter {
     output = new BlockFile(folder);
   }
 
+  /** Keeps other files that begin meanwhile from counting on the same room. */
+  void reserve(long mostBytes) {
+    output.reserve(mostBytes);
+  }
+
   /** Leaves the steps to a spare thread, and says whether there is one. */
   boolean goOnAlone() {
  hasSpareThread = workers.offer(this::writeAlone);

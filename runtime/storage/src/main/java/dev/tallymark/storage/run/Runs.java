@@ -243,6 +243,7 @@ finishAdding();
     List<Run<C>> inputs = List.copyOf(some);
     long start = Math.max(tail, inputs.stream().mapToLong(Run::start).min().orElseThrow());
     var output = new RunWriter(folder, workers, format.merge(inputs, tail));
+    output.reserve(bytesOf(inputs));
     merges.add(new Merge<>(inputs, start, inputs.getLast().end(), output, addedBytes));
 var _ = output.goOnAlone();
     return true;
