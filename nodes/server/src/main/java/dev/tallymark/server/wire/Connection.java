@@ -33,6 +33,11 @@ public final class Connection {
 
     /** Called once, whether or not it ever opened. */
     void closed(Connection connection);
+
+    /** See {@link Connection#isForCopies}. Only the end that calls is asked. */
+    default boolean callsForCopies() {
+      return false;
+    }
   }
 
   static final int MAX_UNSENT_BYTES = 32 << 20;
@@ -68,6 +73,7 @@ public final class Connection {
   private byte[] theirHello = {};
   private long peerMovedAt = Moves.NEVER;
   private String peer = "";
+  private boolean isForCopies;
   private OptionalLong certifiedAt = OptionalLong.empty();
   private Format format = Format.WIRE;
   private List<byte[]> gathered = new ArrayList<>();
@@ -83,7 +89,8 @@ public final class Connection {
     channel = ((NetSocketInternal) socket).channelHandlerContext();
     this.dialed = dialed;
     this.listener = listener;
-    hello = board.credentials().hello(board.moves().own());
+ isForCopies = dialed && listener.callsForCopies();
+    hello = board.credentials().hello(board.moves().own(), isForCopies);
     socket.handler(this::read).closeHandler(_ -> close()).exceptionHandler(this::failed);
     gather(hello);
   }
@@ -91,6 +98,11 @@ public final class Connection {
   /** The name that the other end has proved. */
   public String peer() {
     return peer;
+  }
+
+  /** Whether it only carries pieces of copies from the end that called, beside the usual one. */
+  boolean isForCopies() {
+    return isForCopies;
   }
 
   public Loop loop() {
@@ -215,6 +227,7 @@ public final class Connection {
       format = new Format(in.index(), in.index());
       in.raw(Credentials.CHALLENGE_BYTES);
       peerMovedAt = in.hasMore() ? in.natural() : Moves.NEVER;
+ isForCopies |= in.hasMore() && in.flag();
     } catch (In.Malformed _) {
       close();
       return;

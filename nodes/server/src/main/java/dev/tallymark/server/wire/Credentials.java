@@ -48,14 +48,17 @@ public final class Credentials {
   }
 
   /**
-   * The first frame of a connection: name, format, a challenge that is never used again, and when
-   * this node was moved, if it was.
+   * The first frame of a connection: name, format, a challenge that is never used again, when
+ * this node was moved, if it was, and whether the connection is only for copies.
    */
-  byte[] hello(long movedAt) {
+  byte[] hello(long movedAt, boolean isForCopies) {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     random.nextBytes(challenge);
     Out hello =
         new Out().text(name).natural(format.version()).natural(format.oldest()).raw(challenge);
+    if (isForCopies) {
+      return hello.natural(movedAt).flag(true).toBytes();
+    }
     return (movedAt == Moves.NEVER ? hello : hello.natural(movedAt)).toBytes();
   }
 

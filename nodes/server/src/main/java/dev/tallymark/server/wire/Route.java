@@ -122,6 +122,11 @@ final class Route {
     private boolean answered;
 
     @Override
+    public boolean callsForCopies() {
+      return listener.callsForCopies();
+    }
+
+    @Override
     public void opened(Connection connection) {
       if (!connection.peer().equals(peer)) {
         connection.close();

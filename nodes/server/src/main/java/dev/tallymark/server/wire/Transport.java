@@ -1,5 +1,7 @@
 package dev.tallymark.server.wire;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
@@ -31,12 +33,21 @@ public final class Transport {
   /** What a message that waits takes on the heap, beside its body. */
   private static final int ENVELOPE_BYTES = 128;
 
+  /**
+   * The large pieces of copies take turns on so many further connections to a peer. A network may
+   * give one connection a fifth of what it gives a machine, and no answer then waits behind them.
+   */
+  private static final int CONNECTIONS_FOR_COPIES = 6;
+
+  private static final int LARGE_PIECE_BYTES = 64 << 10;
+
   private final Loop home;
   private final List<Switchboard> boards;
   private final String name;
   private final Function<String, Optional<Address>> addresses;
   private final boolean proxied;
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
+  private final Map<String, CopyRoutes> copyRoutes = new ConcurrentHashMap<>();
   private final Connection.Listener listener = new Arrivals();
   private final ObjIntConsumer<Envelope> meter;
   private final Budget undelivered = Budget.ofHeap(UNDELIVERED_SHARE_OF_HEAP);
@@ -102,7 +113,10 @@ public final class Transport {
     } else {
       byte[] frame = envelope.encode();
       meter.accept(envelope, Frames.HEADER_BYTES + frame.length);
-      route(proxied ? PROXY : to).send(frame);
+      boolean isLargePiece = topic == Topic.COPY && body.length >= LARGE_PIECE_BYTES && !proxied;
+      if (!isLargePiece || !copyRoutes.computeIfAbsent(to, CopyRoutes::new).send(frame)) {
+        route(proxied ? PROXY : to).send(frame);
+      }
     }
   }
 
@@ -117,18 +131,71 @@ public final class Transport {
   }
 
   private Route route(String peer) {
-    return routes.computeIfAbsent(peer, this::newRoute);
+    return routes.computeIfAbsent(peer, _ -> newRoute(peer, 0, listener));
   }
 
-  private Route newRoute(String peer) {
-    Switchboard board = boards.get(Math.floorMod(peer.hashCode(), boards.size()));
-    return new Route(home, board, peer, () -> addresses.apply(peer), listener);
+  /** The routes to one peer lie on different loops, as far as there are any. */
+  private Route newRoute(String peer, int number, Connection.Listener owner) {
+    Switchboard board = boards.get(Math.floorMod(peer.hashCode() + number, boards.size()));
+    return new Route(home, board, peer, () -> addresses.apply(peer), owner);
+  }
+
+  
+  private final class CopyRoutes {
+    private final List<CopyRoute> all = new ArrayList<>();
+    private final AtomicInteger sent = new AtomicInteger();
+
+    CopyRoutes(String peer) {
+      for (int number = 1; number <= CONNECTIONS_FOR_COPIES; number++) {
+        all.add(new CopyRoute(peer, number));
+      }
+    }
+
+    /** False if the next one is not open. It then calls the peer, for which an empty frame does. */
+    boolean send(byte[] frame) {
+      Route next = all.get(Math.floorMod(sent.getAndIncrement(), all.size())).route;
+      boolean isOpen = next.isOpen();
+      next.send(isOpen ? frame : new byte[0]);
+      return isOpen;
+    }
+  }
+
+  /** That its connection closes says nothing of the peer. */
+private final class CopyRoute implements Connection.Listener {
+    final Route route;
+
+    CopyRoute(String peer, int number) {
+      route = newRoute(peer, number, this);
+    }
+
+    @Override
+    public boolean callsForCopies() {
+      return true;
+    }
+
+    @Override
+    public void opened(Connection connection) {
+      route.adopt(connection);
+    }
+
+    @Override
+    public void received(Connection connection, byte[] frame) {}
+
+    @Override
+    public void closed(Connection connection) {
+      home.enter(
+          () -> {
+            var _ = route.lose(connection);
+          });
+    }
   }
 
   private final class Arrivals implements Connection.Listener {
     @Override
     public void opened(Connection connection) {
-      home.enter(() -> route(connection.peer()).adopt(connection));
+      if (!connection.isForCopies()) {
+home.enter(() -> route(connection.peer()).adopt(connection));
+}
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.tallymark.server.wire;
 
+import io.vertx.core.net.NetSocket;
+import io.vertx.core.Vertx;
+import java.util.concurrent.atomic.AtomicLong;
 import static dev.tallymark.server.Waits.until;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,6 +139,65 @@ class TransportTest {
     b.send("a", new byte[Network.MAX_BODY_BYTES]);
     until(() -> unlisted.inbox.size() == 1);
     assertThat(unlisted.inbox.getFirst().body().length).isEqualTo(Network.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void largePiecesOfACopyTakeSeveralConnectionsAndHoldUpNothingElse() throws Exception {
+    Peer lender = listed("lender", "s");
+    Peer borrower = listed("borrower", "s");
+    var hungUp = new CopyOnWriteArrayList<String>();
+    lender.loop.execute(() -> lender.transport.watchHangUps(hungUp::add));
+    borrower.loop.execute(() -> borrower.transport.watchHangUps(hungUp::add));
+    borrower.reach("lender", lender);
+
+    // Further calls to the borrower reach a relay, which at first passes nothing on.
+    Address real = requireNonNull(addresses.get("borrower"));
+    var calls = new CopyOnWriteArrayList<NetSocket>();
+    Vertx relay = Loop.threads(1);
+    try {
+      int port =
+          relay.createNetServer().connectHandler(call -> calls.add(call.pause())).listen(0, real.host()).await().actualPort();
+      addresses.put("borrower", new Address(real.host(), port));
+      sendPieces(lender, borrower);
+      until(() -> calls.size() >= 4);
+
+      var busy = ConcurrentHashMap.<NetSocket>newKeySet();
+      for (NetSocket call : calls) {
+        NetSocket onward = relay.createNetClient().connect(real.port(), real.host()).await();
+        var passed = new AtomicLong();
+        var _ = onward.pipeTo(call);
+        call.handler(
+                bytes -> {
+                  var _ = onward.write(bytes);
+                  if (passed.addAndGet(bytes.length()) > 256 << 10) {
+                    busy.add(call);
+                  }
+                })
+            .resume();
+      }
+      until(
+          () -> {
+            sendPieces(lender, borrower);
+            return busy.size() >= 4;
+          });
+      calls.forEach(NetSocket::pause);
+      lender.transport.send("borrower", Topic.COPY, new byte[256 << 10]);
+      lender.reach("borrower", borrower);
+      borrower.reach("lender", lender);
+    } finally {
+      relay.close().await();
+    }
+    borrower.reach("lender", lender);
+    assertThat(hungUp).isEmpty();
+  }
+
+  /** Returns once all have come. */
+  private static void sendPieces(Peer lender, Peer borrower) throws Exception {
+    borrower.inbox.clear();
+    for (int i = 0; i < 12; i++) {
+      lender.transport.send("borrower", Topic.COPY, new byte[256 << 10]);
+    }
+    until(() -> borrower.inbox.stream().filter(it -> it.topic() == Topic.COPY).count() == 12);
   }
 
   @Test
