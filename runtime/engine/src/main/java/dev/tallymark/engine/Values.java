@@ -282,7 +282,7 @@ public final class Values {
     }
 
     private static int octet(byte[] values, int at) {
- if (at >= values.length) {
+      if (at >= values.length) {
         throw new In.Malformed("ends early");
       }
       return values[at] & 0xFF;

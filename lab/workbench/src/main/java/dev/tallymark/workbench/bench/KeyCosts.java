@@ -1,9 +1,5 @@
 package dev.tallymark.workbench.bench;
 
-import java.util.concurrent.locks.LockSupport;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.concurrent.atomic.LongAdder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.server.host.MappedFiles;
@@ -18,6 +14,8 @@ import dev.tallymark.storage.key.KeyProbe;
 import dev.tallymark.storage.row.ColumnKind;
 import dev.tallymark.storage.table.NewRows;
 import dev.tallymark.storage.table.RowTable;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,16 +24,18 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 
 /**
  * What the indexes of one table cost, in real files: {@code KeyCosts SCRATCH-DIR MILLIONS-OF-ROWS
- * WORKERS tokens|names|hot ROWS-A-BATCH}. Its rows have only a key and a clock, and are much quicker to make
- * than those of {@link StoreCosts}.
+ * WORKERS tokens|names|hot ROWS-A-BATCH}. Its rows have only a key and a clock, and are much
+ * quicker to make than those of {@link StoreCosts}.
  */
 public final class KeyCosts {
   private static final int PIECE_ROWS = 2_500;
-  
+
   private static final long REST_NANOS = 200_000_000;
   private static final int SEARCHES = 1 << 20;
   private static final int SEARCHED_AT_ONCE = 256;
@@ -134,7 +134,7 @@ public final class KeyCosts {
 
   private void merge() {
     while (table.compactSome()) {}
- Set<StoredFile> used = Set.copyOf(table.files());
+    Set<StoredFile> used = Set.copyOf(table.files());
     files.list().stream().filter(file -> !used.contains(file)).forEach(files::delete);
   }
 

@@ -100,7 +100,7 @@ final class FileAppender implements FileStore.Writer {
 
   @Override
   public void close() {
- reserve(0);
+    reserve(0);
     try {
       channel.close();
       if (!finished) {
@@ -123,7 +123,7 @@ final class FileAppender implements FileStore.Writer {
   private ByteBuffer takeBuffered() {
     sum.update(buffer, 0, buffered);
     volume.wrote(buffered);
- reserve(Math.max(0, reserved - buffered));
+    reserve(Math.max(0, reserved - buffered));
     var taken = ByteBuffer.wrap(buffer, 0, buffered);
     buffered = 0;
     return taken;

@@ -89,7 +89,7 @@ public final class Connection {
     channel = ((NetSocketInternal) socket).channelHandlerContext();
     this.dialed = dialed;
     this.listener = listener;
- isForCopies = dialed && listener.callsForCopies();
+    isForCopies = dialed && listener.callsForCopies();
     hello = board.credentials().hello(board.moves().own(), isForCopies);
     socket.handler(this::read).closeHandler(_ -> close()).exceptionHandler(this::failed);
     gather(hello);
@@ -227,7 +227,7 @@ public final class Connection {
       format = new Format(in.index(), in.index());
       in.raw(Credentials.CHALLENGE_BYTES);
       peerMovedAt = in.hasMore() ? in.natural() : Moves.NEVER;
- isForCopies |= in.hasMore() && in.flag();
+      isForCopies |= in.hasMore() && in.flag();
     } catch (In.Malformed _) {
       close();
       return;

@@ -48,8 +48,8 @@ public final class Credentials {
   }
 
   /**
-   * The first frame of a connection: name, format, a challenge that is never used again, when
- * this node was moved, if it was, and whether the connection is only for copies.
+   * The first frame of a connection: name, format, a challenge that is never used again, when this
+   * node was moved, if it was, and whether the connection is only for copies.
    */
   byte[] hello(long movedAt, boolean isForCopies) {
     byte[] challenge = new byte[CHALLENGE_BYTES];

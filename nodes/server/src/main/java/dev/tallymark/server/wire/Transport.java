@@ -1,7 +1,5 @@
 package dev.tallymark.server.wire;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
@@ -11,10 +9,12 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.Budget;
 import io.vertx.core.Future;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -140,7 +140,6 @@ public final class Transport {
     return new Route(home, board, peer, () -> addresses.apply(peer), owner);
   }
 
-  
   private final class CopyRoutes {
     private final List<CopyRoute> all = new ArrayList<>();
     private final AtomicInteger sent = new AtomicInteger();
@@ -161,7 +160,7 @@ public final class Transport {
   }
 
   /** That its connection closes says nothing of the peer. */
-private final class CopyRoute implements Connection.Listener {
+  private final class CopyRoute implements Connection.Listener {
     final Route route;
 
     CopyRoute(String peer, int number) {
@@ -194,8 +193,8 @@ private final class CopyRoute implements Connection.Listener {
     @Override
     public void opened(Connection connection) {
       if (!connection.isForCopies()) {
-home.enter(() -> route(connection.peer()).adopt(connection));
-}
+        home.enter(() -> route(connection.peer()).adopt(connection));
+      }
     }
 
     @Override

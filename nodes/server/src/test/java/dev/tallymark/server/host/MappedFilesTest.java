@@ -45,6 +45,18 @@ class MappedFilesTest {
   }
 
   @Test
+  void roomThatAFileHasReservedIsNotCountedAgainUntilTheFileEnds() {
+    close();
+    all = new MappedFiles(List.of(new Volume(directory, () -> 1_000)));
+    files = all.on(Runnable::run);
+    try (FileStore.Writer merge = files.create()) {
+      merge.reserve(700);
+      assertThat(files.room()).isEqualTo(300);
+    }
+    assertThat(files.room()).isEqualTo(1_000);
+  }
+
+  @Test
   void aRestartFindsTheSyncedFilesOfEachFolderAndNoOthers() throws IOException {
     StoredFile synced = write(300_000);
     write(5);

@@ -1,8 +1,5 @@
 package dev.tallymark.server.wire;
 
-import io.vertx.core.net.NetSocket;
-import io.vertx.core.Vertx;
-import java.util.concurrent.atomic.AtomicLong;
 import static dev.tallymark.server.Waits.until;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,8 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Waits;
+import io.vertx.core.Vertx;
+import io.vertx.core.net.NetSocket;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,7 +156,12 @@ class TransportTest {
     Vertx relay = Loop.threads(1);
     try {
       int port =
-          relay.createNetServer().connectHandler(call -> calls.add(call.pause())).listen(0, real.host()).await().actualPort();
+          relay
+              .createNetServer()
+              .connectHandler(call -> calls.add(call.pause()))
+              .listen(0, real.host())
+              .await()
+              .actualPort();
       addresses.put("borrower", new Address(real.host(), port));
       sendPieces(lender, borrower);
       until(() -> calls.size() >= 4);

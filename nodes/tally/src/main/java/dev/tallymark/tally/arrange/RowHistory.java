@@ -1,12 +1,12 @@
 package dev.tallymark.tally.arrange;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -71,7 +71,7 @@ final class BackfillScheduler {
                 context.frontier(),
                 context.frontier().rows(),
                 context.evaluations()::areHurried,
- () -> context.evaluations().all().size()),
+                () -> context.evaluations().all().size()),
             () -> ++lastNumber,
             turn);
   }

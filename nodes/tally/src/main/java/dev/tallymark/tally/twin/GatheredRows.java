@@ -85,7 +85,8 @@ final class GatheredRows {
     for (Message message : messages) {
       if (message.rows != null) {
         message.rows.forEach(
-            some -> bytesByArrangement.merge(some.arrangement(), (long) some.rows().length, Long::sum));
+            some ->
+                bytesByArrangement.merge(some.arrangement(), (long) some.rows().length, Long::sum));
       } else if (isWanted.test(message.flow)) {
         refuse.accept(message.flow);
       }

@@ -1,27 +1,24 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.seal.Time;
-import java.util.function.IntSupplier;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.link.Coverage;
-import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.RowSelection;
-import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.arrange.RowHistory;
 import dev.tallymark.tally.arrange.RowIntake;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The larger its arrangements are, the more rows it gathers before it appends any. Their keys
  * then lie close together in the index, and the workers are woken seldom. It gathers the next
- * meanwhile, so the depots go on sending. See journal/history-is-indexed-in-large-sorted-batches.md.
+ * meanwhile, so the depots go on sending. See
+ * journal/history-is-indexed-in-large-sorted-batches.md.
  */
 final class RowPass implements BackfillFlow.Owner {
   /**
@@ -90,7 +88,7 @@ final class RowPass implements BackfillFlow.Owner {
   private final long beganAt;
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
   private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>(LEAD_MILLIS);
-  
+
   private final Set<BackfillFlow> moved = new LinkedHashSet<>();
   private ProgramSet members;
   private List<RowSelection> selections = List.of();
@@ -122,7 +120,7 @@ final class RowPass implements BackfillFlow.Owner {
     this.members = members;
     beganAt = now();
     unhinderedAt = beganAt;
- gathering = newGathering();
+    gathering = newGathering();
   }
 
   long number() {
@@ -180,8 +178,8 @@ final class RowPass implements BackfillFlow.Owner {
       waits |= now() - beganAt < STALL_MILLIS && history.awaitsReply(depot, members);
     }
     servesLivePrograms = history.countWaitingPrograms() < context.programs.getAsInt();
-mayTake = true;
- return !members.isEmpty();
+    mayTake = true;
+    return !members.isEmpty();
   }
 
   /** Takes some messages, or appends some rows, or both. Says whether it did. */
@@ -276,7 +274,6 @@ mayTake = true;
     gathering.add(flow, body);
   }
 
-  
   @Override
   public void afterTaken(Runnable task) {
     gathering.addSeal(task);
@@ -284,9 +281,9 @@ mayTake = true;
 
   @Override
   public void moved(BackfillFlow flow) {
- if (isOpen(flow)) {
-moved.add(flow);
-}
+    if (isOpen(flow)) {
+      moved.add(flow);
+    }
   }
 
   @Override
@@ -297,8 +294,8 @@ moved.add(flow);
   /** Takes all that the hindmost flow has of one close, then of the next. Returns how many. */
   private int takeMessages() {
     long bytes = mostBytes();
- gatheringSince = gathering.isEmpty() ? now() : gatheringSince;
- int messages = 0;
+    gatheringSince = gathering.isEmpty() ? now() : gatheringSince;
+    int messages = 0;
     oldestFirst.chooseAgain();
     BackfillFlow flow = null;
     for (; gathering.bytes() < bytes && messages < MOST_MESSAGES_A_TURN; messages++) {

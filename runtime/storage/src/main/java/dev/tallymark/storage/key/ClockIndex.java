@@ -41,7 +41,6 @@ public final class ClockIndex {
   private static final Entry AFTER_ALL = new Entry(Long.MAX_VALUE, 0, 0);
   private static final int SAMPLES_A_BLOCK = 2;
 
-  
   private final TableLimits limits;
   private final Runs<EntryRun> runs;
 
@@ -53,7 +52,7 @@ public final class ClockIndex {
   private long tail;
 
   public ClockIndex(FileStore folder, Workers workers, TableLimits limits) {
-    
+
     this.limits = limits;
     runs = new Runs<>(folder, workers, new EntryRuns());
   }

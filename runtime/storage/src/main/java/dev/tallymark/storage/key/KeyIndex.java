@@ -1,6 +1,5 @@
 package dev.tallymark.storage.key;
 
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.TableLimits;
@@ -17,8 +16,9 @@ import java.util.stream.Stream;
 
 /**
  * Finds the last row of each key of a table. The keys of a few new rows enter a buffer, which
- * becomes a run once it is full, and those of many become a run at once. So the newest entry of a key is the one that counts, and a run is of no more use
- * once the rows of its time have been dropped. {@link KeyProbe} searches it.
+ * becomes a run once it is full, and those of many become a run at once. So the newest entry of a
+ * key is the one that counts, and a run is of no more use once the rows of its time have been
+ * dropped. {@link KeyProbe} searches it.
  */
 public final class KeyIndex {
   private static final int BYTES_PER_BLOCK_ENTRY = 64;
@@ -50,8 +50,8 @@ public final class KeyIndex {
   private final Runs<KeyRun> runs;
   private final KeyBuffer[] buffers = new KeyBuffer[KeyIds.PARTITIONS];
 
-/** For the appends of a few rows, which are too frequent to make their own. */
-private final KeyJoin smallJoin = new KeyJoin(this);
+  /** For the appends of a few rows, which are too frequent to make their own. */
+  private final KeyJoin smallJoin = new KeyJoin(this);
 
   /** The buffers have the keys of the rows from this position on. */
   private long bufferedFrom;
@@ -136,7 +136,7 @@ private final KeyJoin smallJoin = new KeyJoin(this);
 
   /** Even one core takes many keys a partition at a time, since that fits its caches better. */
   private void joinIntoBuffers(List<PieceKeys> pieces, Workers cores) {
-List<KeyJoin> joins = joinsFor(cores);
+    List<KeyJoin> joins = joinsFor(cores);
     cores.run(
         KeyIds.PARTITIONS,
         (partition, worker) ->

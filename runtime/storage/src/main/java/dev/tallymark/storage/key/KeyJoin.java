@@ -21,7 +21,9 @@ final class KeyJoin {
   /** An entry for each row, in the order of the pieces. It has the state that the row leaves. */
   private final KeyEntries keys = packer.keys;
 
-  /** Its front has the newest entry of each key that has been joined, and its end is still to be. */
+  /**
+   * Its front has the newest entry of each key that has been joined, and its end is still to be.
+   */
   private final KeyOrder order = packer.order;
 
   /** By place among the keys. */

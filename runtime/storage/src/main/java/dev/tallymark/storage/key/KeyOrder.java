@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * Some of a list of {@link KeyEntries}, by their ids, and by their places in it where ids are equal.
- * It is the scratch memory of one thread.
+ * Some of a list of {@link KeyEntries}, by their ids, and by their places in it where ids are
+ * equal. It is the scratch memory of one thread.
  */
 final class KeyOrder {
   private static final int PLACE_BITS = Long.SIZE - 1 - KeyIds.BITS;

@@ -4,13 +4,12 @@ import dev.tallymark.storage.block.BlockBuilder;
 import dev.tallymark.storage.block.BlockImage;
 import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.block.Spans;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Makes {@link RecordBlock}s of keys in any order. It is the scratch memory of one thread. */
 final class KeyPacker {
-  
+
   private static final int LONGEST_PREFIX = 64;
 
   /** Stems lie in their records if that wastes no more than this for each. */

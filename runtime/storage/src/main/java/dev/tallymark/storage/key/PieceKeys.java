@@ -8,9 +8,9 @@ public final class PieceKeys {
   private final byte[] stems;
 
   private final long[] ids;
-private final long[] spans;
-private final int[] rows;
-private final long[] earlierStates;
+  private final long[] spans;
+  private final int[] rows;
+  private final long[] earlierStates;
 
   /** By partition. */
   private final int[] starts;

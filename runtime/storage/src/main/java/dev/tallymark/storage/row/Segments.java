@@ -207,7 +207,8 @@ public final class Segments {
       runs.addLater(
           ended.getFirst().start(),
           endOf(ended.getLast().start()),
-          new BlockSource(ended.size(), (i, _) -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
+          new BlockSource(
+              ended.size(), (i, _) -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
       packingBytes = heapBytesOf(ended);
     }
   }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * finished file that nobody names may be deleted.
  */
 final class RunWriter {
-  /** For each worker, where the owner waits for many steps anyway. A slow one then idles no other. */
+  /**
+   * For each worker, where the owner waits for many steps anyway. A slow one then idles no other.
+   */
   private static final int BLOCKS_A_LONG_STEP = 6;
 
   private final BlockSource source;
@@ -48,8 +50,8 @@ final class RunWriter {
 
   /** Leaves the steps to a spare thread, and says whether there is one. */
   boolean goOnAlone() {
- hasSpareThread = workers.offer(this::writeAlone);
-return hasSpareThread;
+    hasSpareThread = workers.offer(this::writeAlone);
+    return hasSpareThread;
   }
 
   /** Whether {@link #finish} would be quick. */

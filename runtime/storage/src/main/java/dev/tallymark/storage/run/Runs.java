@@ -1,19 +1,19 @@
 package dev.tallymark.storage.run;
 
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import dev.tallymark.storage.Workers;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
+import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.block.BlockFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs in the order of their positions. Neighbours of about one size are merged, a step at a time,
@@ -53,7 +53,7 @@ public final class Runs<C> {
   private long purgedBelow;
 
   public Runs(FileStore folder, Workers workers, RunFormat<C> format) {
- this.workers = workers;
+    this.workers = workers;
     this.folder = folder;
     this.format = format;
   }
@@ -95,7 +95,7 @@ public final class Runs<C> {
   public void add(long start, long end, BlockSource source, Runnable task) {
     RunWriter output = beginAdding(start, end, source);
     output.makeAll();
-var _ = output.goOnAlone();
+    var _ = output.goOnAlone();
     task.run();
     finishAdding();
   }
@@ -103,8 +103,8 @@ var _ = output.goOnAlone();
   /** A spare thread writes it, if there is one, so the source must not change any more. */
   public void addLater(long start, long end, BlockSource source) {
     if (!beginAdding(start, end, source).goOnAlone()) {
-finishAdding();
-}
+      finishAdding();
+    }
   }
 
   /** Whether a run is yet to be added. */
@@ -245,7 +245,7 @@ finishAdding();
     var output = new RunWriter(folder, workers, format.merge(inputs, tail));
     output.reserve(bytesOf(inputs));
     merges.add(new Merge<>(inputs, start, inputs.getLast().end(), output, addedBytes));
-var _ = output.goOnAlone();
+    var _ = output.goOnAlone();
     return true;
   }
 

@@ -3,7 +3,6 @@ package dev.tallymark.storage.table;
 import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.key.KeyIds;
-import dev.tallymark.storage.key.KeyProbe;
 import dev.tallymark.storage.key.PieceKeys;
 import dev.tallymark.storage.row.BufferedSegment;
 import dev.tallymark.storage.row.Segments;
@@ -15,20 +14,18 @@ import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends rows to a table in three phases, each on several cores if there are enough rows: decoding
  * by piece, indexing by partition of the keys, and filling the columns by piece.
  */
 final class Appender {
-  
 
   /** Every partition visits every piece, so smaller ones are joined. */
   private static final int PIECE_BYTES = 512 << 10;
 
-/** So that a slow one idles no other worker. */
-private static final int PIECES_A_WORKER = 4;
+  /** So that a slow one idles no other worker. */
+  private static final int PIECES_A_WORKER = 4;
 
   /** Less than any row takes. It only guesses whether some bytes are worth several cores. */
   private static final int LEAST_ROW_BYTES = 16;
@@ -38,7 +35,7 @@ private static final int PIECES_A_WORKER = 4;
     final NewRows rows;
     final PieceKeys keys;
     final LongSummaryStatistics clocks;
-    
+
     boolean hasHotKeys;
 
     Piece(NewRows rows, PieceKeys keys, LongSummaryStatistics clocks) {
@@ -52,14 +49,12 @@ private static final int PIECES_A_WORKER = 4;
   private final Segments segments;
   private final Workers workers;
   private final TableLimits limits;
-  
 
   Appender(RowTable table, Segments segments, Workers workers, TableLimits limits) {
     this.table = table;
     this.segments = segments;
     this.workers = workers;
     this.limits = limits;
-    
   }
 
   /** Returns the least and the greatest of their clocks. If decoding fails, nothing is appended. */
@@ -83,7 +78,7 @@ private static final int PIECES_A_WORKER = 4;
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
       piece.keys.beginAt(segments.head() + clocks.getCount());
- keys.add(piece.keys);
+      keys.add(piece.keys);
       clocks.combine(piece.clocks);
     }
     segments.extend((int) clocks.getCount());
@@ -97,7 +92,7 @@ private static final int PIECES_A_WORKER = 4;
       long[] added = new long[KeyIds.PARTITIONS];
       cores.run(added.length, (i, _) -> added[i] = indexHotRows(pieces, i));
       table.hotRows().endAdding(LongStream.of(added).sum(), segments.head());
-}
+    }
   }
 
   /** Each but the last has at least so many bytes. */
@@ -125,8 +120,13 @@ private static final int PIECES_A_WORKER = 4;
   private Piece pieceOf(NewRows rows, int partitionBits) {
     return new Piece(
         rows,
-        new PieceKeys(table.keys().hash(), rows.source, rows.words[table.keyColumn()], rows.size, partitionBits),
- rows.words(table.clockColumn()).summaryStatistics());
+        new PieceKeys(
+            table.keys().hash(),
+            rows.source,
+            rows.words[table.keyColumn()],
+            rows.size,
+            partitionBits),
+        rows.words(table.clockColumn()).summaryStatistics());
   }
 
   private void fill(Piece piece) {
@@ -137,7 +137,9 @@ private static final int PIECES_A_WORKER = 4;
       long earlier = piece.keys.earlierState(i);
       rows.words[table.keyColumn()][row] = piece.keys.id(i);
       links[row] =
-          earlier == KeyIds.NO_ROWS ? 0 : piece.keys.firstPosition() + row - KeyIds.lastRow(earlier);
+          earlier == KeyIds.NO_ROWS
+              ? 0
+              : piece.keys.firstPosition() + row - KeyIds.lastRow(earlier);
       piece.hasHotKeys |= KeyIds.count(earlier) + 1 >= limits.hotKeyRows();
     }
     for (int done = 0; done < rows.size; ) {
@@ -163,7 +165,7 @@ private static final int PIECES_A_WORKER = 4;
     int count = 0;
     for (Piece piece : pieces) {
       int end = piece.keys.startOf(KeyIds.startOfPartition(partition + 1));
-for (int i = piece.keys.startOf(KeyIds.startOfPartition(partition)); i < end; i++) {
+      for (int i = piece.keys.startOf(KeyIds.startOfPartition(partition)); i < end; i++) {
         long position = piece.keys.firstPosition() + piece.keys.row(i);
         int earlierRows = KeyIds.count(piece.keys.earlierState(i));
         for (; earlierRows + 1 >= limits.hotKeyRows() && position >= segments.tail(); count++) {

@@ -171,7 +171,6 @@ public final class RowTable {
       greatestClock = Math.max(greatestClock, latest);
       listener.accept(position);
       segments.packIfFull();
-      
     }
     return latest;
   }
