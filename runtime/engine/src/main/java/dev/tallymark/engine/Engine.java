@@ -153,6 +153,15 @@ public interface Engine {
   /** At rest: a bound on {@link #awaits}, which holds until it is next given something. */
   Due due();
 
+  /**
+   * Like {@link #awaits}, but false if it would only forget. It has then sent all that follows from
+   * the cut, and its owner may choose when to give it one.
+   */
+  boolean awaitsToDerive(Cut cut);
+
+  /** The same bound on {@link #awaitsToDerive}. */
+  Due dueToDerive();
+
   /** Who holds the pending candidates back, as seen from a cut. */
   List<Holdup> holdups(Cut cut);
 

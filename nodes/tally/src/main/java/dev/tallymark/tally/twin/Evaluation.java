@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -374,19 +375,30 @@ final class Evaluation implements InputOwner {
     return gauge;
   }
 
-  /** At rest: whether these cuts would give it something to do. */
+  /** At rest: whether these cuts could make it derive something. */
   boolean awaits(StageCuts cuts) {
+    return inAnyStage(TallyStage::awaits, cuts);
+  }
+
+  /** At rest: whether the cuts that it has slept through would let it drop some state or rows. */
+  boolean couldForgetUnder(StageCuts cuts) {
+    return inAnyStage(TallyStage::couldForgetUnder, cuts);
+  }
+
+  private boolean inAnyStage(BiPredicate<TallyStage, @Nullable Cut> test, StageCuts cuts) {
     for (var stage : stages.entrySet()) {
-      if (stage.getValue().awaits(cuts.at(stage.getKey()))) {
+      if (test.test(stage.getValue(), cuts.at(stage.getKey()))) {
         return true;
       }
     }
     return false;
   }
 
-  /** At rest: what each stage waits for. */
+  /** At rest: for each stage, a bound on {@link #awaits}. */
   List<Due> dues() {
-    return stages.values().stream().map(stage -> stage.engine().due()).toList();
+    var dues = new ArrayList<Due>(stages.size());
+    stages.values().forEach(stage -> dues.add(stage.engine().dueToDerive()));
+    return dues;
   }
 
   void sleptThrough(StageCuts cuts) {

@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.MemoryPool;
@@ -45,7 +46,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,7 +58,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The programs of one twin, as of one version of the catalog. A program sleeps while it is at rest
- * and awaits none of its cuts. It counts as having finished them, so they cost it nothing.
+ * and its cuts could make it derive nothing. It counts as having finished them, so they cost it
+ * nothing. What they let it forget has time until {@link #wakeToForget}.
  */
 final class Evaluations {
   private static final Logger LOG = LoggerFactory.getLogger(Evaluations.class);
@@ -79,7 +80,8 @@ final class Evaluations {
   /** For so long after the last depot's close, the later stages may still be passing it on. */
   private static final long URGENT_MILLIS = 100;
 
-  private record Slice(Evaluation evaluation, long work) {}
+  /** {@code dues} is null unless the program has come to rest. */
+  private record Slice(Evaluation evaluation, long work, @Nullable List<Due> dues) {}
 
   private final Function<Deployment, Planned> plans;
   private final Evaluation.Outlet outlet;
@@ -99,11 +101,6 @@ final class Evaluations {
 
   private final Set<Evaluation> backlogged = new LinkedHashSet<>();
   private final Sleepers sleepers = new Sleepers();
-
-  /**
-   * Those that have come to rest since their cuts last moved, and may wait for something else now.
-   */
-  private final Set<Long> unfiled = new LinkedHashSet<>();
 
   /** Those that have started since the last cut, which says nothing of them. */
   private final Set<Long> uncut = new HashSet<>();
@@ -298,24 +295,7 @@ final class Evaluations {
    */
   void sealed(PerProgram<StageCuts> newer) {
     changed = true;
-    // The later cuts of a close move only later stages, and live answers are waiting for those.
-    Predicate<Long> isMoved =
-        program ->
-            !inputOf(program)
-                .agreesThrough(
-                    requireNonNull(running.get((long) program)).gauge().lastStage(),
-                    newer.of(program));
-    List<Long> toFile = unfiled.stream().filter(isMoved).toList();
-    askResting(toFile, Evaluation::dues, (one, dues) -> sleepers.file(one.id(), dues));
-    toFile.forEach(unfiled::remove);
-    askResting(
-        sleepers.reachedBy(newer).stream().filter(program -> !unfiled.contains(program)).toList(),
-        one -> one.awaits(newer.of(one.id())),
-        (one, awaits) -> {
-          if (awaits) {
-            rouse(one);
-          }
-        });
+    rouseResting(sleepers.reachedBy(newer), one -> one.awaits(newer.of(one.id())));
     heldBack.forEach(program -> rouse(requireNonNull(running.get(program))));
     inputs = newer;
     Present before = present;
@@ -329,15 +309,20 @@ final class Evaluations {
     uncut.clear();
   }
 
-  /**
-   * Asks those of the programs that are at rest, on the workers, and takes the replies in order.
-   */
-  private <T> void askResting(
-      Collection<Long> programs, Function<Evaluation, T> question, BiConsumer<Evaluation, T> take) {
-    List<Evaluation> asked = programs.stream().flatMap(id -> atRest(id).stream()).toList();
-    List<T> replies = workers.map(asked, QUESTIONS_A_TASK, (one, _) -> question.apply(one));
+  /** Wakes the programs that could forget something under the cuts that they have slept through. */
+  void wakeToForget() {
+    rouseResting(oldestFirst.keySet(), one -> one.couldForgetUnder(inputOf(one.id())));
+  }
+
+  /** Asks those of the programs that are at rest, on the workers. */
+  private void rouseResting(Collection<Long> programs, Predicate<Evaluation> hasWork) {
+    var asked = new ArrayList<Evaluation>();
+    programs.forEach(program -> atRest(program).ifPresent(asked::add));
+    List<Boolean> replies = workers.map(asked, QUESTIONS_A_TASK, (one, _) -> hasWork.test(one));
     for (int i = 0; i < asked.size(); i++) {
-      take.accept(asked.get(i), replies.get(i));
+      if (replies.get(i)) {
+        rouse(asked.get(i));
+      }
     }
   }
 
@@ -703,9 +688,13 @@ final class Evaluations {
           }
           return awake.isTurnOver();
         };
-    if (evaluation.work(inputOf(program), worker, mustYield)
-        || evaluation.guard().stopped().isPresent()) {
+    List<Due> dues = null;
+    boolean hasRested = evaluation.work(inputOf(program), worker, mustYield);
+    if (evaluation.guard().stopped().isPresent()) {
       awake.remove(program);
+    } else if (hasRested) {
+      awake.remove(program);
+      dues = evaluation.dues(); // while its state is in the cache
     } else if (evaluation.workSinceRest() > LONG_WORK) {
       awake.slowDown(
           program, evaluation.guard().work() <= LIGHT_WORK_A_TUPLE * evaluation.tuplesReceived());
@@ -713,7 +702,7 @@ final class Evaluations {
       awake.slowDown(program, true);
     }
     long work = evaluation.guard().work() - before;
-    slices.get(worker).add(new Slice(evaluation, work));
+    slices.get(worker).add(new Slice(evaluation, work, dues));
     return work;
   }
 
@@ -722,7 +711,9 @@ final class Evaluations {
     long program = evaluation.id();
     if (atRest(program).isPresent()) {
       backlogged.remove(evaluation);
-      unfiled.add(program);
+      if (slice.dues != null) {
+        sleepers.file(program, slice.dues);
+      }
     }
     get(program).ifPresent(this::noteReadWindow);
     if (stepping.contains(program)) {
@@ -762,7 +753,6 @@ final class Evaluations {
   private void drop(long program) {
     drops++;
     sleepers.forget(program);
-    unfiled.remove(program);
     stepping.remove(program);
     mayHavePiles.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));

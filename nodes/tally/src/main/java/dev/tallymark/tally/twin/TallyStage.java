@@ -59,7 +59,12 @@ final class TallyStage {
   }
 
   boolean awaits(@Nullable Cut cut) {
-    return cut != null && cut != given && (engine.awaits(limit(cut)) || hasTicksLeft(cut));
+    return cut != null && cut != given && (engine.awaitsToDerive(limit(cut)) || hasTicksLeft(cut));
+  }
+
+  /** Of a cut that it has slept through. */
+  boolean couldForgetUnder(@Nullable Cut cut) {
+    return cut != null && cut != given && engine.awaits(limit(cut));
   }
 
   /** The cut, with no more ticks than the engine should make next. */

@@ -211,7 +211,7 @@ final class TickLimit {
   }
 
   private static boolean awaitsTicks(Engine engine, long through) {
-    return engine.due().ticks().stream().anyMatch(time -> time <= through);
+    return engine.dueToDerive().ticks().stream().anyMatch(time -> time <= through);
   }
 
   /** The depots for whose sake ticks have not been made. No candidate shows that it waits. */

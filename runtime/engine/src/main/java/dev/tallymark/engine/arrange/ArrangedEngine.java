@@ -451,12 +451,31 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public boolean awaits(Cut cut) {
-    return engine.awaits(cut) || inputs.stream().anyMatch(input -> input.awaits(cut));
+    var steps = new Due(cut.streams());
+    inputs.forEach(input -> input.addStepsTo(steps));
+    return steps.isReachedBy(cut) || engine.awaits(cut) || inputsAwait(cut);
+  }
+
+  @Override
+  public boolean awaitsToDerive(Cut cut) {
+    return engine.awaitsToDerive(cut) || inputsAwait(cut);
+  }
+
+  private boolean inputsAwait(Cut cut) {
+    return inputs.stream().anyMatch(input -> input.awaits(cut));
   }
 
   @Override
   public Due due() {
     Due due = engine.due();
+    inputs.forEach(input -> input.addTo(due));
+    inputs.forEach(input -> input.addStepsTo(due));
+    return due;
+  }
+
+  @Override
+  public Due dueToDerive() {
+    Due due = engine.dueToDerive();
     inputs.forEach(input -> input.addTo(due));
     return due;
   }

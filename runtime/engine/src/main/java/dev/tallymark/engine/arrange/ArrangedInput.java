@@ -172,11 +172,13 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** Does a little of what is due, and returns how many rows it looked at. */
   abstract int siftNext(RowBatch batch, Receiver survivors);
 
-  /** At rest: whether the cut would make something due, or let its floor rise by a step. */
-  abstract boolean awaits(Cut cut);
+  /** At rest: whether the cut would make something due. */
+  boolean awaits(Cut cut) {
+    return false;
+  }
 
   /** Adds a bound on {@link #awaits}. */
-  abstract void addTo(Due due);
+  void addTo(Due due) {}
 
   /** The engine has no work, and so has derived all its static relations. */
   void readStatics() {}

@@ -241,10 +241,7 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   boolean awaits(Cut cut) {
-    var due = new Due(cut.streams());
-    addStepsTo(due);
-    return due.isReachedBy(cut)
-        || totals.awaits(cut)
+    return totals.awaits(cut)
         || (hasUnqueuedRows() && cut.furthest(stream) >= knownEnd.orElse(Time.NEVER));
   }
 
@@ -252,7 +249,6 @@ final class CountedInput extends ArrangedInput {
   void addTo(Due due) {
     Depots owners = count.waitsForEveryDepot() ? Depots.ALL : SOME_DEPOT;
     totals.firstEnd().ifPresent(end -> due.awaitClose(stream, owners, end));
-    addStepsTo(due);
   }
 
   /** The start of the first window that a close leaves open. */

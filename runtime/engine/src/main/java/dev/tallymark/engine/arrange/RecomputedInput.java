@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.KeyedSteps;
 import dev.tallymark.analyzer.arrange.RetentionLag;
-import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
@@ -196,18 +195,6 @@ final class RecomputedInput extends ArrangedInput {
       bounds.removeFirst();
     }
     return taken;
-  }
-
-  @Override
-  boolean awaits(Cut cut) {
-    var due = new Due(cut.streams());
-    addStepsTo(due);
-    return due.isReachedBy(cut);
-  }
-
-  @Override
-  void addTo(Due due) {
-    addStepsTo(due);
   }
 
   @Override

@@ -337,11 +337,8 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   boolean awaits(Cut cut) {
-    var steps = new Due(cut.streams());
-    addStepsTo(steps);
     DueRows then = dueUnder(cut);
-    return steps.isReachedBy(cut)
-        || (cursor != null && cursor.hasRowsThrough(then.dueThrough))
+    return (cursor != null && cursor.hasRowsThrough(then.dueThrough))
         || (eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER))
         || !dueRows.ahead.containsAll(then.ahead);
   }
@@ -352,7 +349,6 @@ final class SiftedInput extends ArrangedInput {
       Depots owners = delay.depotColumn().isPresent() ? SOME_DEPOT : delay.owners();
       due.awaitClose(delayStream, owners, nextDue().getAsLong());
     }
-    addStepsTo(due);
   }
 
   private DueRows dueUnder(Cut cut) {

@@ -458,6 +458,15 @@ public final class StageEngine implements Engine {
 
   @Override
   public boolean awaits(Cut cut) {
+    return awaits(cut, circuit.holders);
+  }
+
+  @Override
+  public boolean awaitsToDerive(Cut cut) {
+    return awaits(cut, circuit.decisions);
+  }
+
+  private boolean awaits(Cut cut, List<? extends Holder> holders) {
     if (stateless) {
       return false;
     }
@@ -469,7 +478,7 @@ public final class StageEngine implements Engine {
         return true;
       }
     }
-    for (Holder holder : circuit.holders) {
+    for (Holder holder : holders) {
       if (holder.waiting() instanceof Waiting waiting && waiting.awaits(cut)) {
         return true;
       }
@@ -479,12 +488,21 @@ public final class StageEngine implements Engine {
 
   @Override
   public Due due() {
+    return due(circuit.holders);
+  }
+
+  @Override
+  public Due dueToDerive() {
+    return due(circuit.decisions);
+  }
+
+  private Due due(List<? extends Holder> holders) {
     var due = new Due(streams.length);
     if (!stateless && cuts.deciding == null) {
       due.awaitTicks(Time.NEVER);
     }
     tickers.forEach(ticker -> due.awaitTicks(ticker.next()));
-    for (Holder holder : circuit.holders) {
+    for (Holder holder : holders) {
       if (holder.waiting() instanceof Waiting waiting) {
         waiting.addTo(due);
       }
