@@ -377,7 +377,7 @@ final class Evaluation implements InputOwner {
 
   /** At rest: whether these cuts could make it derive something. */
   boolean awaits(StageCuts cuts) {
-    return inAnyStage(TallyStage::awaits, cuts);
+    return inAnyStage(TallyStage::awaits, cuts) || (forgetsAtOnce() && couldForgetUnder(cuts));
   }
 
   /** At rest: whether the cuts that it has slept through would let it drop some state or rows. */
@@ -397,8 +397,14 @@ final class Evaluation implements InputOwner {
   /** At rest: for each stage, a bound on {@link #awaits}. */
   List<Due> dues() {
     var dues = new ArrayList<Due>(stages.size());
-    stages.values().forEach(stage -> dues.add(stage.engine().dueToDerive()));
+    for (TallyStage stage : stages.values()) {
+      dues.add(forgetsAtOnce() ? stage.engine().due() : stage.engine().dueToDerive());
+    }
     return dues;
+  }
+
+  private boolean forgetsAtOnce() {
+    return ticks.mayWaitForRoom(weighedBytes);
   }
 
   void sleptThrough(StageCuts cuts) {

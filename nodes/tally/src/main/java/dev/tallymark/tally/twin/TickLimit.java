@@ -155,6 +155,11 @@ final class TickLimit {
     return guard.hasRoomToSpare(unexplainedBytes) ? Pile.LARGE : Pile.FULL;
   }
 
+  /** Whether so much state could keep ticks from being made, here or on another shard. */
+  boolean mayWaitForRoom(long stateBytes) {
+    return stepMillis != Time.FOR_EVER && stateBytes * shards >= MAX_BYTES_AHEAD;
+  }
+
   /** Says whether it has shrunk, so that there may be room for another step. */
   boolean setPileAhead(Pile pile) {
     boolean hasShrunk = pile.compareTo(pileAhead) < 0;
