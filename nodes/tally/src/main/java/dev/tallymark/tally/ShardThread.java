@@ -14,7 +14,6 @@ import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
-import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.twin.KnownPoints;
 import dev.tallymark.tally.twin.Lacks;
@@ -53,9 +52,6 @@ final class ShardThread {
   private static final long QUIET_MILLIS = 1_000;
 
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
-
-  /** Tuples that are not rows of an arrangement wait for no poll, so this is all their delay. */
-  private static final long LONGEST_MAIL_MILLIS = 20;
 
   private final Clock node;
   private final Host host;
@@ -190,6 +186,7 @@ final class ShardThread {
           place ->
               place.twin().ifPresent(twin -> twin.receive(one.route(), one.from(), one.message())));
     }
+    mail.spaceBy(twin().map(Twin::mailMillis).orElse(0L));
   }
 
   private void take(Consumer<TwinSlot> message) {
@@ -233,8 +230,6 @@ final class ShardThread {
     }
     slot.follow(own);
     followedVersion = own.version();
-    mail.spaceBy(
-        Math.min(ArrangementUpkeep.pollMillis(own.programs().size()), LONGEST_MAIL_MILLIS));
     suspendedEverywhere.removeIf(own::hasRemoved);
     newest = null;
     long now = host.clock().steadyMillis();

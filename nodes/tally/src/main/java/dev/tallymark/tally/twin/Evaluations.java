@@ -131,6 +131,7 @@ final class Evaluations {
   private boolean hasUrgentCut;
   private long version;
   private long drops;
+  private int streaming;
   private boolean changed = true;
 
   /** Null until the first, which may differ from a checkpoint in any way. */
@@ -174,6 +175,11 @@ final class Evaluations {
 
   long version() {
     return version;
+  }
+
+  /** Whether some program may answer a fact without any close. */
+  boolean doesAnyStream() {
+    return streaming > 0;
   }
 
   /** How many programs have stopped running. */
@@ -647,6 +653,7 @@ final class Evaluations {
         id,
         new Evaluation(planned, guard, ticks, outlet, saved, arrangements, extracts, new Keeper()));
     oldestFirst.put(id, running.get(id));
+    streaming += requireNonNull(running.get(id)).streams() ? 1 : 0;
     if (ticks.stepsAheadOfLaterStages()) {
       stepping.add(id);
     }
@@ -757,6 +764,7 @@ final class Evaluations {
     mayHavePiles.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     oldestFirst.remove(program);
+    streaming -= evaluation.streams() ? 1 : 0;
     heldBack.remove(program);
     limitedReaders.remove(evaluation);
     backlogged.remove(evaluation);

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,9 +15,7 @@ import java.util.Set;
 final class StreamedAnswers {
   private StreamedAnswers() {}
 
-  /**
-   * Whether some chain of steps leads from an arranged row to an answer, and none of them waits.
-   */
+  /** Whether some chain of steps leads from a fact to an answer, and none of them waits. */
   static boolean canFollowFromRows(Plan plan) {
     var prompt = new HashSet<String>();
     for (int before = -1; before != prompt.size(); ) {
@@ -30,7 +29,7 @@ final class StreamedAnswers {
 
   private static void addPrompt(Stage stage, Set<String> prompt) {
     for (Table table : stage.tables()) {
-      if (table.arranged().isPresent()) {
+      if (table.arranged().isPresent() || table.relation().kind() instanceof Relation.Stream) {
         prompt.add(table.relation().name());
       }
     }
