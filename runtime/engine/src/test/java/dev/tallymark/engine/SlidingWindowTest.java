@@ -8,9 +8,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A busy key's windows come from the totals of blocks, which outlast the rows and the cuts. */
+/** A busy key's windows come from what it remembers, which outlasts the rows and the cuts. */
 class SlidingWindowTest {
   private static final long STEP = 500;
 
@@ -45,6 +46,34 @@ class SlidingWindowTest {
     assertThat(rig.answers()).hasSize(5).allMatch(row -> row.getLast().equals(200L));
   }
 
+  /** Its windows jump both ways, and some meet no earlier one. */
+  @Test
+  void aWindowThatMovesBackKeepsOnlyItsOwnMembers() {
+    var rig =
+        new Rig(
+            """
+            .decl out(at: time, parcels: number) .output out
+            out(t, n) :- scan{parcel: "asks", at: t}, back = (t - "1970-01-01") * 37 % 1000 * 1ms,
+              first = t - back - 300, last = t - back,
+              n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, first < u, u <= last, u <= t }.
+            """);
+    LongStream.range(0, 2_000).forEach(at -> rig.scan("P" + at * at % 997, "d1", at));
+    LongStream.range(1_500, 1_700).forEach(at -> rig.scan("asks", "d0", at));
+    rig.close(3_000);
+    rig.finish(50);
+
+    assertThat(rig.answers())
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(1_500, 1_700)
+                .mapToObj(
+                    t -> {
+                      long last = t - t * 37 % 1_000;
+                      LongStream times = LongStream.rangeClosed(last - 299, last);
+                      return List.<Object>of(t, times.map(at -> at * at % 997).distinct().count());
+                    })
+                .toList());
+  }
+
   private static void check(long seed) throws IOException {
     var random = new Random(seed);
     long before = 300 + random.nextInt(3_000);
@@ -52,10 +81,13 @@ class SlidingWindowTest {
     var rig =
         new Rig(
             """
-            .decl out(depot: symbol, at: time, scans: number, sum: number) .output out
-            out(d, t, n, s) :- scan{depot: d, at: t},
+            .decl out(depot: symbol, at: time, scans: number, sum: number, kinds: number,
+                      rank: number) .output out
+            out(d, t, n, s, k, r) :- scan{depot: d, at: t},
               n = count : { scan{depot: d, at: u}, t - %1$d < u, u <= t + %2$d },
-              s = sum (u - "1970-01-01") %% 7 : { scan{depot: d, at: u}, t - u < %1$d, u - %2$d <= t }.
+              s = sum (u - "1970-01-01") %% 7 : { scan{depot: d, at: u}, t - u < %1$d, u - %2$d <= t },
+              k = count distinct substr(p, 0, 4) : { scan{parcel: p, depot: d, at: u}, t - %1$d < u, u <= t + %2$d },
+              r = percentile(80) (u - "1970-01-01") %% 701 : { scan{depot: d, at: u}, t - %1$d < u, u <= t + %2$d }.
             """
                 .formatted(before, after));
     var all = new ArrayList<Scan>();
@@ -80,13 +112,23 @@ class SlidingWindowTest {
 
     var expected = new HashSet<List<Object>>();
     for (Scan scan : all) {
-      var window =
+      List<Scan> window =
           all.stream()
               .filter(one -> one.depot.equals(scan.depot))
               .filter(one -> scan.at - before < one.at && one.at <= scan.at + after)
-              .mapToLong(one -> one.at % 7)
-              .summaryStatistics();
-      expected.add(List.of(scan.depot, scan.at, window.getCount(), window.getSum()));
+              .toList();
+      long[] ranked = window.stream().mapToLong(one -> one.at % 701).sorted().toArray();
+      expected.add(
+          List.of(
+              scan.depot,
+              scan.at,
+              (long) window.size(),
+              window.stream().mapToLong(one -> one.at % 7).sum(),
+              window.stream()
+                  .map(one -> one.parcel.substring(0, Math.min(4, one.parcel.length())))
+                  .distinct()
+                  .count(),
+              ranked[Math.ceilDiv(4 * ranked.length, 5) - 1]));
     }
     assertThat(new HashSet<>(rig.answers()).equals(expected))
         .as("the answers of seed %d", seed)

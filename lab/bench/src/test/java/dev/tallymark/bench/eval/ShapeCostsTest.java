@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ten times the facts, with a busy key, take about ten times the steps. */
 class ShapeCostsTest {
@@ -107,6 +108,18 @@ class ShapeCostsTest {
       Growth growth = subject.growth(way);
       assertThat(growth.factor()).as("%s", way).isLessThan(MOST_GROWTH);
       assertThat(growth.large().answers().equals(expected)).as("the answers of %s", way).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count distinct x", "count distinct s", "percentile(95) x - u"})
+  void aSlidingWindowWhosePartsDoNotAddUp(String fold) throws IOException {
+    for (String key : List.of("parcel", "depot")) {
+      String rule =
+          "out(k, t, n) :- scan{%s: k, at: t}, n = %s : { scan{%1$s: k, at: u, status: s, due: x}, t - 9h < u, u <= t }."
+              .formatted(key, fold);
+      assertThat(cliffsOf(ofCookbook("key: symbol, at: time, n: number", rule), Way.values()))
+          .isEmpty();
     }
   }
 

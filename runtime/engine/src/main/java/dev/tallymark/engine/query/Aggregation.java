@@ -1,5 +1,7 @@
 package dev.tallymark.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -19,7 +21,7 @@ final class Aggregation extends Level {
 
   private final Machine machine;
   private final Folding folding;
-  private final @Nullable SlidingFold sliding;
+  private final @Nullable WindowFold sliding;
   private final LongPredicate taker;
   private final Accumulator accumulator;
   private final @Nullable RankSearch search;
@@ -42,7 +44,7 @@ final class Aggregation extends Level {
       Machine machine,
       Literal.Aggregate aggregate,
       Query body,
-      Function<Accumulator, @Nullable SlidingFold> slidingInto,
+      Function<Accumulator, @Nullable WindowFold> slidingInto,
       Check[] naming,
       int[] outer,
       int result) {
@@ -76,6 +78,10 @@ final class Aggregation extends Level {
           add.accept(term);
           return !firstIsGreatest;
         };
+  }
+
+  boolean movesAWindow() {
+    return sliding instanceof MovingFold;
   }
 
   int result() {
@@ -113,17 +119,26 @@ final class Aggregation extends Level {
       if (!fold(registers)) {
         return Outcome.PAUSED;
       }
-      while (search != null && search.wantsAnotherReading()) {
+      if (slides && requireNonNull(sliding).hasGivenUp()) {
+        slides = false;
+        folding.body().start();
+        return next(registers);
+      }
+      while (!slides && search != null && search.wantsAnotherReading()) {
         folding.body().start();
         if (!fold(registers)) {
           return Outcome.PAUSED;
         }
       }
-      value = search == null ? accumulator.result(resultType) : search.result();
-      remember(value);
-      if (sliding != null && !slides) {
-        sliding.noteMembers(registers, accumulator.count());
+      if (sliding != null && slides) {
+        value = sliding.result();
+      } else {
+        value = search == null ? accumulator.result(resultType) : search.result();
+        if (sliding != null) {
+          sliding.noteReading(registers, accumulator.count(), work);
+        }
       }
+      remember(value);
     }
     finished = true;
     registers[result] = value.orElse(0);

@@ -37,6 +37,11 @@ final class PercentileSearch implements RankSearch {
     this.type = type;
   }
 
+  /** The position of the result among so many values in order, from 1. */
+  static long rankOf(long percentile, long count) {
+    return Math.max(1, Math.ceilDiv(count * percentile, Literal.Fold.WHOLE));
+  }
+
   @Override
   public void reset() {
     slots.clear();
@@ -67,7 +72,7 @@ final class PercentileSearch implements RankSearch {
     } else if (count == 0) {
       return false;
     } else {
-      rank = Math.max(1, Math.ceilDiv(count * percentile, Literal.Fold.WHOLE));
+      rank = rankOf(percentile, count);
       if (count <= SLOTS) {
         Arrays.sort(slots.elements(), 0, slots.size());
         low = slots.getLong((int) rank - 1);

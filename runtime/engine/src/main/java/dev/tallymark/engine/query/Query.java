@@ -4,6 +4,7 @@ import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A body, compiled to nested loops that can stop at any binding and go on later. */
@@ -151,6 +152,11 @@ public final class Query {
   /** Asks for the bindings of a one-atom body greatest first, and says whether they will be. */
   boolean descendBy(int column) {
     return levels.length == 1 && levels[0] instanceof Probe probe && probe.descendBy(column);
+  }
+
+  /** Whether it costs least when its rows come in order of time. */
+  public boolean movesAWindow() {
+    return Stream.of(levels).anyMatch(level -> level instanceof Aggregation one && one.movesAWindow());
   }
 
   void seeOnlyPublishedRows() {

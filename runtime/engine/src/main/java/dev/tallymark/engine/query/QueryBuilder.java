@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -359,7 +360,7 @@ public final class QueryBuilder {
         scope.fresh());
   }
 
-  private @Nullable SlidingFold slidingFold(
+  private @Nullable WindowFold slidingFold(
       Literal.Aggregate aggregate, List<Term> terms, Accumulator into) {
     Scope inner = inner(aggregate);
     if (!(SlidingWindow.of(aggregate, inner).orElse(null) instanceof SlidingWindow window)) {
@@ -368,9 +369,26 @@ public final class QueryBuilder {
     Limit[] ends = window.ends().stream().map(end -> end.compile(inner)).toArray(Limit[]::new);
     inner.bind(SlidingWindow.FROM.name(), inner.fresh());
     inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
-    Query body = whole(sources, inner, window.body(), terms);
-    var folding = new Folding(scope.machine(), body, into.ignoresRepeats());
-    return new SlidingFold(inner, window, ends, folding, into);
+    Machine machine = scope.machine();
+    var place = new WindowPlace(inner, window, ends);
+    Type resultType = aggregate.result().type();
+    if (window.addsUp(aggregate)) {
+      Query body = whole(sources, inner, window.body(), terms);
+      var folding = new Folding(machine, body, into.ignoresRepeats());
+      return new SlidingFold(machine, place, folding, into, resultType);
+    }
+    List<Term> timed = Stream.concat(Stream.of(window.time()), terms.stream()).toList();
+    Query body = whole(sources, inner, window.body(), timed);
+    int[] counted = IntStream.rangeClosed(1, aggregate.over().size()).toArray();
+    return new MovingFold(
+        machine,
+        place,
+        new Folding(machine, body, false),
+        () ->
+            aggregate.fold() == Literal.Fold.COUNT
+                ? new MemberBag.Distinct(
+                    binding -> place.nameOf(aggregate.over(), binding, counted), resultType)
+                : new MemberBag.Ranked(RankSearch.markOf(aggregate), terms.getLast().type()));
   }
 
   private Scope inner(Literal.Point point) {

@@ -16,11 +16,16 @@ sealed interface RankSearch permits PercentileSearch, CutoffSearch {
     if (fold != Literal.Fold.PERCENTILE && !fold.isCutoff()) {
       return null;
     }
-    var marked = (Term.Call) aggregate.target().orElseThrow();
-    long rank = ((Term.Numeric) marked.arguments().getLast()).bits();
+    Type type = aggregate.target().orElseThrow().type();
     return fold.isCutoff()
-        ? new CutoffSearch(rank, fold == Literal.Fold.TOP, marked.type())
-        : new PercentileSearch(rank, marked.type());
+        ? new CutoffSearch(markOf(aggregate), fold == Literal.Fold.TOP, type)
+        : new PercentileSearch(markOf(aggregate), type);
+  }
+
+  /** The percentile, or the number of places. */
+  static long markOf(Literal.Aggregate aggregate) {
+    var marked = (Term.Call) aggregate.target().orElseThrow();
+    return ((Term.Numeric) marked.arguments().getLast()).bits();
   }
 
   /** A key whose signed order is that of the values, with NaN last. It is its own inverse. */

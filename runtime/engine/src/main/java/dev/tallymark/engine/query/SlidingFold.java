@@ -4,30 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.query.Accumulator.Partial;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Folds a busy key's {@link SlidingWindow} from the totals of blocks of time, so that its cost
  * grows with the logarithm of its members. Only the two edges are read row by row.
- *
- * <p>It serves only a point whose need is met. A block within such a window is final, so its total
- * holds for every later window, in any order and under any cut. The totals are a cache: they are
- * never saved, and any may be dropped.
  */
-final class SlidingFold {
+final class SlidingFold implements WindowFold {
   /**
    * An interval with more is divided. Its steps must not decide that, since a body that joins
    * another atom may take many over any interval, however short.
    */
   private static final int MEMBERS_OF_A_READING = 24;
-
-  /** Times up to this can be shifted by as much with no overflow, and have names as blocks. */
-  private static final long FAR = 1L << 59;
 
   /** A window with more makes its key busy. */
   private static final int MEMBERS_OF_A_BUSY_KEY = 96;
@@ -45,80 +38,68 @@ final class SlidingFold {
     }
 
     boolean isBlock() {
-      return isNear(from) && bits() < Long.SIZE && through - from == (1L << bits()) - 1;
+      return WindowPlace.isNear(from) && bits() < Long.SIZE && through - from == (1L << bits()) - 1;
     }
 
     boolean canBeDivided() {
-      return isNear(from) && from < through;
+      return WindowPlace.isNear(from) && from < through;
     }
   }
 
   private final Machine machine;
   private final Folding folding;
   private final Accumulator accumulator;
-  private final SlidingWindow window;
-  private final Limit[] ends;
-  private final int[] keyRegisters;
-  private final int fromRegister;
-  private final int throughRegister;
+  private final WindowPlace place;
+  private final Type resultType;
   private final Map<ByteBuffer, BlockTotals> busyKeys = new HashMap<>();
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-  private final long[] interval = new long[2];
-  private final Out key = new Out();
   private long bytes;
   private long bytesAtLastSweep;
 
   private @Nullable BlockTotals blocks;
-  private boolean hasNoBeginning;
   private Partial sum = Partial.NONE;
   private @Nullable Task reading;
 
-  /**
-   * @param scope that in which the window's body was compiled
-   */
   SlidingFold(
-      Scope scope, SlidingWindow window, Limit[] ends, Folding folding, Accumulator accumulator) {
-    machine = scope.machine();
-    this.window = window;
-    this.ends = ends;
+      Machine machine, WindowPlace place, Folding folding, Accumulator accumulator, Type resultType) {
+    this.machine = machine;
+    this.place = place;
     this.folding = folding;
     this.accumulator = accumulator;
-    keyRegisters = window.key().stream().mapToInt(one -> scope.register(one.name())).toArray();
-    fromRegister = scope.register(SlidingWindow.FROM.name());
-    throughRegister = scope.register(SlidingWindow.THROUGH.name());
+    this.resultType = resultType;
   }
 
-  /** Says whether it takes this candidate's window on. If not, that is to be read row by row. */
-  boolean start(long[] registers) {
+  @Override
+  public boolean start(long[] registers) {
     if (busyKeys.isEmpty()
-        || !(busyKeys.get(keyIn(registers)) instanceof BlockTotals known)
-        || !findInterval(registers)) {
+        || !(busyKeys.get(place.keyIn(registers)) instanceof BlockTotals known)
+        || !place.find(registers)) {
       return false;
     }
-    known.noteWindow(interval[0], interval[1]);
+    known.noteWindow(place.from(), place.through());
     blocks = known;
     sum = Partial.NONE;
     tasks.clear();
-    tasks.push(new Task(interval[0], interval[1], null));
-    if (hasNoBeginning) {
-      tasks.push(new Task(Long.MIN_VALUE, -FAR - 1, null));
+    tasks.push(new Task(place.from(), place.through(), null));
+    if (place.hasNoBeginning()) {
+      tasks.push(new Task(Long.MIN_VALUE, -WindowPlace.FAR - 1, null));
     }
     return known.slides;
   }
 
-  /** Hears of a window that was read row by row. */
-  void noteMembers(long[] registers, long members) {
-    if (members > MEMBERS_OF_A_BUSY_KEY && findInterval(registers)) {
-      ByteBuffer name = keyIn(registers);
-      if (busyKeys.putIfAbsent(name, new BlockTotals(interval[0], interval[1])) == null) {
+  @Override
+  public void noteReading(long[] registers, long members, long steps) {
+    if (members > MEMBERS_OF_A_BUSY_KEY && place.find(registers)) {
+      ByteBuffer name = place.keyIn(registers);
+      if (busyKeys.putIfAbsent(name, new BlockTotals(place.from(), place.through())) == null) {
         count(KEY_BYTES + name.capacity());
         sweepIfLarge();
       }
     }
   }
 
-  /** Leaves the window's total in the accumulator. False if the fuel ran out. */
-  boolean fold(long[] registers) {
+  @Override
+  public boolean fold(long[] registers) {
     BlockTotals known = requireNonNull(blocks);
     while (reading != null || !tasks.isEmpty()) {
       if (machine.exhausted()) {
@@ -130,8 +111,13 @@ final class SlidingFold {
         readOn(reading, known);
       }
     }
-    accumulator.reset(sum);
     return true;
+  }
+
+  @Override
+  public OptionalLong result() {
+    accumulator.reset(sum);
+    return accumulator.result(resultType);
   }
 
   private void begin(Task task, BlockTotals known, long[] registers) {
@@ -143,8 +129,7 @@ final class SlidingFold {
     } else if (task.isBlock()
         || !task.canBeDivided()
         || task.bits() <= known.edgeBits[edgeOf(task)]) {
-      registers[fromRegister] = task.from;
-      registers[throughRegister] = task.through;
+      place.restrict(registers, task.from, task.through);
       accumulator.reset();
       folding.body().start();
       reading = task;
@@ -202,42 +187,7 @@ final class SlidingFold {
   }
 
   private int edgeOf(Task task) {
-    return task.through == interval[1] ? 1 : 0;
-  }
-
-  /** False unless the interval is exact, and has a time. */
-  private boolean findInterval(long[] registers) {
-    interval[0] = Long.MIN_VALUE;
-    interval[1] = Long.MAX_VALUE;
-    boolean isShifted = false;
-    for (Limit end : ends) {
-      if (!Check.all(end.compute(), registers) || !isNear(registers[end.operand()])) {
-        return false;
-      }
-      end.narrow(registers, -FAR, FAR, interval);
-      isShifted |= end.shape() != Limit.Shape.SHIFTED || registers[end.operand()] != 0;
-    }
-    hasNoBeginning = interval[0] == Long.MIN_VALUE && !isShifted;
-    interval[0] = hasNoBeginning ? -FAR : interval[0];
-    return isNear(interval[0]) && isNear(interval[1]) && interval[0] <= interval[1];
-  }
-
-  private static boolean isNear(long time) {
-    return -FAR <= time && time <= FAR;
-  }
-
-  /** By their texts, since a symbol's word may pass to another. */
-  private ByteBuffer keyIn(long[] registers) {
-    key.clear();
-    for (int i = 0; i < keyRegisters.length; i++) {
-      if (window.key().get(i).type() == Type.SYMBOL) {
-        machine.symbols().write(registers[keyRegisters[i]], key);
-      } else {
-        key.fixed(registers[keyRegisters[i]]);
-      }
-    }
-    machine.spend(1 + key.size() / Texts.BYTES_PER_FUEL);
-    return ByteBuffer.wrap(key.toBytes());
+    return task.through == place.through() ? 1 : 0;
   }
 
   private void count(long more) {
@@ -250,7 +200,7 @@ final class SlidingFold {
     if (bytes < Math.max(LEAST_SWEPT_BYTES, 2 * bytesAtLastSweep)) {
       return;
     }
-    long behind = interval[0] - (interval[1] - interval[0]);
+    long behind = place.from() - (place.through() - place.from());
     busyKeys.values().removeIf(one -> one.latest() < behind);
     long leastMembers = 0;
     do {

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,29 +21,39 @@ import java.util.stream.Stream;
  * An aggregate over an interval of one of its times, some of whose outer variables do nothing but
  * place that interval. So the candidates of one key read many of the same members.
  *
+ * @param time that of a member
  * @param key the other outer variables
  * @param ends say exactly which times are in the interval, unless their arithmetic overflows
  * @param body the aggregate's, with {@link #FROM} and {@link #THROUGH} in place of those ends
  */
-record SlidingWindow(List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
+record SlidingWindow(Variable time, List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
   static final Variable FROM = new Variable("window from", Type.TIME);
   static final Variable THROUGH = new Variable("window through", Type.TIME);
 
   /** The scope knows the outer variables, and no others. */
   static Optional<SlidingWindow> of(Aggregate aggregate, Scope scope) {
     Literal.Fold fold = aggregate.fold();
-    if (!fold.isDistributive() && fold != Literal.Fold.MEAN) {
+    if (fold.isCutoff()) {
       return Optional.empty();
     }
-    boolean isExtreme = fold == Literal.Fold.MIN || fold == Literal.Fold.MAX;
+    boolean takesRepeats =
+        fold == Literal.Fold.MIN || fold == Literal.Fold.MAX || fold == Literal.Fold.COUNT;
     return aggregate.body().stream()
         .flatMap(
             one -> one instanceof Literal.Atom atom ? atom.arguments().stream() : Stream.empty())
         .filter(time -> time.type() == Type.TIME && !scope.knows(time))
-        // A member that is counted must lie at one time.
-        .filter(time -> isExtreme || aggregate.over().contains(time))
+        // Else a member must lie at one time.
+        .filter(time -> takesRepeats || aggregate.over().contains(time))
+        .sorted(Comparator.comparing(time -> !aggregate.over().contains(time)))
         .flatMap(time -> along((Variable) time, aggregate, scope).stream())
         .findFirst();
+  }
+
+  /** Whether the results for parts of the window give the result for all of it. */
+  boolean addsUp(Aggregate aggregate) {
+    return aggregate.fold() == Literal.Fold.COUNT
+        ? aggregate.over().contains(time)
+        : aggregate.fold() != Literal.Fold.PERCENTILE;
   }
 
   private static Optional<SlidingWindow> along(Variable time, Aggregate aggregate, Scope scope) {
@@ -69,7 +80,7 @@ record SlidingWindow(List<Variable> key, List<Limits.Found> ends, List<Literal> 
     body.add(new Comparison(Operator.LESS_OR_EQUAL, FROM, time, Span.NOWHERE));
     body.add(new Comparison(Operator.LESS_OR_EQUAL, time, THROUGH, Span.NOWHERE));
     return key.size() < aggregate.outer().size() && !ends.isEmpty()
-        ? Optional.of(new SlidingWindow(key, List.copyOf(ends), List.copyOf(body)))
+        ? Optional.of(new SlidingWindow(time, key, List.copyOf(ends), List.copyOf(body)))
         : Optional.empty();
   }
 

@@ -37,6 +37,9 @@ final class Decision implements Holder {
   private final Query verdict;
   private final @Nullable TurnOrder order;
 
+  /** Whether it decides its ready candidates in the order of their waits, if it has no other. */
+  private final boolean goesByWait;
+
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
   private @Nullable Query survival;
@@ -61,6 +64,7 @@ final class Decision implements Holder {
     this.waiting = waiting;
     this.verdict = verdict;
     this.order = order;
+    goesByWait = verdict.movesAWindow();
   }
 
   void onReady(Runnable listener) {
@@ -162,7 +166,7 @@ final class Decision implements Holder {
 
   /** The order of the first ready candidate. A step that has no order goes before all others. */
   long earliest() {
-    return waiting.earliestTurn();
+    return order == null ? Time.NEVER : waiting.earliestTurn();
   }
 
   /** Decides the ready candidates of one order. False if the fuel ran out. */
@@ -205,7 +209,11 @@ final class Decision implements Holder {
   }
 
   private void makeReady(int row) {
-    waiting.makeReady(order == null ? Time.NEVER : order.of(row), row);
+    if (order != null) {
+      waiting.makeReady(order.of(row), row);
+    } else {
+      waiting.makeReady(goesByWait ? waiting.latestWait(row) : Time.NEVER, row);
+    }
   }
 
   @Override
