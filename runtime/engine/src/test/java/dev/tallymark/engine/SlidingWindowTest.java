@@ -74,6 +74,25 @@ class SlidingWindowTest {
                 .toList());
   }
 
+  @Test
+  void aWindowThatIsTooLargeToKeepIsReadRowByRow() {
+    var rig =
+        new Rig(
+            """
+            .decl out(at: time, parcels: number) .output out
+            out(t, n) :- scan{parcel: "asks", at: t},
+              n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, t - 200s < u, u <= t }.
+            """);
+    LongStream.range(0, 210_000).forEach(at -> rig.scan("P" + at, "d1", at));
+    LongStream.of(199_990, 199_995, 200_005).forEach(at -> rig.scan("asks", "d0", at));
+    rig.close(300_000);
+    rig.finish(10_000);
+
+    assertThat(rig.answers())
+        .containsExactlyInAnyOrder(
+            List.of(199_990L, 199_991L), List.of(199_995L, 199_996L), List.of(200_005L, 200_000L));
+  }
+
   private static void check(long seed) throws IOException {
     var random = new Random(seed);
     long before = 300 + random.nextInt(3_000);

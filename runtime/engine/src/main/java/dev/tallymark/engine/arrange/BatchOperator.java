@@ -245,6 +245,31 @@ sealed interface BatchOperator {
       keepMatching(batch, tests.filters());
       matching.mark(batch.settled, true);
       batch.searching.keepWhere(batch.settled, false);
+      if (batch.searching.size > 0) {
+        giveUpHopeless(batch, tests.deadlines());
+      }
+    }
+
+    /**
+     * Ends the search for the rows whose previous row is too early, and whose next one is too late
+     * or has yet to come. Hardly any has a witness, and the engine looks for that anyway.
+     */
+    private void giveUpHopeless(RowBatch batch, List<Filter> deadlines) {
+      Selection searching = batch.searching;
+      own.nextRows().guessClocks(batch, searching);
+      batch.matching.copy(searching);
+      keepMatching(batch, deadlines);
+      long[] back = new BatchExpression.OwnColumn(own, own.linkColumn()).evaluate(batch, searching, 0);
+      int kept = 0;
+      for (int i = 0, inTime = 0; i < searching.size; i++) {
+        int slot = searching.slots[i];
+        boolean mayBeInTime = inTime < batch.matching.size && batch.matching.slots[inTime] == slot;
+        inTime += mayBeInTime ? 1 : 0;
+        boolean hasRecentRow = back[i] != 0 && batch.positions[slot] - back[i] >= batch.firstPartner;
+        searching.slots[kept] = slot;
+        kept += mayBeInTime || hasRecentRow ? 1 : 0;
+      }
+      searching.size = kept;
     }
 
     private static void keepMatching(RowBatch batch, List<Filter> tests) {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each row, a <i>sketch</i> of the next row of its key: the clock to about a minute, and the
@@ -39,6 +41,15 @@ final class NextRows {
   /** Of those, so many lie before the clock of a segment's first row. */
   private static final int EARLIER_STEPS = STEPS / 16;
 
+  /** In place of a sketch, for a row that is not known to have a next one. */
+  private static final int NO_ROW = 0;
+
+  /** The same for one whose next row has a clock that the steps do not reach. */
+  private static final int OUT_OF_REACH = 1;
+
+  /** In steps. No clock is further from zero. */
+  private static final long FURTHEST = 1L << (53 - STEP_BITS);
+
   private static final int LEAST_USERS = 4;
 
   /**
@@ -54,7 +65,7 @@ final class NextRows {
    */
   record User(LongSupplier firstUnsifted, Set<Integer> columns) {}
 
-  /** Those of one segment, by row. Each has its steps from {@code origin} above its codes, or 0. */
+  /** Those of one segment, by row. Each has its steps from {@code origin} above its codes. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Sketches(long origin, int[] byRow) {}
 
@@ -91,18 +102,16 @@ final class NextRows {
 
   /** Leaves the slots whose sketches have these columns, and gives them those for partners. */
   void select(RowBatch batch, Selection some, Set<Integer> columns) {
-    long index = (batch.positions[some.slots[0]] - start) >> segmentBits;
-    if (index < 0 || index >= segments.size()) {
+    if (!(sketchesOf(batch, some) instanceof Sketches sketches)) {
       some.size = 0;
       return;
     }
-    Sketches sketches = segments.get((int) index);
     for (int i = 0; i < some.size; i++) {
       int slot = some.slots[i];
       int sketch = sketches.byRow[rows.rowOf(batch.positions[slot])];
       batch.partners[slot] = Integer.toUnsignedLong(sketch);
     }
-    keepWithAny(batch, some, -1L);
+    keepWithAny(batch, some, -1L << CODES_BITS);
     for (int column : columns) {
       int field = fieldOf(column);
       keepWithAny(batch, some, field < 0 ? 0 : (long) SymbolCodes.LAST << field * SymbolCodes.BITS);
@@ -110,6 +119,31 @@ final class NextRows {
     for (int i = 0; i < some.size; i++) {
       batch.partners[some.slots[i]] += sketches.origin << CODES_BITS;
     }
+  }
+
+  /**
+   * Gives the slots partners that tell only a guess at the clock of the next row: the latest of all
+   * if there seems to be none, and the earliest if it cannot tell.
+   */
+  void guessClocks(RowBatch batch, Selection some) {
+    Sketches sketches = sketchesOf(batch, some);
+    long ofNoRow = sketches != null && sketched == rows.head() ? FURTHEST : -FURTHEST;
+    for (int i = 0; i < some.size; i++) {
+      int slot = some.slots[i];
+      int sketch = sketches == null ? NO_ROW : sketches.byRow[rows.rowOf(batch.positions[slot])];
+      long steps =
+          switch (sketch) {
+            case NO_ROW -> ofNoRow;
+            case OUT_OF_REACH -> -FURTHEST;
+            default -> requireNonNull(sketches).origin + (sketch >>> CODES_BITS);
+          };
+      batch.partners[slot] = steps << CODES_BITS;
+    }
+  }
+
+  private @Nullable Sketches sketchesOf(RowBatch batch, Selection some) {
+    long index = (batch.positions[some.slots[0]] - start) >> segmentBits;
+    return index < 0 || index >= segments.size() ? null : segments.get((int) index);
   }
 
   private static void keepWithAny(RowBatch batch, Selection some, long bits) {
@@ -235,9 +269,8 @@ final class NextRows {
       if (back[i] != 0 && previous >= start) {
         Sketches sketches = segments.get((int) ((previous - start) >> segmentBits));
         long steps = (values[i] >> STEP_BITS) - sketches.origin;
-        if (0 < steps && steps < STEPS) {
-          sketches.byRow[rows.rowOf(previous)] = (int) steps << CODES_BITS | codes[i];
-        }
+        sketches.byRow[rows.rowOf(previous)] =
+            0 < steps && steps < STEPS ? (int) steps << CODES_BITS | codes[i] : OUT_OF_REACH;
       }
     }
   }

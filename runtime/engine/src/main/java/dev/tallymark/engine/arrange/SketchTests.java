@@ -25,7 +25,12 @@ import java.util.TreeSet;
 final class SketchTests {
   private final List<Filter> filters = new ArrayList<>();
   private final SortedSet<Integer> columns = new TreeSet<>();
+  private final List<Filter> deadlines = new ArrayList<>();
   private boolean isWhole = true;
+
+  // What the condition that is being added has read of the partner.
+  private boolean readsLatest;
+  private boolean readsMore;
 
   private SketchTests() {}
 
@@ -40,6 +45,11 @@ final class SketchTests {
     return filters;
   }
 
+  /** Tests of the clock alone, which a sketch fails only if its row is certainly too late. */
+  List<Filter> deadlines() {
+    return deadlines;
+  }
+
   /** The columns whose symbols a sketch must have. */
   SortedSet<Integer> columns() {
     return columns;
@@ -52,11 +62,17 @@ final class SketchTests {
           case GREATER, GREATER_OR_EQUAL -> -1;
           default -> 0;
         };
-    filters.add(
-        new Filter(
-            condition.operator(),
-            bound(condition.left(), worstOfLeft),
-            bound(condition.right(), -worstOfLeft)));
+    readsLatest = false;
+    readsMore = false;
+    filters.add(bound(condition, worstOfLeft));
+    if (readsLatest && !readsMore) {
+      deadlines.add(bound(condition, -worstOfLeft));
+    }
+  }
+
+  private Filter bound(Filter condition, int endOfLeft) {
+    return new Filter(
+        condition.operator(), bound(condition.left(), endOfLeft), bound(condition.right(), -endOfLeft));
   }
 
   /**
@@ -65,6 +81,8 @@ final class SketchTests {
   private BatchExpression bound(BatchExpression term, int end) {
     return switch (term) {
       case PartnerColumn(Arrangement rows, int column) -> {
+        readsLatest |= end > 0;
+        readsMore |= end <= 0 || column != rows.clockColumn();
         if (rows.hasSymbols(column)) {
           columns.add(column);
           yield new NextSymbol(rows.nextRows(), column);

@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Step.Decide} at work: its pending candidates, and the verdict on each. */
 final class Decision implements Holder {
-  private static final int FETCHED_TOGETHER = 128;
-
-  /** What the searches of more candidates read would not stay in the cache. */
-  private static final int MOST_FETCHED = 1_024;
-
   private static final int FUEL_FOR_A_SEARCH = 50_000;
 
   private final Machine machine;
@@ -43,6 +38,9 @@ final class Decision implements Holder {
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
   private @Nullable Query survival;
+
+  /** For so many of the next ready candidates. */
+  private int fetched;
   private final List<Trigger> checks = new ArrayList<>(0);
 
   /** How many of those the open candidate has passed. */
@@ -144,20 +142,7 @@ final class Decision implements Holder {
 
   /** Moves the candidates that the cut covers among the ready ones. False if the fuel ran out. */
   boolean wake(Cut cut) {
-    var woken = new IntArrayList(0);
-    boolean done =
-        waiting.wake(
-            cut,
-            row -> {
-              makeReady(row);
-              if (woken.size() < MOST_FETCHED) {
-                woken.add(row);
-              }
-            });
-    for (int from = 0; open == null && from + 1 < woken.size(); from += FETCHED_TOGETHER) {
-      verdict.fetch(woken.elements(), from, Math.min(woken.size(), from + FETCHED_TOGETHER));
-    }
-    return done;
+    return waiting.wake(cut, this::makeReady);
   }
 
   boolean hasReady() {
@@ -176,6 +161,7 @@ final class Decision implements Holder {
         if (machine.exhausted()) {
           return false;
         }
+        fetchAhead();
         open = waiting.takeReady(cut);
         verdict.start(open.row());
         checked = 0;
@@ -187,6 +173,16 @@ final class Decision implements Holder {
       open = null;
     }
     return true;
+  }
+
+  /** What the searches of more than the next few candidates read would not stay in the cache. */
+  private void fetchAhead() {
+    if (fetched == 0) {
+      int[] next = waiting.nextReady();
+      fetched = next.length;
+      verdict.fetch(next, 0, fetched > 1 ? fetched : 0);
+    }
+    fetched--;
   }
 
   private boolean decide(Covered candidate) {

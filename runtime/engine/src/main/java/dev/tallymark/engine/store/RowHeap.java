@@ -43,6 +43,11 @@ public final class RowHeap {
     return firstRun().first();
   }
 
+  /** The first row, and those that came together with it. */
+  public int[] firstFew() {
+    return firstRun().rows();
+  }
+
   public void add(long time, int row) {
     append(open, time, row);
     size++;

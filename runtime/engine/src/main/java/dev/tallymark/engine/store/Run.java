@@ -60,6 +60,13 @@ final class Run {
     return (int) entries[from];
   }
 
+  int[] rows() {
+    unstow();
+    int[] rows = new int[size()];
+    Arrays.setAll(rows, i -> (int) entries[from + i]);
+    return rows;
+  }
+
   int takeFirst() {
     int row = first();
     earliest = ++from < to ? time(from) : Long.MAX_VALUE;

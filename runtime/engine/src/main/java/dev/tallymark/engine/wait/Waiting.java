@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -208,6 +209,11 @@ public final class Waiting {
 
   public boolean hasReady() {
     return hasFirst(ready);
+  }
+
+  /** Some ready rows that are likely to be taken next. Only after {@link #hasReady}. */
+  public int[] nextReady() {
+    return IntStream.of(ready.firstFew()).filter(row -> !cancelled.has(row)).toArray();
   }
 
   /** Only after {@link #hasReady}. */

@@ -285,6 +285,17 @@ class TriggerFilterTest {
     assertThat(survivorsOf(filter)).containsExactly(99L);
   }
 
+  @Test
+  void aCandidateWhoseNextRowIsTooLateIsLeftToTheEngineWithNoSearch() {
+    TriggerFilter filter = filterOf(SILENT.formatted("1h"), 0);
+    var user = new NextRows.User(() -> Time.NEVER, Set.of());
+    IntStream.range(0, 4).forEach(_ -> rows.nextRows().addUser(user));
+    LongStream.of(0, 120, 30).forEach(minutes -> scan("a", "d0", minutes * 60_000, 1));
+
+    // A search would have found the third row, and discarded the first.
+    assertThat(survivorsOf(filter)).containsExactly(0L, 1L, 2L);
+  }
+
   private void scan(String parcel, String depot, long at, long weight) {
     rows.append(Values.encode(List.of(parcel, depot, at, weight)));
   }
