@@ -53,6 +53,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Ranges of rows are counted apart](ranges-of-rows-are-counted-apart.md): in batches, and on all workers.
 - [A top is a cutoff and a join](a-top-is-a-cutoff-and-a-join.md): so no pass meets an aggregate with several results.
 - [A sliding window adds up blocks of time](a-sliding-window-adds-up-blocks-of-time.md): and two more kinds of quadratic work, found by counting steps over every shape.
+- [A window moves where its parts do not add up](a-window-moves-where-its-parts-do-not-add-up.md): `count distinct` and percentiles.
 
 ## Planning
 - [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md): an answer's label does not depend on the layout.
@@ -100,6 +101,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Rows stay in order of arrival, in files, and their keys lie in merged runs](rows-stay-in-order-of-arrival-and-keys-lie-in-runs.md)
 - [A fact's identity is its place in the log](a-facts-identity-is-its-place-in-the-log.md)
 - [A twin pays for cache misses, so the operators are built to have few](a-twin-pays-for-cache-misses-so-operators-count-them.md)
+- [A row keeps a sketch of its next row](a-row-keeps-a-sketch-of-its-next-row.md): what programs cost over history, and why the last ones are last.
 - [Live rows are appended on the twin's own thread](live-rows-are-appended-on-one-thread.md)
 - [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
 - [When the files outgrow memory, the rows of the lanes that may wait give way](rows-give-way-when-the-files-outgrow-memory.md)

@@ -259,13 +259,15 @@ sealed interface BatchOperator {
       own.nextRows().guessClocks(batch, searching);
       batch.matching.copy(searching);
       keepMatching(batch, deadlines);
-      long[] back = new BatchExpression.OwnColumn(own, own.linkColumn()).evaluate(batch, searching, 0);
+      long[] back =
+          new BatchExpression.OwnColumn(own, own.linkColumn()).evaluate(batch, searching, 0);
       int kept = 0;
       for (int i = 0, inTime = 0; i < searching.size; i++) {
         int slot = searching.slots[i];
         boolean mayBeInTime = inTime < batch.matching.size && batch.matching.slots[inTime] == slot;
         inTime += mayBeInTime ? 1 : 0;
-        boolean hasRecentRow = back[i] != 0 && batch.positions[slot] - back[i] >= batch.firstPartner;
+        boolean hasRecentRow =
+            back[i] != 0 && batch.positions[slot] - back[i] >= batch.firstPartner;
         searching.slots[kept] = slot;
         kept += mayBeInTime || hasRecentRow ? 1 : 0;
       }

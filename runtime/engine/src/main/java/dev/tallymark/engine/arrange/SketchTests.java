@@ -72,7 +72,9 @@ final class SketchTests {
 
   private Filter bound(Filter condition, int endOfLeft) {
     return new Filter(
-        condition.operator(), bound(condition.left(), endOfLeft), bound(condition.right(), -endOfLeft));
+        condition.operator(),
+        bound(condition.left(), endOfLeft),
+        bound(condition.right(), -endOfLeft));
   }
 
   /**

@@ -209,7 +209,8 @@ final class MovingFold implements WindowFold {
 
   private void weigh(Window window) {
     long members = window.members.size() + (entering == null ? 0L : entering.size());
-    long now = window.keyBytes + MEMBER_BYTES * members + (window.bag == null ? 0 : window.bag.bytes());
+    long now =
+        window.keyBytes + MEMBER_BYTES * members + (window.bag == null ? 0 : window.bag.bytes());
     count(now - window.counted);
     window.counted = now;
   }

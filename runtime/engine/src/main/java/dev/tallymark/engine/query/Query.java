@@ -156,7 +156,8 @@ public final class Query {
 
   /** Whether it costs least when its rows come in order of time. */
   public boolean movesAWindow() {
-    return Stream.of(levels).anyMatch(level -> level instanceof Aggregation one && one.movesAWindow());
+    return Stream.of(levels)
+        .anyMatch(level -> level instanceof Aggregation one && one.movesAWindow());
   }
 
   void seeOnlyPublishedRows() {

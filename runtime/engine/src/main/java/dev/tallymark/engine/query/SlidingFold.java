@@ -61,7 +61,11 @@ final class SlidingFold implements WindowFold {
   private @Nullable Task reading;
 
   SlidingFold(
-      Machine machine, WindowPlace place, Folding folding, Accumulator accumulator, Type resultType) {
+      Machine machine,
+      WindowPlace place,
+      Folding folding,
+      Accumulator accumulator,
+      Type resultType) {
     this.machine = machine;
     this.place = place;
     this.folding = folding;

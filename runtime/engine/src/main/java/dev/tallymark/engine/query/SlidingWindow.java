@@ -26,7 +26,8 @@ import java.util.stream.Stream;
  * @param ends say exactly which times are in the interval, unless their arithmetic overflows
  * @param body the aggregate's, with {@link #FROM} and {@link #THROUGH} in place of those ends
  */
-record SlidingWindow(Variable time, List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
+record SlidingWindow(
+    Variable time, List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
   static final Variable FROM = new Variable("window from", Type.TIME);
   static final Variable THROUGH = new Variable("window through", Type.TIME);
 

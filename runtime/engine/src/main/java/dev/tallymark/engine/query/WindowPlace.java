@@ -77,7 +77,9 @@ final class WindowPlace {
     return nameOf(key, registers, keyRegisters);
   }
 
-  /** Of the values at some places. It has their texts, since a symbol's word may pass to another. */
+  /**
+   * Of the values at some places. It has their texts, since a symbol's word may pass to another.
+   */
   ByteBuffer nameOf(List<Variable> variables, long[] words, int[] places) {
     text.clear();
     for (int i = 0; i < places.length; i++) {

@@ -41,6 +41,7 @@ final class Decision implements Holder {
 
   /** For so many of the next ready candidates. */
   private int fetched;
+
   private final List<Trigger> checks = new ArrayList<>(0);
 
   /** How many of those the open candidate has passed. */
