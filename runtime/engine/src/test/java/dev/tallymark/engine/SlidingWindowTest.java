@@ -57,10 +57,13 @@ class SlidingWindowTest {
               first = t - back - 300, last = t - back,
               n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, first < u, u <= last, u <= t }.
             """);
-    LongStream.range(0, 2_000).forEach(at -> rig.scan("P" + at * at % 997, "d1", at));
-    LongStream.range(1_500, 1_700).forEach(at -> rig.scan("asks", "d0", at));
-    rig.close(3_000);
-    rig.finish(50);
+    LongStream.range(0, 1_500).forEach(at -> rig.scan("P" + at * at % 997, "d1", at));
+    for (long at = 1_500; at < 1_700; at++) {
+      rig.scan("P" + at * at % 997, "d1", at);
+      rig.scan("asks", "d0", at);
+      rig.close(at);
+      rig.finish(50);
+    }
 
     assertThat(rig.answers())
         .containsExactlyInAnyOrderElementsOf(
@@ -81,16 +84,16 @@ class SlidingWindowTest {
             """
             .decl out(at: time, parcels: number) .output out
             out(t, n) :- scan{parcel: "asks", at: t},
-              n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, t - 200s < u, u <= t }.
+              n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, t - 300s < u, u <= t }.
             """);
-    LongStream.range(0, 210_000).forEach(at -> rig.scan("P" + at, "d1", at));
-    LongStream.of(199_990, 199_995, 200_005).forEach(at -> rig.scan("asks", "d0", at));
-    rig.close(300_000);
+    LongStream.range(0, 310_000).forEach(at -> rig.scan("P" + at, "d1", at));
+    LongStream.of(299_990, 299_995, 300_005).forEach(at -> rig.scan("asks", "d0", at));
+    rig.close(400_000);
     rig.finish(10_000);
 
     assertThat(rig.answers())
         .containsExactlyInAnyOrder(
-            List.of(199_990L, 199_991L), List.of(199_995L, 199_996L), List.of(200_005L, 200_000L));
+            List.of(299_990L, 299_991L), List.of(299_995L, 299_996L), List.of(300_005L, 300_000L));
   }
 
   private static void check(long seed) throws IOException {
