@@ -31,6 +31,9 @@ public final class Runs<C> {
   /** A larger merge may take only a quarter of the disk's room, since several can be under way. */
   private static final long SMALL_MERGE_BYTES = 256 << 20;
 
+  /** Nor may it take any of so much room, since a twin slows its depots when less is free. */
+  private static final long SPARED_BYTES = 3L << 30;
+
   /** A run on its way, in place of its inputs. One that has none is being added. */
   private record Merge<C>(
       List<Run<C>> inputs, long start, long end, RunWriter output, long addedBefore) {}
@@ -216,7 +219,9 @@ public final class Runs<C> {
     }
     int first = runs.size();
     long newerBytes = 0;
-    long most = Math.max(folder.room() / 4, Math.min(folder.room() / 2, SMALL_MERGE_BYTES));
+    long room = folder.room();
+    long most =
+        Math.max(Math.min(room / 4, room - SPARED_BYTES), Math.min(room / 2, SMALL_MERGE_BYTES));
     for (int i = runs.size() - 2; i >= firstFree && !isSettled(runs.get(i)); i--) {
       newerBytes += runs.get(i + 1).file().bytes();
       long own = runs.get(i).file().bytes();
