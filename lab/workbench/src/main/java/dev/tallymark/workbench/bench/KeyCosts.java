@@ -175,7 +175,8 @@ public final class KeyCosts {
     return token.putLong(random.nextLong()).putLong(random.nextLong()).array();
   }
 
-  private static NewRows decode(byte[] piece) {
+  private static NewRows decode(List<byte[]> pieces) {
+ byte[] piece = NewRows.joined(pieces);
     var decoded = new NewRows(piece, 2, piece.length / 24);
     var reader = ByteBuffer.wrap(piece);
     for (int at = 0; at < piece.length; at += 1 + piece[at] + Long.BYTES) {

@@ -176,7 +176,12 @@ public final class RowIntake {
     return append(items, RowTable.Arrival.LIVE, rows -> frontier.admit(depot, rows), _ -> grown);
   }
 
-  /** Appends the rows of a backfill. */
+  /**
+   * Appends the rows of a backfill.
+   *
+   * @throws In.Malformed unless all are {@link #areWellFormed well formed}. Some of the others may
+   *     then have been appended.
+   */
   public void appendHistory(List<Item> items) {
     var _ =
         append(
@@ -232,9 +237,9 @@ public final class RowIntake {
     }
     batches.forEach(
         (target, rows) -> {
-          target.append(rows, arrival);
           appended = true;
           notedIn.apply(target).add(target);
+          target.append(rows, arrival);
         });
     return !batches.isEmpty();
   }

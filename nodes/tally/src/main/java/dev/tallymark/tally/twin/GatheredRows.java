@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
@@ -75,7 +76,7 @@ final class GatheredRows {
    */
   boolean append(Consumer<BackfillFlow> refuse) {
     if (isUnpacked || messages.isEmpty()) {
-      appendAllBut(_ -> false);
+      appendAllBut(_ -> false, refuse);
       seals.forEach(Runnable::run);
       return true;
     }
@@ -94,20 +95,39 @@ final class GatheredRows {
     if (bytesByArrangement.size() > 1) {
       long largest =
           Collections.max(bytesByArrangement.entrySet(), Map.Entry.comparingByValue()).getKey();
-      appendAllBut(some -> some.arrangement() == largest);
+      appendAllBut(some -> some.arrangement() == largest, refuse);
     }
     return false;
   }
 
-  private void appendAllBut(Predicate<Item.Rows> waits) {
-    var due = new ArrayList<Item>();
+  /** Appending reads every value anyway, so only if it fails are the messages tried one by one. */
+  private void appendAllBut(Predicate<Item.Rows> waits, Consumer<BackfillFlow> refuse) {
+    try {
+      intake.appendHistory(rowsBut(waits));
+    } catch (In.Malformed _) {
+      for (Message message : messages) {
+        if (isWanted.test(message.flow)
+            && !requireNonNull(message.rows).stream().allMatch(intake::areWellFormed)) {
+          refuse.accept(message.flow);
+        }
+      }
+      intake.appendHistory(rowsBut(waits));
+    }
     for (Message message : messages) {
-      if (message.rows instanceof List<Item.Rows> rows && isWanted.test(message.flow)) {
-        rows.stream().filter(waits.negate()).forEach(due::add);
-        rows.removeIf(waits.negate());
+      if (message.rows != null) {
+        message.rows.removeIf(waits.negate());
       }
     }
-    intake.appendHistory(due);
+  }
+
+  private List<Item> rowsBut(Predicate<Item.Rows> waits) {
+    var due = new ArrayList<Item>();
+    for (Message message : messages) {
+      if (isWanted.test(message.flow)) {
+        requireNonNull(message.rows).stream().filter(waits.negate()).forEach(due::add);
+      }
+    }
+    return due;
   }
 
   /** On a worker. */
@@ -115,9 +135,7 @@ final class GatheredRows {
     var rows = new ArrayList<Item.Rows>();
     try {
       for (Item item : Item.readAll(Squeeze.unpack(message.body))) {
-        if (!(item instanceof Item.Rows some
-            && message.flow.members().has(some.arrangement())
-            && intake.areWellFormed(some))) {
+        if (!(item instanceof Item.Rows some && message.flow.members().has(some.arrangement()))) {
           return;
         }
         rows.add(some);

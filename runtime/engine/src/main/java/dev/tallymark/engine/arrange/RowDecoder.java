@@ -54,27 +54,40 @@ final class RowDecoder {
     }
   }
 
-  NewRows decode(byte[] encoded) {
+  /** It throws {@link In.Malformed} unless each piece has whole rows. */
+  NewRows decode(List<byte[]> pieces) {
+    byte[] encoded = NewRows.joined(pieces);
     var reader = new Values.Reader();
     reader.open(encoded);
     var rows = new NewRows(encoded, symbolic.length, expectedRows(encoded));
-    while (reader.hasMore()) {
-      for (int column = 0; column < symbolic.length; column++) {
-        int start = reader.position();
-        if (reader.next() != symbolic[column]) {
-          throw new In.Malformed("column " + column + " has a value of another type");
-        }
-        if (column == keyColumn) {
-          rows.key(column, start, reader.position() - start);
-        } else if (symbolic[column]) {
-          rows.symbol(column, reader.start(), reader.length());
-        } else {
-          rows.number(column, reader.number());
-        }
+    int end = 0;
+    for (byte[] piece : pieces) {
+      end += piece.length;
+      while (reader.position() < end) {
+        decodeRow(reader, rows);
       }
-      rows.endRow();
+      if (reader.position() > end) {
+        throw new In.Malformed("a row ends early");
+      }
     }
     return rows;
+  }
+
+  private void decodeRow(Values.Reader reader, NewRows rows) {
+    for (int column = 0; column < symbolic.length; column++) {
+      int start = reader.position();
+      if (reader.next() != symbolic[column]) {
+        throw new In.Malformed("column " + column + " has a value of another type");
+      }
+      if (column == keyColumn) {
+        rows.key(column, start, reader.position() - start);
+      } else if (symbolic[column]) {
+        rows.symbol(column, reader.start(), reader.length());
+      } else {
+        rows.number(column, reader.number());
+      }
+    }
+    rows.endRow();
   }
 
   /** A little more than there are, if all are like the first. */

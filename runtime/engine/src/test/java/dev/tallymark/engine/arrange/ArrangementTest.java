@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -186,6 +187,14 @@ class ArrangementTest {
         assertThat(rows.flush().files()).hasSizeLessThan(50);
       }
     }
+  }
+
+  @Test
+  void aRowThatIsCutShortIsNotCompletedFromTheNextPiece() {
+    var rows = new Arrangement(SCHEMA, SCANS, usual);
+    List<byte[]> halves = List.of(Values.encode(List.of("p", "d0")), Values.encode(List.of(1L, 1L)));
+    assertThatThrownBy(() -> rows.append(halves)).isInstanceOf(In.Malformed.class);
+    assertThat(rows.rows()).isZero();
   }
 
   @Test

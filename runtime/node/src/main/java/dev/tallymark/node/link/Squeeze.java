@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -88,8 +89,8 @@ public final class Squeeze {
 
   /** From a node's own disk, so of any length. */
   public static byte[] unpackStored(byte[] body) {
-    return unpackOne(body, Integer.MAX_VALUE);
-  }
+    return unpack(body, Integer.MAX_VALUE);
+}
 
   /** One body for the items of several, in their order. None of them may be joined itself. */
   public static byte[] join(List<byte[]> bodies) {
@@ -122,15 +123,24 @@ public final class Squeeze {
   }
 
   public static byte[] unpack(byte[] body) {
+    return unpack(body, Network.MAX_BODY_BYTES);
+  }
+
+  private static byte[] unpack(byte[] body, int maxLength) {
+    int length = unpackedLength(body);
+    if (length > maxLength) {
+      throw new In.Malformed("a body longer than any message");
+    }
+    byte[] items = new byte[length];
     var in = new In(body);
     if (in.index() != JOINED) {
-      return unpackOne(body, Network.MAX_BODY_BYTES);
+      var _ = unpackNext(body, new In(body), body.length, items, 0);
+      return items;
     }
-    var items = new Out(body.length);
-    while (in.hasMore()) {
-      items.raw(unpackOne(in.bytes(), Network.MAX_BODY_BYTES - items.size()));
+    for (int at = 0; in.hasMore(); ) {
+      at += unpackNext(body, in, in.index(), items, at);
     }
-    return items.toBytes();
+    return items;
   }
 
   public static boolean isJoined(byte[] body) {
@@ -143,11 +153,11 @@ public final class Squeeze {
     if (in.index() != JOINED) {
       return lengthOfNext(new In(body), body.length);
     }
-    int length = 0;
+    long length = 0;
     while (in.hasMore()) {
       length += lengthOfNext(in, in.index());
     }
-    return length;
+    return (int) Math.min(length, Integer.MAX_VALUE);
   }
 
   /** Passes a body of so many bytes, without a copy. */
@@ -156,39 +166,51 @@ public final class Squeeze {
     int kind = in.index();
     int length = kind == PLAIN ? bytes - 1 : kind == ZSTD ? in.index() : kind;
     var _ = in.skip(end - in.skip(0));
+    if (length / MAX_RATIO > bytes) {
+      throw new In.Malformed("a body longer than any message");
+    }
     return length;
   }
 
-  private static byte[] unpackOne(byte[] body, int maxLength) {
-    var in = new In(body);
+  /** Unpacks the part of so many bytes at which {@code in} stands, and returns its length. */
+  private static int unpackNext(byte[] body, In in, int bytes, byte[] items, int at) {
+    int end = in.skip(0) + bytes;
     int kind = in.index();
-    if (kind == PLAIN) {
-      return in.rest();
+    int length = kind == PLAIN ? bytes - 1 : kind == ZSTD ? in.index() : kind;
+    int packed = kind == ZSTD ? in.index() : end - in.skip(0);
+    int from = in.skip(packed);
+    var _ = in.skip(end - in.skip(0));
+    if (expand(kind, ByteBuffer.wrap(body, from, packed), items, at, length) != length) {
+      throw new In.Malformed("a body that does not expand to its length");
     }
-    int length = kind == ZSTD ? in.index() : kind;
-    if (length > maxLength || length / MAX_RATIO > body.length) {
-      throw new In.Malformed("a body longer than any message");
-    }
-    byte[] items = new byte[length];
+    return length;
+  }
+
+  /** Returns how many bytes it has written, or less than none. */
+  private static int expand(int kind, ByteBuffer packed, byte[] items, int at, int length) {
+    int bytes = packed.remaining();
     try {
-      int expanded =
-          kind == ZSTD
-              ? CONTEXTS.get().decompressor.decompress(items, in.bytes())
-              : inflate(in.rest(), items);
-      if (expanded == length) {
-        return items;
+      if (kind == PLAIN) {
+        packed.get(items, at, bytes);
+        return bytes;
       }
+      return kind == ZSTD
+          ? CONTEXTS
+              .get()
+              .decompressor
+              .decompressByteArray(items, at, length, packed.array(), packed.position(), bytes)
+          : inflate(packed, items, at, length);
     } catch (ZstdException | DataFormatException _) {
-      // Reported below.
+      return -1;
     }
-    throw new In.Malformed("a body that does not expand to its length");
   }
 
   /** For the plans that earlier builds have stored in the catalog. */
-  private static int inflate(byte[] deflated, byte[] items) throws DataFormatException {
+  private static int inflate(ByteBuffer deflated, byte[] items, int at, int length)
+      throws DataFormatException {
     try (var inflater = new Inflater(true)) {
       inflater.setInput(deflated);
-      return inflater.inflate(items);
+      return inflater.inflate(items, at, length);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.storage.row;
 
+import dev.tallymark.storage.block.Spans;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.storage.block.Hashes;
@@ -13,6 +14,8 @@ public final class Symbols {
   private static final int CHARACTER_BITS = 7;
   private static final int MOST_CHARACTERS = (Long.SIZE - 1) / CHARACTER_BITS;
 
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+
   private Symbols() {}
 
   public static long wordOf(String symbol) {
@@ -21,12 +24,28 @@ public final class Symbols {
   }
 
   public static long wordOf(byte[] text, int from, int length) {
+    if (length > 0 && length <= Long.BYTES && from + Long.BYTES <= text.length) {
+      long characters =
+          Long.reverseBytes(Spans.word(text, from)) >>> (Byte.SIZE * (Long.BYTES - length));
+      long ones = LOW_BITS >>> (Byte.SIZE * (Long.BYTES - length));
+      // A zero borrows, and so sets its high bit too.
+      if (((characters | (characters - ones)) & (ones << CHARACTER_BITS)) == 0) {
+        return withoutHighBits(characters);
+      }
+    }
     long word = 0;
     int taken = 0;
     for (; length <= MOST_CHARACTERS && taken < length && text[from + taken] > 0; taken++) {
       word = word << CHARACTER_BITS | text[from + taken];
     }
     return taken == length ? word : ~(Hashes.of(0, text, from, length) >>> Integer.SIZE);
+  }
+
+  /** {@link Long#compress} is slow without the optimizing compiler, and on some processors. */
+  private static long withoutHighBits(long bytes) {
+    long pairs = (bytes & 0x007F_007F_007F_007FL) | (bytes & 0x7F00_7F00_7F00_7F00L) >>> 1;
+    long fours = (pairs & 0x0000_3FFF_0000_3FFFL) | (pairs & 0x3FFF_0000_3FFF_0000L) >>> 2;
+    return (fours & 0x0FFF_FFFFL) | (fours & 0x0FFF_FFFF_0000_0000L) >>> 4;
   }
 
   public static boolean isHash(long word) {

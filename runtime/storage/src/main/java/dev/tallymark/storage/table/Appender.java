@@ -61,7 +61,7 @@ final class Appender {
   LongSummaryStatistics append(
       List<byte[]> encoded,
       long bytes,
-      Function<byte[], NewRows> decoder,
+      Function<List<byte[]>, NewRows> decoder,
       RowTable.Arrival arrival) {
     boolean areFew =
         bytes / LEAST_ROW_BYTES
@@ -73,7 +73,7 @@ final class Appender {
     int partitionBits = table.keys().partitionBitsFor(bytes);
     cores.run(
         pieces.length,
-        (i, _) -> pieces[i] = pieceOf(decoder.apply(joined(groups.get(i))), partitionBits));
+        (i, _) -> pieces[i] = pieceOf(decoder.apply(groups.get(i)), partitionBits));
     var keys = new ArrayList<PieceKeys>(pieces.length);
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
@@ -108,15 +108,6 @@ final class Appender {
     return groups;
   }
 
-  private static byte[] joined(List<byte[]> some) {
-    if (some.size() == 1) {
-      return some.getFirst();
-    }
-    byte[] all = new byte[some.stream().mapToInt(one -> one.length).sum()];
-    some.forEach(ByteBuffer.wrap(all)::put);
-    return all;
-  }
-
   private Piece pieceOf(NewRows rows, int partitionBits) {
     return new Piece(
         rows,
@@ -126,7 +117,8 @@ final class Appender {
             rows.words[table.keyColumn()],
             rows.size,
             partitionBits),
-        rows.words(table.clockColumn()).summaryStatistics());
+        new LongSummaryStatistics(
+rows.size, rows.least(table.clockColumn()), rows.greatest(table.clockColumn()), 0));
   }
 
   private void fill(Piece piece) {

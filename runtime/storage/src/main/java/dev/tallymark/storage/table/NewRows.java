@@ -1,5 +1,7 @@
 package dev.tallymark.storage.table;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import dev.tallymark.storage.block.Spans;
 import dev.tallymark.storage.row.Symbols;
 import java.util.Arrays;
@@ -27,6 +29,16 @@ public final class NewRows {
     texts = new byte[columns][][];
     Arrays.setAll(words, _ -> new long[expectedRows + 1]);
     Arrays.fill(texts, new byte[0][]);
+  }
+
+  /** Some pieces as one source. */
+  public static byte[] joined(List<byte[]> pieces) {
+    if (pieces.size() == 1) {
+      return pieces.getFirst();
+    }
+    byte[] all = new byte[pieces.stream().mapToInt(one -> one.length).sum()];
+    pieces.forEach(ByteBuffer.wrap(all)::put);
+    return all;
   }
 
   public void number(int column, long value) {
@@ -59,8 +71,20 @@ public final class NewRows {
     }
   }
 
-  public LongStream words(int column) {
-    return Arrays.stream(words[column], 0, size);
+  long least(int column) {
+    long least = Long.MAX_VALUE;
+    for (int row = 0; row < size; row++) {
+      least = Math.min(least, words[column][row]);
+    }
+    return least;
+  }
+
+  long greatest(int column) {
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < size; row++) {
+      greatest = Math.max(greatest, words[column][row]);
+    }
+    return greatest;
   }
 
   public void endRow() {

@@ -144,17 +144,17 @@ public final class RowTable {
   /**
    * Appends the rows of some pieces, in order, and returns the latest clock among them.
    *
-   * @param decoder is called by several threads at once
+   * @param decoder is given some consecutive pieces, by several threads at once
    * @param listener hears that there are new rows from a position on, while they are in the buffer
    */
   public long append(
-      List<byte[]> pieces, Function<byte[], NewRows> decoder, LongConsumer listener) {
+      List<byte[]> pieces, Function<List<byte[]>, NewRows> decoder, LongConsumer listener) {
     return append(pieces, decoder, listener, Arrival.BULK);
   }
 
   public long append(
       List<byte[]> pieces,
-      Function<byte[], NewRows> decoder,
+      Function<List<byte[]>, NewRows> decoder,
       LongConsumer listener,
       Arrival arrival) {
     long latest = Long.MIN_VALUE;

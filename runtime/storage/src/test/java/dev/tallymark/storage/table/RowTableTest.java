@@ -119,8 +119,9 @@ class RowTableTest {
     var _ =
         table.append(
             List.of(key.getBytes(ISO_8859_1)),
-            text -> {
-              var row = new NewRows(text, 2, 1);
+            pieces -> {
+ byte[] text = pieces.getFirst();
+ var row = new NewRows(text, 2, 1);
               row.key(0, 0, text.length);
               row.number(1, clock);
               row.endRow();
