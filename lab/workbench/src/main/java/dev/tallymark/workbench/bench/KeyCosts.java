@@ -176,7 +176,7 @@ public final class KeyCosts {
   }
 
   private static NewRows decode(List<byte[]> pieces) {
- byte[] piece = NewRows.joined(pieces);
+    byte[] piece = NewRows.joined(pieces);
     var decoded = new NewRows(piece, 2, piece.length / 24);
     var reader = ByteBuffer.wrap(piece);
     for (int at = 0; at < piece.length; at += 1 + piece[at] + Long.BYTES) {

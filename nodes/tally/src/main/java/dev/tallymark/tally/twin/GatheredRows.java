@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;

@@ -56,6 +56,9 @@ final class RowPass implements BackfillFlow.Owner {
   /** A close that comes meanwhile waits for about a tenth of a second. */
   private static final long MOST_BYTES_A_WORKER = 12 << 20;
 
+  /** Beside live critical programs it takes only this part of that. */
+  private static final int CRITICAL_PART = 8;
+
   /** It gathers about a sixth of the rows that are there. */
   private static final int BYTES_A_STORED_ROW = 8;
 
@@ -320,12 +323,14 @@ final class RowPass implements BackfillFlow.Owner {
         : Math.max(least, bytesWorthWaitingFor());
   }
 
-  /** The closes of live critical programs must not wait behind a long turn at all. */
   private long bytesWorthWaitingFor() {
-    if ((servesLivePrograms && context.place.lane().isCritical()) || context.rows.isShortOfRoom()) {
+    if (context.rows.isShortOfRoom()) {
       return 0;
     }
     long most = MOST_BYTES_A_WORKER * context.host.workers().count();
+    if (servesLivePrograms && context.place.lane().isCritical()) {
+      most /= CRITICAL_PART;
+    }
     return Math.min(
         BYTES_A_STORED_ROW * context.rows.rowsOf(members),
         Math.min(most, context.rows.mostBytesAtOnce()));

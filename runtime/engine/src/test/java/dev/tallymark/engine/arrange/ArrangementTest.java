@@ -1,8 +1,8 @@
 package dev.tallymark.engine.arrange;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.RowSource;
@@ -192,7 +192,8 @@ class ArrangementTest {
   @Test
   void aRowThatIsCutShortIsNotCompletedFromTheNextPiece() {
     var rows = new Arrangement(SCHEMA, SCANS, usual);
-    List<byte[]> halves = List.of(Values.encode(List.of("p", "d0")), Values.encode(List.of(1L, 1L)));
+    List<byte[]> halves =
+        List.of(Values.encode(List.of("p", "d0")), Values.encode(List.of(1L, 1L)));
     assertThatThrownBy(() -> rows.append(halves)).isInstanceOf(In.Malformed.class);
     assertThat(rows.rows()).isZero();
   }

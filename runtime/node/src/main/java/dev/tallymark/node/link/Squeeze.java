@@ -1,6 +1,5 @@
 package dev.tallymark.node.link;
 
-import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -9,6 +8,7 @@ import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -90,7 +90,7 @@ public final class Squeeze {
   /** From a node's own disk, so of any length. */
   public static byte[] unpackStored(byte[] body) {
     return unpack(body, Integer.MAX_VALUE);
-}
+  }
 
   /** One body for the items of several, in their order. None of them may be joined itself. */
   public static byte[] join(List<byte[]> bodies) {

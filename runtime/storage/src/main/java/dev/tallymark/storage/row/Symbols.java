@@ -1,9 +1,9 @@
 package dev.tallymark.storage.row;
 
-import dev.tallymark.storage.block.Spans;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.storage.block.Hashes;
+import dev.tallymark.storage.block.Spans;
 
 /**
  * Gives each symbol a word, the same in every table and on every node. Up to nine ASCII characters

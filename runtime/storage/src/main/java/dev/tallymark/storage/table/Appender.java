@@ -7,7 +7,6 @@ import dev.tallymark.storage.key.PieceKeys;
 import dev.tallymark.storage.row.BufferedSegment;
 import dev.tallymark.storage.row.Segments;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -72,8 +71,7 @@ final class Appender {
     var pieces = new Piece[groups.size()];
     int partitionBits = table.keys().partitionBitsFor(bytes);
     cores.run(
-        pieces.length,
-        (i, _) -> pieces[i] = pieceOf(decoder.apply(groups.get(i)), partitionBits));
+        pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(groups.get(i)), partitionBits));
     var keys = new ArrayList<PieceKeys>(pieces.length);
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
@@ -118,7 +116,7 @@ final class Appender {
             rows.size,
             partitionBits),
         new LongSummaryStatistics(
-rows.size, rows.least(table.clockColumn()), rows.greatest(table.clockColumn()), 0));
+            rows.size, rows.least(table.clockColumn()), rows.greatest(table.clockColumn()), 0));
   }
 
   private void fill(Piece piece) {

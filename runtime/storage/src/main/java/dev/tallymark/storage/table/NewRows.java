@@ -1,11 +1,10 @@
 package dev.tallymark.storage.table;
 
-import java.nio.ByteBuffer;
-import java.util.List;
 import dev.tallymark.storage.block.Spans;
 import dev.tallymark.storage.row.Symbols;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.List;
 
 /** Rows on their way into a table. Their values are added in order, and then the row is ended. */
 public final class NewRows {

@@ -163,7 +163,7 @@ class LargeBatchesTest {
   }
 
   private static NewRows decode(List<byte[]> pieces) {
- byte[] piece = NewRows.joined(pieces);
+    byte[] piece = NewRows.joined(pieces);
     var rows = new NewRows(piece, 2, 16);
     for (int start = 0, at = 0; at < piece.length; at++) {
       if (piece[at] == ' ') {

@@ -120,8 +120,8 @@ class RowTableTest {
         table.append(
             List.of(key.getBytes(ISO_8859_1)),
             pieces -> {
- byte[] text = pieces.getFirst();
- var row = new NewRows(text, 2, 1);
+              byte[] text = pieces.getFirst();
+              var row = new NewRows(text, 2, 1);
               row.key(0, 0, text.length);
               row.number(1, clock);
               row.endRow();
