@@ -101,5 +101,9 @@ class ThinLineTest {
 
     assertThat(sinceMended.sent()).isLessThan(sinceMended.needed() * 101 / 100);
     assertThat(seconds).isLessThanOrEqualTo(70);
+    long untilCurrent = sinceMended.sent();
+    site.run(60, 0);
+    // Two lanes send the rows to two twins, and the alert needs one of those four copies.
+    assertThat(untilCurrent).isLessThan(sinceMended.sent() * 3 / 8);
   }
 }

@@ -7,6 +7,8 @@ public enum Precedence {
   REPLIES("disclosures and lookups"),
   /** After an outage, the critical lane catches up by a backfill. */
   CRITICAL_BACKFILL("the critical lane's backfills"),
+  /** Those for a shard's other twins. One twin is enough for an answer. */
+  CRITICAL_BACKFILL_OF_SECOND_TWIN("the critical lane's backfills of second twins"),
   NORMAL("the normal lane"),
   BACKGROUND("the background lane"),
   NORMAL_BACKFILL("the normal lane's backfills"),

@@ -4,6 +4,8 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Line;
 import dev.tallymark.node.LineLimits;
+import dev.tallymark.node.Precedence;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,11 @@ final class BackfillFlows {
     Flow(Name name) {
       this.name = name;
       var route = new Route(lane, Route.DEPOT, name.twin.shard(), name.cohort);
-      link = new Outlink(host, line, name.twin.node(), route, this);
+      Precedence precedence =
+          lane.isCritical() && !isFirstTwin.test(name.twin)
+              ? Precedence.CRITICAL_BACKFILL_OF_SECOND_TWIN
+              : route.precedence();
+      link = new Outlink(host, line.channel(name.twin.node(), Topic.FLOW, precedence), route, this);
     }
 
     @Override
@@ -72,6 +79,7 @@ final class BackfillFlows {
   private final Lane lane;
   private final BiFunction<TwinName, Order, Optional<BackfillReader>> open;
   private final Supplier<byte[]> logEnd;
+  private final Predicate<TwinName> isFirstTwin;
   private final Alarm expiry;
   private final LinkedHashMap<Name, Flow> flows = new LinkedHashMap<>();
 
@@ -81,7 +89,9 @@ final class BackfillFlows {
       Line line,
       Lane lane,
       BiFunction<TwinName, Order, Optional<BackfillReader>> open,
-      Supplier<byte[]> logEnd) {
+      Supplier<byte[]> logEnd,
+      Predicate<TwinName> isFirstTwin) {
+    this.isFirstTwin = isFirstTwin;
     this.logEnd = logEnd;
     this.host = host;
     this.line = line;

@@ -140,7 +140,9 @@ final class Feed {
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
-    backfills = new BackfillFlows(host, line, lane, this::openBackfill, this::encodedLogEnd);
+    backfills =
+        new BackfillFlows(
+            host, line, lane, this::openBackfill, this::encodedLogEnd, this::isFirstTwin);
     handOvers = new HandOvers(host.clock());
     log.watch(this::logChanged);
   }
@@ -373,6 +375,12 @@ final class Feed {
         || point.position() < log.start()
         || (point.position() <= log.length()
             && log.prefix(point.position()).digest() == point.digest());
+  }
+
+  /** Every depot must favor the same, since an answer needs one twin that has heard them all. */
+  private boolean isFirstTwin(TwinName twin) {
+    return twin.shard() < followed.shards().size()
+        && followed.shards().get(twin.shard()).indexOf(twin.node()) == 0;
   }
 
   private void followTwins(Fleet fleet) {

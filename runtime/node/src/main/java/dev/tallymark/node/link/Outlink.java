@@ -90,8 +90,12 @@ public final class Outlink implements Link {
   }
 
   public Outlink(Host host, Line line, String receiver, Route route, Sender sender) {
+    this(host, line.channel(receiver, Topic.FLOW, route.precedence()), route, sender);
+  }
+
+  public Outlink(Host host, Line.Channel channel, Route route, Sender sender) {
     this.host = host;
-    channel = line.channel(receiver, Topic.FLOW, route.precedence());
+    this.channel = channel;
     this.route = route;
     this.sender = sender;
     alarm = new Alarm(host.clock(), this::ring);
