@@ -43,6 +43,9 @@ final class VirtualFleet {
   /** The depots' closes of one second arrive over this time. */
   private static final int SPREAD_MILLIS = 100;
 
+  private static final int LIVE_SPREAD_MILLIS = 25;
+  private static final long LIVE_LAG_MILLIS = 2_000;
+
   final World world;
   final FakeCatalog catalog;
   final Machine<TallyNode> tally;
@@ -87,11 +90,22 @@ final class VirtualFleet {
   void closeAfter(long millis) {
     closed += millis;
     traffic.until(closed, this::upload);
+    closeEverywhere(closed, SPREAD_MILLIS);
+  }
+
+  /** A second as a live fleet has it: uploads all through it, and closes soon after its start. */
+  void playSecond() {
+    closed += 1_000;
+    traffic.until(closed, one -> world.after(world.random().nextInt(1_000), () -> upload(one)));
+    closeEverywhere(closed - LIVE_LAG_MILLIS, LIVE_SPREAD_MILLIS);
+  }
+
+  private void closeEverywhere(long through, int spreadMillis) {
     List<Integer> streams = IntStream.range(0, genesis.schema().streams().size()).boxed().toList();
     for (DepotNode owner : owners.values()) {
-      int delay = world.random().nextInt(SPREAD_MILLIS);
-      closedAt.merge(closed, world.now() + delay, Math::max);
-      world.after(delay, () -> owner.close(closed, streams, _ -> {}));
+      int delay = world.random().nextInt(spreadMillis);
+      closedAt.merge(through, world.now() + delay, Math::max);
+      world.after(delay, () -> owner.close(through, streams, _ -> {}));
     }
     world.run(1_000);
   }
