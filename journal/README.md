@@ -135,6 +135,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A tally node inlines less, and the planner is still optimized](a-tally-node-inlines-less.md)
 - [A checkpoint pauses busy programs, and a restart reads no answers twice](a-checkpoint-pauses-busy-programs.md)
 - [A live twin polls its programs seldom](a-live-twin-polls-seldom.md)
+- [Programs forget between closes, and see new rows just before one](programs-forget-between-closes.md): a close woke 1,674 programs, and now wakes 8.
+- [A close costs a tally node a few records, and not some for each depot and twin](a-close-costs-a-node-one-record-not-one-for-each-depot.md): evidence, points and outboxes, and the steps of an alert.
 - [Housekeeping keeps away from the closes, and a close keeps its round at the due time](housekeeping-keeps-away-from-closes.md)
 - [A tally node's heap keeps a fixed slack](the-heap-keeps-a-fixed-slack.md)
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
