@@ -1346,6 +1346,7 @@ components:
       properties:
         coordination: {enum: [none, depot, group, fleet]}
         needs: {type: array, items: {type: object}}
+        complete_from: {$ref: '#/components/schemas/TimeOrNull', description: 'Of a deployed program: it has all rows that are final after this time. That is the start of the program, or of the version that added it.'}
     Export:
       type: object
       required: [relation, columns, tokens, to]
@@ -1509,6 +1510,7 @@ components:
       properties:
         answers: {type: array, items: {$ref: '#/components/schemas/Answer'}}
         outputs: {type: object, description: 'The columns of each output.', additionalProperties: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}, role: {enum: [change], description: 'Only the last column of a state.'}}}}}
+        complete_from: {type: object, description: 'For each output that a replacement has added, the time after which it has all rows.', additionalProperties: {$ref: '#/components/schemas/Time'}}
         more: {type: boolean, description: 'Whether the node has further answers now.'}
         node_through: {$ref: '#/components/schemas/Time', description: 'While there is more, the progress of this node. A last page with a lower `through` is of a node that is behind.'}
         node_answers: {type: integer, format: int64, description: 'How many answers this node has had, whatever the filter, with those that have expired. A last page with fewer than an earlier page is of a node that is behind.'}

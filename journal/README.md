@@ -269,6 +269,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md): three runs, and what waits for the old version.
 - [A new run takes over the open waits on expired facts](a-new-run-takes-over-the-waits-on-expired-facts.md): the shards list them, and the new plan holds them as rows.
 - [Depots tell the deadlines of the facts that they expire](depots-tell-the-deadlines-of-the-facts-that-they-expire.md): so any reader can change, move and resume if none is still ahead.
+- [An added output begins as a program does](an-added-output-begins-as-a-program-does.md): it comes last, catches up on nothing, and has a `complete_from`.
 - [Four tests of one row or one fact pick what catches up](four-tests-of-one-row-or-fact-pick-the-catch-up.md)
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 

@@ -54,4 +54,4 @@ With seed 2 and `--upgrade-from` a checkout of eae64049a, that build took the fi
 - A rule that joins several facts is checked only if one of them is plainly the oldest, as in a `min` up to a deadline. `PlanWaits` then looks at the join's table too. Its waits cannot be handed over, so an open one bars the change.
 - Other joins, references, and waits that run at the depots cannot be handed over, since only twins are asked. They go by [the deadlines that depots tell](depots-tell-the-deadlines-of-the-facts-that-they-expire.md).
 - Every depot sends all the rows that pass, so 600 depots send 600 copies. We did not measure that.
-- With `-Dtallymark.replacing=100`, seed 17 fails, as it did before. Its program is too tangled to test row by row, so its catch-up is wide, and says so. The row is true of its version, but older than the definition allows. The simulator's judge knows no wide catch-up, and we did not teach it one.
+- With `-Dtallymark.replacing=100`, seed 17 failed, as it had before. Its program is too tangled to test row by row, so its catch-up is wide, and says so. The row is true of its version, but older than the definition allows. The simulator's judge has since learned that from the warning, as the chain checker had.

@@ -88,6 +88,8 @@ class Answers(list):
     facts), `expired_through`, `suspended` (the reason), `written_off` (the lost depots) and `behind`
     (each node that replied was cut off or behind).
 
+    `complete_from` has, for each output that a replacement added, the time after which it has all rows.
+
     `warnings` are the compiler's, about the rules. `undefined_results` is how often an expression had no
     value, so that a rule skipped something, or None if the fleet could not tell.
 
@@ -101,6 +103,7 @@ class Answers(list):
         self.through = through
         self.start = self.since = self.expired_through = self.suspended = self.written_off = None
         self.behind = None
+        self.complete_from: dict[str, int] = {}
         self.unreached: list[str] | None = None
         self.waiting: int | None = None
         self.warnings: list[str] = []
@@ -218,12 +221,13 @@ class Client:
         found, seen, pages = None, set(), _Pages(self, _program(name) + "/rows", query)
         for page in pages:
             if found is None:
-                outputs = page.get("outputs", {})
-                found = Answers({relation: outputs[relation]} if relation else outputs, None)
+                found = Answers({}, None)
                 origin = page.get("origin")
             if page.get("origin") != origin:
                 raise Refused({"status": 410, "detail": "Another program now has this name."})
-            for member in ("through", "expired_through", "suspended", "written_off"):
+            outputs = page.get("outputs", {})
+            found.outputs.update({relation: outputs[relation]} if relation else outputs)
+            for member in ("through", "expired_through", "suspended", "written_off", "complete_from"):
                 setattr(found, member, page.get(member, getattr(found, member)))
             for answer in map(_answer, page["answers"]):
                 if _identity(answer) not in seen:

@@ -10,6 +10,7 @@ import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.ChangeChain.Step;
 import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.oracle.change.ChangeJudge;
+import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import dev.tallymark.oracle.change.Goal;
 import dev.tallymark.oracle.change.Goal.Breach;
 import dev.tallymark.oracle.change.Succession;
@@ -102,11 +103,18 @@ final class ChangeChecker {
     VersionChain.Outcome outcome = fleet.run();
     List<Version> versions =
         outcome.steps().stream().map(one -> Version.of(one.version(), one.beginning())).toList();
-    for (String output : chain.steps().getFirst().version().oracle().outputs()) {
+    for (String output : outcome.steps().getLast().version().oracle().outputs()) {
+      // An added output begins as a program does.
+      int first =
+          (int)
+              outcome.steps().stream()
+                  .takeWhile(one -> !one.version().oracle().outputs().contains(output))
+                  .count();
       List<Set<List<Object>>> given =
-          outcome.given().stream().map(rows -> valuesOf(rows, output)).toList();
-      breaches.addAll(
-          ChangeJudge.breaches(new Succession(versions, output), chain.reading(), given));
+          outcome.given().stream().skip(first).map(rows -> valuesOf(rows, output)).toList();
+      var succession = new Succession(versions.subList(first, versions.size()), output);
+      Reading reading = first == 0 ? chain.reading() : new Reading(row -> row, false);
+      breaches.addAll(ChangeJudge.breaches(succession, reading, given));
     }
     for (VersionChain.Refusal refusal : outcome.refused()) {
       Step step = refusal.step();

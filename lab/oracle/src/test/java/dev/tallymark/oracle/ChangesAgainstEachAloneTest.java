@@ -38,6 +38,11 @@ class ChangesAgainstEachAloneTest {
   }
 
   @Test
+  void everydayChangesThatAddAnOutput() {
+    ChangeChecker.run(41, seed -> Optional.of(EverydayChanges.withAnAddedOutput(seed)), "changes");
+  }
+
+  @Test
   void listsTimetablesAndWindows() {
     check(102, ChangeFamilies.WRITTEN);
   }

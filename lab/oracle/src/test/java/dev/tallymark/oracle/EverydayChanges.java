@@ -46,6 +46,8 @@ final class EverydayChanges {
   private final Map<String, Long> pickups = new LinkedHashMap<>();
   private final Map<String, Long> dues = new LinkedHashMap<>();
   private boolean hasFarDeadlines;
+  private String toAdd = "";
+  private String added = "";
 
   private EverydayChanges(long seed, List<EverydayShapes.Shape> shapes) {
     random = new SplittableRandom(seed);
@@ -83,6 +85,15 @@ final class EverydayChanges {
     return changes.chain().keepingFactsFor(45 + seed % 13);
   }
 
+  /** The first edit also adds an output. */
+  static ChangeChain withAnAddedOutput(long seed) {
+    var changes = new EverydayChanges(seed, EverydayShapes.ALL);
+    changes.toAdd =
+        EverydayShapes.writtenOut(
+            " .decl b(p: symbol, t: time) .output b b(p, t) :- ANY, NO_SCAN[t + $W].");
+    return changes.chain();
+  }
+
   private ChangeChain chain() {
     List<Event> history = history();
     var version = new Case(SCHEMA, foundingTables(), DEPOTS, text(), 0, history);
@@ -105,6 +116,7 @@ final class EverydayChanges {
   }
 
   private String edited() {
+    added = toAdd;
     String before = text();
     while (text().equals(before)) {
       String part = any(List.copyOf(options.keySet()));
@@ -114,8 +126,12 @@ final class EverydayChanges {
   }
 
   private String text() {
-    String rules = PART.matcher(chosen.get("text")).replaceAll(part -> chosen.get(part.group()));
-    return EverydayShapes.declarationsOf(rules) + rules + chosen.get("late");
+    String rules = filledIn(requireNonNull(chosen.get("text")));
+    return EverydayShapes.declarationsOf(rules) + rules + filledIn(added) + chosen.get("late");
+  }
+
+  private String filledIn(String text) {
+    return PART.matcher(text).replaceAll(part -> chosen.get(part.group()));
   }
 
   private List<Event> history() {

@@ -18,10 +18,12 @@ import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -40,6 +42,9 @@ final class Cluster {
   private final Expiries expiries = new Expiries(this);
   private final Copies copies = new Copies(this);
 
+  /** By program, the times of the changes whose replies have warned of a wide catch-up. */
+  private final Map<String, Set<Long>> wideCatchUps = new HashMap<>();
+
   Cluster(World world, Genesis genesis) {
     this.world = world;
     this.genesis = genesis;
@@ -47,6 +52,10 @@ final class Cluster {
     world.network().tap(copies::watch);
     genesis.fleet().tallies().forEach(this::addTally);
     genesis.fleet().sites().forEach((depot, site) -> addSite(depot, site.nodes()));
+  }
+
+  Set<Long> wideCatchUpsOf(String program) {
+    return wideCatchUps.computeIfAbsent(program, _ -> new HashSet<>());
   }
 
   /** It is not started. */

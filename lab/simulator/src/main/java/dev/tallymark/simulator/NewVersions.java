@@ -41,6 +41,8 @@ final class NewVersions {
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
   private static final Pattern FORGOTTEN =
       Pattern.compile("gave up to (-?\\d+), but those answers");
+  static final long FIRST_ADDING_SEED = 8_000_000;
+  private static final String WIDE = "its rules cannot be tested row by row";
   private static final int TRIES = 20;
 
   /** The names of the programs whose windows begin long and are always shortened. */
@@ -48,6 +50,14 @@ final class NewVersions {
 
   /** The end of a window within a negation or an aggregate. */
   private static final Pattern WINDOW = Pattern.compile("(\\{ [^.]*?<=? \\w+ \\+ )\\d+");
+
+  /** It comes first in the text, and must come last among the outputs. */
+  private static final String ADDED =
+      """
+      .decl added(parcel: symbol, at: time)
+      .output added
+      added(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 3 }.
+      """;
 
   private static final int LONG_WINDOW = 9;
 
@@ -59,6 +69,7 @@ final class NewVersions {
   private final List<Judge> judges;
   private final Consumer<String> tell;
   private final boolean replacing;
+  private final boolean addsOutputs;
   private final Map<String, Long> counts = new TreeMap<>();
 
   NewVersions(
@@ -76,7 +87,8 @@ final class NewVersions {
     this.operator = operator;
     this.shape = shape;
     this.tell = tell;
-    replacing = dice.percent(Integer.getInteger("tallymark.replacing", 25));
+    addsOutputs = seed % 10_000_000 / 1_000_000 == FIRST_ADDING_SEED / 1_000_000;
+    replacing = dice.percent(Integer.getInteger("tallymark.replacing", 25)) || addsOutputs;
   }
 
   void scheduleTables() {
@@ -109,7 +121,7 @@ final class NewVersions {
               program.origin(),
               edited(
                   program,
-                  shrinks ? text -> withWindows(text, dice.between(1, 4)) : this::withOtherNumbers),
+                  shrinks ? text -> withWindows(text, dice.between(1, 4)) : this::withOtherRules),
               program.schemaRevision(),
               program.options().localWork(),
               shrinks && dice.percent(70)
@@ -167,6 +179,9 @@ final class NewVersions {
           switch (outcome) {
             case ReplaceOutcome.Done(long time, var programs, var warnings) -> {
               for (String name : programs) {
+                if (warnings.stream().anyMatch(one -> one.startsWith("`" + name + "`: " + WIDE))) {
+                  cluster.wideCatchUpsOf(name).add(time);
+                }
                 Violation.check(
                     warnings.stream()
                         .filter(one -> one.startsWith("`" + name + "` is suspended"))
@@ -200,6 +215,11 @@ final class NewVersions {
       return cluster.fleets().values().stream()
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
           .anyMatch(program -> program.options().localWork() == LocalWork.AT_DEPOTS);
+    }
+    if (reason.contains("but not drop or change one")) {
+      return cluster.fleets().values().stream()
+          .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+          .anyMatch(program -> program.source().contains(".output added"));
     }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()
@@ -261,6 +281,10 @@ final class NewVersions {
     return WINDOW.matcher(text).replaceAll("$1" + length);
   }
 
+  private String withOtherRules(String text) {
+    return withOtherNumbers(addsOutputs && dice.percent(70) ? ADDED + text : text);
+  }
+
   private String withOtherNumbers(String text) {
     return NUMBER
         .matcher(text)
@@ -271,7 +295,7 @@ final class NewVersions {
                     : number.group());
   }
 
-  /** The source with some of its numbers changed, which leaves its outputs as they are. */
+  /** The source with some of its numbers changed, and perhaps a further output. */
   private String edited(Deployment program, UnaryOperator<String> edit) {
     for (int left = TRIES; left > 0; left--) {
       String text = edit.apply(program.source());

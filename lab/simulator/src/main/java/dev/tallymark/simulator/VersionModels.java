@@ -47,7 +47,9 @@ final class VersionModels {
 
   ProgramModel of(int number) {
     ProgramVersion version = version(number);
-    return model(version, version.from(), lastFleet());
+    // A table that began before the program's start makes no version of it.
+    return model(
+        version, number == 1 ? program.requestedStart().start() : version.from(), lastFleet());
   }
 
   /**
@@ -186,7 +188,8 @@ final class VersionModels {
       next = Math.max(start(), Math.min(next, version.stoppedAt()));
       long orderedAt = Math.max(start(), version.from());
       boolean catchesUp = version.handover().catchesUp() && version.from() > start();
-      beginnings.addFirst(new Beginning(next, orderedAt, catchesUp, keptFrom(version)));
+      boolean isWide = cluster.wideCatchUpsOf(program.name()).contains(version.from());
+      beginnings.addFirst(new Beginning(next, orderedAt, catchesUp, keptFrom(version), isWide));
     }
     List<ProgramModel> meanings = versions.stream().map(one -> of(one.number())).toList();
     var chain = new VersionShare.Chain(versions, meanings, beginnings);

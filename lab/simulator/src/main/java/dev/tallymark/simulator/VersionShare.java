@@ -23,13 +23,21 @@ record VersionShare(Chain chain, int place) {
       List<ProgramVersion> versions, List<ProgramModel> models, List<Beginning> beginnings) {
     Succession of(String output) {
       return new Succession(
-          IntStream.range(0, versions.size())
+          IntStream.range(firstWith(output), versions.size())
               .mapToObj(
                   i ->
                       new Version(
                           versions.get(i).source(), models.get(i).derivations(), beginnings.get(i)))
               .toList(),
           output);
+    }
+
+    /** The place of the version with which the output's succession begins. */
+    int firstWith(String output) {
+      return IntStream.range(0, models.size())
+          .filter(place -> models.get(place).outputs().contains(output))
+          .findFirst()
+          .orElseThrow();
     }
   }
 
@@ -89,7 +97,7 @@ record VersionShare(Chain chain, int place) {
     if (asCatchUp) {
       return beginning().catchesUp()
           && model().coveredBy(began).contains(row)
-          && (wasSuspendedOver(row) || succession(row).mayCatchUp(place, row.values()));
+          && (wasSuspendedOver(row) || succession(row).mayCatchUp(placeFor(row), row.values()));
     }
     return began < replacedAt()
         && model().coveredBy(replacedAt()).contains(row)
@@ -102,12 +110,13 @@ record VersionShare(Chain chain, int place) {
     }
     Succession versions = succession(row);
     long at = beginning().from();
+    int first = chain.firstWith(row.relation());
     return wasSuspendedOver(row)
         || versions
-            .predecessors(place)
-            .filter(old -> chain.models.get(old).followingFrom(Time.FOR_EVER).contains(row))
-            .filter(old -> !chain.models.get(old).coveredBy(at).contains(row))
-            .anyMatch(old -> versions.standsInFor(old, row.values(), place, row.values()));
+            .predecessors(place - first)
+            .filter(old -> chain.models.get(first + old).followingFrom(Time.FOR_EVER).contains(row))
+            .filter(old -> !chain.models.get(first + old).coveredBy(at).contains(row))
+            .anyMatch(old -> versions.standsInFor(old, row.values(), place - first, row.values()));
   }
 
   private boolean wasSuspendedOver(Row row) {
@@ -121,7 +130,7 @@ record VersionShare(Chain chain, int place) {
         && mayGiveWay(
             row,
             succession(row),
-            place,
+            placeFor(row),
             earlierShares().flatMap(old -> old.model().coveredBy(old.replacedAt()).stream()));
   }
 
@@ -155,6 +164,10 @@ record VersionShare(Chain chain, int place) {
 
   private Succession succession(Row row) {
     return chain.of(row.relation());
+  }
+
+  private int placeFor(Row row) {
+    return place - chain.firstWith(row.relation());
   }
 
   private Beginning beginning() {

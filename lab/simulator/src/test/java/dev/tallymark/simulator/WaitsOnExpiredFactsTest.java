@@ -19,6 +19,7 @@ import dev.tallymark.tally.RestartRequest;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -526,6 +527,26 @@ class WaitsOnExpiredFactsTest {
     closeAndExpire(150);
 
     expectRefusal(put("cancelled", "other"), "waits at the depots");
+  }
+
+  @Test
+  void anOutputThatWouldWaitOnThemIsAddedOnlyOnceTheyAreDue() {
+    Deployment reader = deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    String seen = ".decl seen(parcel: symbol) .output seen seen(p) :- scan{parcel: p}.\n";
+
+    expectRefusal(edit(WARNING + LATE, LocalWork.ALL_ON_SHARDS), "new output `soon`");
+    expectQuietly(edit(seen + LATE, LocalWork.ALL_ON_SHARDS));
+    done(120, "other");
+    closeAndExpire(200);
+    expectQuietly(edit(WARNING + seen + LATE, LocalWork.ALL_ON_SHARDS));
+
+    assertThat(fleet.answers("t1", reader))
+        .containsExactly(List.of("other"), List.of("open", 200 * HOUR));
+    assertThat(admin.now("o").addedOutputs())
+        .isEqualTo(Map.of("seen", 100 * HOUR, "soon", 200 * HOUR));
+    assertThat(admin.now("o").startPoint().scope().outputs()).containsExactly("o", "seen", "soon");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import tools.jackson.databind.JsonNode;
 
@@ -28,6 +29,11 @@ public record AnswerQuery(
           json.required("more").asBoolean(),
           json.required("next").stringValue(),
           json);
+    }
+
+    /** If a replacement has added the output: the time after which it has all rows. */
+    public OptionalLong completeFrom(String relation) {
+      return json.path("complete_from").path(relation).longValueOpt();
     }
 
     /** The reason, if the program is suspended. */

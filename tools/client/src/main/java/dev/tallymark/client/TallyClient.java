@@ -70,7 +70,8 @@ public final class TallyClient {
   }
 
   /**
-   * Gives a program a new version, with the same outputs. Its subscribers stay connected.
+   * Gives a program a new version, with the same outputs and perhaps more. Its subscribers stay
+   * connected.
    *
    * @param start the old version gives the answers that a progress through this time covers. If it
    *     is empty, the fleet takes the earliest that it can, and the reply's {@code start} says

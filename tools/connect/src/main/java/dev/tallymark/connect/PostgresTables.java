@@ -90,7 +90,7 @@ final class PostgresTables {
             table_name text primary key, program text not null, relation text not null,
             origin bigint not null, complete_through timestamptz, expired_through timestamptz,
             cursor text, updated_at timestamptz not null default now(), written_off jsonb,
-            suspended text)
+            suspended text, complete_from timestamptz)
           """
               .formatted(schema));
     }
@@ -99,6 +99,10 @@ final class PostgresTables {
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
       cursors.put(tableName(output.getKey()), claim(output.getKey()));
       create(output.getKey(), output.getValue().valueStream().toList());
+    }
+    if (page.has("complete_from")
+        && addColumnIfMissing(schema + "._progress", "complete_from", "timestamptz")) {
+      showCompleteFrom(page.get("complete_from"));
     }
     for (CurrentTable table : currentTables()) {
       if (table.createIfMissing()) {
@@ -255,6 +259,20 @@ final class PostgresTables {
       update.setArray(2, ownTables());
       update.setString(3, writtenOff.toString());
       update.executeUpdate();
+    }
+  }
+
+  /** Of the outputs that a replacement has added. */
+  private void showCompleteFrom(JsonNode times) throws SQLException {
+    try (PreparedStatement update =
+        database.prepareStatement(
+            "update %s._progress set complete_from = ?::timestamptz where table_name = ?"
+                .formatted(schema))) {
+      for (Map.Entry<String, JsonNode> output : times.properties()) {
+        setTime(update, 1, output.getValue().longValueOpt());
+        update.setString(2, tableName(output.getKey()));
+        update.executeUpdate();
+      }
     }
   }
 

@@ -27,6 +27,9 @@ public final class ExpiredAnswers {
       if (StateOutput.is(next.program().relation(output))) {
         continue; // It has no change from before its start.
       }
+      if (!old.program().outputs().contains(output)) {
+        continue;
+      }
       var row = new ArrayList<Term>();
       for (Column column : next.program().relation(output).columns()) {
         row.add(new Variable("column " + row.size(), column.type()));

@@ -83,7 +83,13 @@ final class AnswerCalls {
     if (!AnswerFilter.isAskedFor(session.exchange())) {
       return AnswerFilter.ALL;
     }
-    return AnswerFilter.of(session.exchange(), session.ask(it -> it.role().outputs(program)));
+    // A caller who names no relation goes on getting the one that the program began with.
+    boolean isNamed = session.exchange().query("relation").isPresent();
+    return AnswerFilter.of(
+        session.exchange(),
+        session.ask(it -> it.role().outputs(program)).stream()
+            .filter(output -> isNamed || !program.addedOutputs().containsKey(output.name()))
+            .toList());
   }
 
   void waiting(Exchange exchange) {

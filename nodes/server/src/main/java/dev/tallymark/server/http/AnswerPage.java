@@ -52,6 +52,9 @@ final class AnswerPage {
     nameBytes = outputs.stream().mapToLong(JsonText::nameBytes).max().orElse(1);
     rest.put("origin", program.origin()).putObject("outputs");
     outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));
+    if (!program.addedOutputs().isEmpty()) {
+      rest.set("complete_from", Json.tree(program.addedOutputs()));
+    }
     Optional<String> after = exchange.query("after");
     subscription =
         AnswerStream.subscribe(

@@ -499,7 +499,7 @@ final class ProgramCalls {
                 body.setAll(analysis),
                 () -> {
                   if (isPlain) {
-                    exchange.reply(status, body);
+                    exchange.reply(status, StartJson.withCompleteFrom(body, program));
                   } else {
                     replyWithPlans(exchange, status, program, body);
                   }
@@ -552,6 +552,7 @@ final class ProgramCalls {
    */
   void replyWithPlans(Exchange exchange, int status, Deployment program, ObjectNode body) {
     exchange.conditional().tagReply();
+    StartJson.withCompleteFrom(body, program);
     examiner.describe(
         exchange.bearer().name(),
         program.runs().toList(),

@@ -45,6 +45,22 @@ final class StartJson {
     return json;
   }
 
+  /** Says of each output in a description after which time it has all rows. */
+  static ObjectNode withCompleteFrom(ObjectNode description, Deployment program) {
+    long start = program.requestedStart().start();
+    ObjectNode outputs = Json.object();
+    description
+        .path("outputs")
+        .forEachEntry(
+            (name, output) ->
+                outputs
+                    .putObject(name)
+                    .setAll(output.asObject())
+                    .put(
+                        "complete_from", orNull(program.addedOutputs().getOrDefault(name, start))));
+    return description.has("outputs") ? description.set("outputs", outputs) : description;
+  }
+
   static ObjectNode of(LookBack lookBack) {
     ObjectNode json = Json.object();
     lookBack.readsFrom().forEach((stream, from) -> json.put(stream, orNull(from)));

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Plans single runs of one program, on the facts that are kept.
@@ -73,6 +74,12 @@ record NewRuns(
    * A rerun's facts are bounded, and it is of rules that may have been suspended for their cost.
    */
   private static final int RERUN_QUOTAS = 100;
+
+  /** Answers are stored by the position of their output, so those that are new come last. */
+  NewRuns adding(List<String> newest) {
+    List<String> all = Stream.concat(outputs.stream(), newest.stream()).distinct().toList();
+    return new NewRuns(genesis, fleet, program, all, analyses, recent, stranding, waits, warnings);
+  }
 
   /** The run that gives a version's answers after a time. */
   Deployment ofVersion(Timeline.Period period, long from) {

@@ -112,10 +112,10 @@ public record NewSource(
   public static Optional<String> objection(List<Relation> before, List<Relation> outputs) {
     SortedSet<String> had = headings(before);
     SortedSet<String> has = headings(outputs);
-    return has.equals(had)
+    return has.containsAll(had)
         ? Optional.empty()
         : Optional.of(
-            "its subscribers expect the outputs %s, but the new version has %s. Give that another name"
+            "its subscribers expect the outputs %s, but the new version has %s. It may add outputs, but not drop or change one. Give that another name"
                 .formatted(String.join(" and ", had), String.join(" and ", has)));
   }
 

@@ -29,6 +29,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -179,7 +180,10 @@ final class RunPlanner {
         version ->
             program.id() == Deployment.NO_ID || version.number() > program.tenure().version();
     Timeline planned =
-        timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one);
+        withAddedOutputs(
+            timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one),
+            isNew,
+            program.requestedStart().start());
     List<Timeline.Period> owing = owing(planned, start);
     // Those that run already are not the caller's doing, and must not bar the next table.
     Set<Integer> haveRuns =
@@ -189,7 +193,13 @@ final class RunPlanner {
         ? new Failure(
             "%d versions of it would run at once, and %d may. Give a later `start`"
                 .formatted(inForce, MAX_VERSIONS))
-        : planRuns(newRuns(program, fleet, analyses), planned, owing, running, start, Time.NEVER);
+        : planRuns(
+            newRuns(program, fleet, analyses).adding(namesOfOutputs(planned.versions().getLast())),
+            planned,
+            owing,
+            running,
+            start,
+            Time.NEVER);
   }
 
   /** Whether it needs a catch-up is known only once that has been planned. */
@@ -214,7 +224,37 @@ final class RunPlanner {
             analyses.keys(version),
             program.runs().anyMatch(Deployment::mayWaitLonger),
             Handover.Overlap.NONE,
-            version.handover().reached()));
+            version.handover().reached(),
+            version.handover().added()));
+  }
+
+  /** Each new version notes the outputs that it adds, beside those that earlier ones have. */
+  private Timeline withAddedOutputs(
+      Timeline timeline, Predicate<ProgramVersion> isNew, long start) {
+    var noted = new HashMap<Integer, ProgramVersion>();
+    ProgramVersion before = timeline.versions().getFirst();
+    for (Timeline.Period period : timeline.periods()) {
+      ProgramVersion version = period.version();
+      if (isNew.test(version)) {
+        var added = new TreeMap<>(before.handover().added());
+        long from = Math.max(start, version.from());
+        if (from != Time.NEVER && !version.source().equals(before.source())) {
+          List<String> had = namesOfOutputs(before);
+          namesOfOutputs(version).stream()
+              .filter(output -> !had.contains(output))
+              .forEach(output -> added.put(output, from));
+        }
+        version =
+            version.with(version.handover().withAdded(Collections.unmodifiableSortedMap(added)));
+        noted.put(version.number(), version);
+      }
+      before = version;
+    }
+    return timeline.map(version -> noted.getOrDefault(version.number(), version));
+  }
+
+  private List<String> namesOfOutputs(ProgramVersion version) {
+    return outputs(version).stream().map(Relation::name).toList();
   }
 
   /**
@@ -463,9 +503,7 @@ final class RunPlanner {
 
   private List<String> outputOrder(Deployment program) {
     List<String> order = program.startPoint().scope().outputs();
-    return order.isEmpty()
-        ? outputs(program.history().getLast()).stream().map(Relation::name).toList()
-        : order;
+    return order.isEmpty() ? namesOfOutputs(program.history().getLast()) : order;
   }
 
   private Optional<Traits> traitsOf(ProgramVersion version) {

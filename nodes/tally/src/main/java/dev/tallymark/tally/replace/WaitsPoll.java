@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -184,6 +185,11 @@ public final class WaitsPoll {
       }
       own.forEach((output, last) -> ends.merge(output, last, Math::max));
     }
+    if (edit.flatMap(next -> addedThatMayWait(next, asked, first, ends.keySet(), analyses))
+            .orElse(null)
+        instanceof String output) {
+      return Inquiry.futile("no shard has the waits of its new output `%s`".formatted(output));
+    }
     long end = lastOf(ends);
     if (end <= asked.progress) {
       return Inquiry.needless(ExpiredWaits.Found.endedBy(end, guards, asked.progress));
@@ -222,6 +228,21 @@ public final class WaitsPoll {
         .filter(version -> version.number() == run.tenure().version())
         .findAny()
         .flatMap(version -> analyses.endsOfWaitsBefore(version, first, deadlines));
+  }
+
+  /** An added output owes every row that is final after the change, as a new program does. */
+  private Optional<String> addedThatMayWait(
+      ProgramVersion next, Asked asked, long first, Set<String> running, VersionAnalyses analyses) {
+    Schema schema = context.genesis().atRevision(next.schemaRevision()).schema();
+    long since = asked.program.requestedStart().firstFact();
+    return analyses
+        .endsOfWaitsBefore(
+            next, first, new FleetDeadlines(fleet, schema, asked.program.origin(), since))
+        .stream()
+        .flatMap(ends -> ends.entrySet().stream())
+        .filter(end -> !running.contains(end.getKey()) && end.getValue() > asked.progress)
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   private static long lastOf(Map<String, Long> ends) {

@@ -177,7 +177,7 @@ public final class Why {
     OptionalLong leftAt = OptionalLong.empty();
     boolean leftCandidates = false;
     var timesByText = new HashMap<String, FactTimes>();
-    List<Timeline.Period> periods = new Timeline(judgingVersions()).periods();
+    List<Timeline.Period> periods = periodsOf(output);
     // The versions that have candidates from before their time, the oldest first.
     var heirs = new ArrayDeque<Timeline.Period>();
     Optional<Timeline.Period> heir = Optional.empty();
@@ -227,7 +227,7 @@ public final class Why {
       }
     }
     Timeline.Period oldest = periods.getFirst();
-    boolean remembersAll = oldest.tenure().from() == Time.NEVER;
+    boolean remembersAll = oldest.tenure().from() <= addedAt(output);
     boolean mayBeForgotten =
         leftCandidates
             && !remembersAll
@@ -264,7 +264,7 @@ public final class Why {
       return Optional.of(logged(output, answers, log));
     }
     long start = deployment.requestedStart().start();
-    for (Timeline.Period period : new Timeline(judgingVersions()).periods()) {
+    for (Timeline.Period period : periodsOf(output)) {
       long until = period.tenure().until();
       if (period.tenure().from() < later.tenure().from()
           && start < until
@@ -279,6 +279,16 @@ public final class Why {
       }
     }
     return Optional.empty();
+  }
+
+  /** Of the versions that have the output. */
+  private List<Timeline.Period> periodsOf(Relation output) {
+    return new Timeline(judgingVersions())
+        .periods().stream().filter(period -> period.replacedAt() > addedAt(output)).toList();
+  }
+
+  private long addedAt(Relation output) {
+    return deployment.addedOutputs().getOrDefault(output.name(), Time.NEVER);
   }
 
   /** The first version is there once for each set of tables that came before its own. */

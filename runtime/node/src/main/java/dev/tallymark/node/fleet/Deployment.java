@@ -8,6 +8,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -188,6 +189,11 @@ public record Deployment(
                 author,
                 0))
         : options.versions().withSources(source);
+  }
+
+  /** For each output that a replacement has added, the time after which it has all rows. */
+  public SortedMap<String, Long> addedOutputs() {
+    return history().getLast().handover().added();
   }
 
   /** False only if no version of it reads this static relation. */

@@ -23,6 +23,8 @@ import java.util.function.Function;
  * @param followsLongerWaits whether an earlier version had a plan that {@linkplain
  *     Deployment#mayWaitLonger may wait longer}
  * @param reached present if they were stopped before the time of the change
+ * @param added for each output that the program did not begin with, the time after which it has all
+ *     rows
  */
 public record Handover(
     long stoppedAt,
@@ -32,7 +34,8 @@ public record Handover(
     SortedMap<String, List<Integer>> keys,
     boolean followsLongerWaits,
     Overlap overlap,
-    Optional<Reached> reached) {
+    Optional<Reached> reached,
+    SortedMap<String, Long> added) {
   /**
    * How far a program had come when it was stopped.
    *
@@ -60,6 +63,7 @@ public record Handover(
   private static final int OVERLAP_TAG = 4;
   private static final int LONGER_WAITS_TAG = 5;
   private static final int REACHED_TAG = 8;
+  private static final int ADDED_TAG = 11;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -71,7 +75,8 @@ public record Handover(
         Collections.emptySortedMap(),
         false,
         Overlap.NONE,
-        Optional.empty());
+        Optional.empty(),
+        Collections.emptySortedMap());
   }
 
   /** False for a first version, for one of formats 3 to 9, and for one that was not stored. */
@@ -81,21 +86,39 @@ public record Handover(
 
   public Handover withCatchUpRun(boolean has) {
     return new Handover(
-        stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached);
+        stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached, added);
   }
 
   public Handover withReached(Optional<Reached> found) {
     return new Handover(
-        stoppedAt, catchesUp, hasCatchUpRun, dividedAt, keys, followsLongerWaits, overlap, found);
+        stoppedAt,
+        catchesUp,
+        hasCatchUpRun,
+        dividedAt,
+        keys,
+        followsLongerWaits,
+        overlap,
+        found,
+        added);
+  }
+
+  public Handover withAdded(SortedMap<String, Long> outputs) {
+    return new Handover(
+        stoppedAt,
+        catchesUp,
+        hasCatchUpRun,
+        dividedAt,
+        keys,
+        followsLongerWaits,
+        overlap,
+        reached,
+        outputs);
   }
 
   void write(Out out) {
     new TaggedFields()
         .put(STOP_TAG, stoppedAt, (time, o) -> o.signed(time).flag(catchesUp).flag(hasCatchUpRun))
-        .put(
-            DIVIDED_AT_TAG,
-            dividedAt.entrySet(),
-            (all, o) -> o.list(all, (one, to) -> to.text(one.getKey()).signed(one.getValue())))
+        .put(DIVIDED_AT_TAG, dividedAt, Handover::writeTimes)
         .put(
             KEYS_TAG,
             keys.entrySet(),
@@ -108,7 +131,13 @@ public record Handover(
         .put(OVERLAP_TAG, overlap, (it, o) -> o.signed(it.previousUntil).signed(it.olderUntil))
         .put(LONGER_WAITS_TAG, followsLongerWaits, (follows, o) -> o.flag(follows))
         .putIfPresent(REACHED_TAG, reached, (it, o) -> o.signed(it.progress).signed(it.highWater))
+        .putIfPresent(
+            ADDED_TAG, Optional.of(added).filter(all -> !all.isEmpty()), Handover::writeTimes)
         .write(out);
+  }
+
+  private static void writeTimes(SortedMap<String, Long> byOutput, Out out) {
+    out.list(byOutput.entrySet(), (one, to) -> to.text(one.getKey()).signed(one.getValue()));
   }
 
   static Handover read(In in) {
@@ -129,7 +158,8 @@ public record Handover(
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
             .orElse(Overlap.NONE),
-        fields.get(REACHED_TAG, one -> new Reached(one.signed(), one.signed())));
+        fields.get(REACHED_TAG, one -> new Reached(one.signed(), one.signed())),
+        fields.get(ADDED_TAG, all -> byOutput(all, In::signed)).orElse(NONE.added));
   }
 
   /** From the division of formats 4 to 9. What follows these fields served only to plan it. */
@@ -145,7 +175,8 @@ public record Handover(
         NONE.keys,
         false,
         overlap,
-        Optional.empty());
+        Optional.empty(),
+        NONE.added);
   }
 
   private static <T> SortedMap<String, T> byOutput(In in, Function<In, T> read) {

@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -199,6 +200,13 @@ public final class DeployCommand extends RemoteCommand {
   /** What each output waits for. */
   static List<String> outputs(JsonNode analysis) {
     var lines = new ArrayList<String>();
+    JsonNode first =
+        analysis
+            .path("outputs")
+            .valueStream()
+            .map(report -> report.path("complete_from"))
+            .min(Comparator.comparingLong(from -> from.longValueOpt().orElse(Long.MIN_VALUE)))
+            .orElse(null);
     analysis
         .path("outputs")
         .forEachEntry(
@@ -218,7 +226,12 @@ public final class DeployCommand extends RemoteCommand {
                                       need.path("through").asString()))
                       .distinct()
                       .collect(Collectors.joining(", and "));
-              lines.add(output + (needs.isEmpty() ? " streams" : " waits until " + needs));
+              String added =
+                  report.path("complete_from").longValueOpt().stream()
+                      .filter(_ -> !report.get("complete_from").equals(first))
+                      .mapToObj(from -> ". It was added, and is complete after " + Times.show(from))
+                      .collect(Collectors.joining());
+              lines.add(output + (needs.isEmpty() ? " streams" : " waits until " + needs) + added);
             });
     return lines;
   }

@@ -119,7 +119,8 @@ class StartIT {
 
   @Test
   void anEditOfACommentMovesNoWorkAndMakesNoVersion() throws Exception {
-    String daily = PARCELS.replace("at: t}", "at: t, status: \"commented\"}");
+    // No other test reads this stream, so its rows do not leave yet.
+    String daily = PARCELS.replace("scan{", "customs{");
     assertThat(put("commented", daily).is(201).json().get("local_work").asString())
         .isEqualTo("depots");
     put("sender?local_work=shards", daily).is(201);

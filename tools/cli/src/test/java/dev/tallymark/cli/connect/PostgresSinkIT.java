@@ -14,13 +14,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The PostgreSQL sink shares its database with readers, other roles and earlier sinks (C3). */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class PostgresSinkIT {
   private static final List<String> PROGRAMS =
-      List.of("indexed", "filtered", "undone", "pooled", "earlier", "raised", "cut");
+      List.of("indexed", "filtered", "undone", "pooled", "earlier", "raised", "cut", "growing");
 
   private Path temp;
   private Postgres database;
@@ -86,6 +87,52 @@ class PostgresSinkIT {
       assertThat(sink.lastWords()).contains("trigger");
     }
     assertThat(isComplete("filtered")).isFalse();
+  }
+
+  @Test
+  void anAddedOutputGetsItsTableWhileTheSinkRuns() throws Exception {
+    String source =
+        """
+        .decl places(depot: symbol, at: time) .output places
+        places(d, t) :- scan{depot: d, at: t, status: "growing"}.
+        .decl growing(parcel: symbol, at: time) .output growing
+        growing(p, t) :- scan{parcel: p, at: t, status: "growing"}.
+        """;
+    var tally = cluster.node("t0");
+    try (Connector sink = startAndStore("growing")) {
+      long from = second * 1_000;
+      JsonNode outputs =
+          tally
+              .insist("PUT", "/v1/programs/growing?replace=true", source)
+              .is(200)
+              .json()
+              .get("outputs");
+      assertThat(outputs.at("/places/complete_from").asLong()).isEqualTo(from);
+      assertThat(outputs.at("/growing/complete_from").isNull()).isTrue();
+      answer("growing");
+
+      assertThat(versionsOnceComplete(sink, "growing")).containsExactly("1", "2");
+      assertThat(database.query("select depot from tallymark.growing_places"))
+          .containsExactly("d000");
+      assertThat(
+              database.query(
+                  "select table_name from tallymark._progress where complete_from = to_timestamp(%d)"
+                      .formatted(from / 1_000)))
+          .containsExactly("growing_places");
+    }
+    assertThat(
+            tally
+                .insist("GET", "/v1/programs/growing/rows?where=parcel=P", "")
+                .is(200)
+                .json()
+                .get("answers"))
+        .hasSize(2);
+    assertThat(Shell.tallymark("programs", "show", "growing", "--cluster", cluster.dir()).output())
+        .containsOnlyOnce("It was added")
+        .contains("places streams. It was added");
+    String earlier = "{\"relation\": \"places\", \"row\": {\"depot\": \"d009\"}}";
+    assertThat(tally.insist("POST", "/v1/programs/growing/why", earlier).status()).isIn(200, 422);
+    tally.insist("POST", "/v1/programs/growing/versions/1/restore", "").is(422);
   }
 
   @Test
