@@ -36,7 +36,8 @@ Threads end only with their node, so a generation leases them, and the next uses
 ## What it cannot move
 
 A run that reads all history, once a fact has expired, and one whose plan cannot be made again (open waits that it took over, or `min`, `hop` or `range` under formats 1 to 9).
-A new version would move the second kind, and the fleet could make one by itself. We left that to the operator, since it changes `version` in the answers, sends `catch_up` rows, and stops the program while it backfills.
+A new version moves the second kind, and a program that only waits for each fact's own deadline. A resume makes one. The fleet does not do so unasked, since that changes `version` in the answers, can leave out rows that rest on expired facts,
+and stops the program while it backfills.
 
 ## Measured
 
@@ -48,6 +49,19 @@ A new version would move the second kind, and the fleet could make one by itself
 | from 2 to 8 | 671 | 45 | 130 |
 | towards 3 and back | 439 | 37 | 87 |
 | from 8 to 4 | 159 | 22 | 37 |
+
+With 3,011 programs: `bench --seed 29 --analysts 3000 --depots-named 600 --depots 8 --tallies 4 --attach 2 --shards 2 --rate 56 --seconds 200`, over 9.8 million facts, and `reshard 4` during the measured seconds.
+One run, on the same machine at a load of about 90. The 508 sampled answers were right.
+
+| | |
+| --- | ---: |
+| the first deploy of all programs, until all were live | 57 s |
+| the resharding, until the old shards were gone | 62 s |
+| close to progress of `missing`, the median and the longest of 200 closes | 26 and 134 ms |
+| the same for the analysts' programs, which share their cores with the backfill | 103 and 2,390 ms |
+| the tally nodes' disks: before, at most, after | 775, 1,297 and 753 MiB |
+
+One node planned about 80 programs a second, which was the limit for the last 2,300.
 
 ## Wrong guesses
 

@@ -16,8 +16,10 @@ import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.RestartOutcome;
 import dev.tallymark.tally.RestartRequest;
+import dev.tallymark.tally.RunToMove;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -470,6 +472,33 @@ class WaitsOnExpiredFactsTest {
 
     assertThat(admin.now("o").runs()).map(Deployment::priority).containsExactly(Priority.CRITICAL);
     assertThat(admin.rowsAt("t1", reader)).containsExactly("early v1", "kept v2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_DEPOTS", "ALL_ON_SHARDS"})
+  void theyGoWithTheirProgramToOtherShardsWhenItIsResumed(LocalWork where) {
+    Deployment reader = deploy(LATE, where);
+    pickUp(1, 200, "open", "doneEarly", "doneLate");
+    done(10, "doneEarly");
+    closeAndExpire(100);
+    List<String> twins = fleet.catalog.fleet().shards().getFirst();
+
+    long hour = 100;
+    for (int shards : List.of(3, 1)) {
+      fleet.catalog.apply(new Change.Reshard(Collections.nCopies(shards, twins)));
+      fleet.world.run(20_000);
+      assertThat(fleet.tally("t0").node().runsToMove())
+          .map(RunToMove::step)
+          .containsExactly(RunToMove.Step.BLOCKED);
+      assertThat(request(one -> one.resume(OptionalInt.empty())))
+          .isInstanceOf(RestartOutcome.Done.class);
+      closeAndExpire(hour += 5);
+      assertThat(fleet.catalog.fleet().generations().leaving()).isEmpty();
+    }
+    done(150, "doneLate");
+    close(200);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v3");
   }
 
   @ParameterizedTest

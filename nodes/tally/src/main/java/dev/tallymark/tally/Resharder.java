@@ -145,7 +145,7 @@ final class Resharder {
             run,
             Step.BLOCKED,
             OptionalLong.empty(),
-            "only a new version can go on from its plan. Replace it, if only by its text with a comment added");
+            "only a new version can go on from its plan. Resume it, which makes one");
   }
 
   private static List<Deployment> leavingRuns(Fleet fleet) {

@@ -38,8 +38,8 @@ public record RestartRequest(
   }
 
   /**
-   * A program that no twin has stopped is left alone, unless it is to have other quotas. So this is
-   * safe to repeat.
+   * A program that no twin has stopped is left alone, unless it is to have other quotas, or a
+   * resharding cannot move it as it is. So this is safe to repeat.
    */
   public void resume(OptionalInt quotas) {
     int multiple = quotas.orElse(program.quotas());
@@ -81,6 +81,10 @@ public record RestartRequest(
         program,
         usage -> {
           boolean stopped = !usage.stops().isEmpty() || tally.suspended(program).isPresent();
+          if (!stopped && multiple == program.quotas() && holdsUpAResharding()) {
+            moveAsANewVersion();
+            return;
+          }
           if (stopped && program.resumesAsANewVersion() && !program.isStranded()) {
             beginAgain(multiple);
             return;
@@ -152,6 +156,31 @@ public record RestartRequest(
     } else {
       tally.findSwitchedOff(program, runs, then);
     }
+  }
+
+  private boolean holdsUpAResharding() {
+    return (!program.canBePlannedAgain()
+            || MissingFacts.ofRun(catalog.current(), program).isPresent())
+        && tally.runsToMove().stream()
+            .anyMatch(
+                one -> one.run().id() == program.id() && one.step() == RunToMove.Step.BLOCKED);
+  }
+
+  /** The fleet does not do that unasked, since it may leave out rows that rest on expired facts. */
+  private void moveAsANewVersion() {
+    tally
+        .replacements()
+        .restart(
+            catalog,
+            program,
+            Optional.of(program.priority()),
+            outcome -> {
+              if (outcome instanceof ReplaceOutcome.Done) {
+                programNow().map(RestartOutcome.Done::new).ifPresent(done);
+              } else {
+                done.accept(new RestartOutcome.NoNewVersion(outcome));
+              }
+            });
   }
 
   /** Some stored plans cannot go on from a progress, so a new version takes their place. */

@@ -66,7 +66,7 @@ record SuccessorPlanner(Genesis genesis, Fleet fleet) {
         .orElseGet(
             () ->
                 new Blocked(
-                    "its rules look back without a bound, and facts %s. Replace it or remove it"
+                    "its rules look back without a bound, and facts %s. If it only waits for each fact's own deadline, resume it, which makes a new version. Otherwise replace it or remove it"
                         .formatted(missing.describe())));
   }
 

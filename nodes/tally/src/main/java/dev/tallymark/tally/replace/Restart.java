@@ -19,8 +19,9 @@ import java.util.OptionalLong;
  * Deployment#canBePlannedAgain cannot be planned again}, or needs facts that are gone.
  *
  * @param asked the program as it was found
- * @param priority present if the new version is to have another. The old runs then go on in their
- *     lane up to its time. Otherwise they all stop, and it catches up from their progress.
+ * @param priority present if the new version is to be in another lane: that of this priority, on
+ *     the current shards. The old runs then go on in their lane up to its time. Otherwise they all
+ *     stop, and it catches up from their progress.
  */
 record Restart(Deployment asked, Optional<Priority> priority, long madeAt) implements Revision {
   @Override
@@ -45,7 +46,7 @@ record Restart(Deployment asked, Optional<Priority> priority, long madeAt) imple
       return Optional.of(new ReplaceOutcome.Gone());
     }
     return priority
-            .map(wanted -> wanted != program.priority())
+            .map(wanted -> !fleet.generation().lane(wanted).equals(program.lane()))
             .orElse(program.tenure().version() == asked.tenure().version())
         ? Optional.empty()
         : Optional.of(new ReplaceOutcome.Done(Time.NEVER, List.of(asked.name())));
