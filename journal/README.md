@@ -177,6 +177,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A resumed program goes on from saved progress](a-resumed-program-goes-on-from-saved-progress.md): a later start, and who must have the earlier answers.
 - [Catching up does not wait for first backfills](catching-up-does-not-wait-for-first-backfills.md): 503 after a restart, and which programs count.
 - [The fleet's clock is that of most depots](the-fleets-clock-is-that-of-most-depots.md): the default start after a change of clocks.
+- [A fleet's size comes from the deploy's estimate](a-fleets-size-comes-from-the-deploys-estimate.md): `tallymark size`, against three runs.
 - [A successor takes each run to the new shards](a-successor-takes-each-run-to-the-new-shards.md): resharding, and why the old run stays in charge.
 - [A move is a third twin](a-move-is-a-third-twin.md): taking over a shard with never fewer than two copies.
 - [A damaged file ends one twin, which then starts as after a crash](a-damaged-file-ends-one-twin.md)

@@ -20,6 +20,7 @@ import dev.tallymark.cli.fleet.RemoveNodeCommand;
 import dev.tallymark.cli.fleet.ReshardCommand;
 import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
+import dev.tallymark.cli.fleet.SizeCommand;
 import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
 import dev.tallymark.cli.remote.ApplyCommand;
@@ -109,6 +110,7 @@ import picocli.CommandLine.Model.CommandSpec;
       MoveShardCommand.class,
       RebalanceCommand.class,
       ReshardCommand.class,
+      SizeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       AcceptLossCommand.class,

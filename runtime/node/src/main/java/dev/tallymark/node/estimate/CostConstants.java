@@ -12,6 +12,7 @@ package dev.tallymark.node.estimate;
  * @param survivingCandidates the share of a negation's candidates that nothing refutes
  * @param mostFactsPerIdentity the most facts that one parcel, say, is assumed to have in a day
  * @param refusalMargin a program is refused only if it needs this many times the room that there is
+ * @param nodes what the nodes take beside the programs' rows
  */
 public record CostConstants(
     double engineRowBytes,
@@ -21,7 +22,38 @@ public record CostConstants(
     double unknownSelectivity,
     double survivingCandidates,
     double mostFactsPerIdentity,
-    double refusalMargin) {
+    double refusalMargin,
+    Nodes nodes) {
+  /**
+   * Of running nodes. journal/a-fleets-size-comes-from-the-deploys-estimate.md has the runs behind
+   * them.
+   *
+   * @param tallyBytes the memory of a tally node that runs nothing
+   * @param programBytes what each program adds to that at each twin, with no rows
+   * @param rowHeapBytes what each row of an arrangement adds to that, beside its file
+   * @param depotBytes the memory of a depot's machine with no facts
+   * @param depotFactBytes what each stored fact adds to that
+   * @param depotDiskBytes the disk of a depot's machine with no facts
+   * @param loggedFactBytes what each stored fact adds to that
+   */
+  public record Nodes(
+      double tallyBytes,
+      double programBytes,
+      double rowHeapBytes,
+      double depotBytes,
+      double depotFactBytes,
+      double depotDiskBytes,
+      double loggedFactBytes) {}
+
   public static final CostConstants DEFAULT =
-      new CostConstants(65, 27, 500_000, 360_000, 1.0 / 3, 0.1, 20, 1.5);
+      new CostConstants(
+          65,
+          27,
+          500_000,
+          360_000,
+          1.0 / 3,
+          0.1,
+          20,
+          1.5,
+          new Nodes(500e6, 230e3, 6, 115e6, 4, 15e6, 18));
 }

@@ -93,6 +93,22 @@ public final class Estimator {
 
   public static Estimate estimate(
       Genesis genesis, FleetProfile fleet, CostConstants costs, Plan plan, LookBack lookBack) {
+    return of(genesis, fleet, costs, plan, lookBack).result();
+  }
+
+  /**
+   * The bytes that it is likely to need in each arrangement, by a name that is the same for all its
+   * readers.
+   */
+  static Map<String, Double> arranged(
+      Genesis genesis, FleetProfile fleet, CostConstants costs, Plan plan, LookBack lookBack) {
+    Estimator estimator = of(genesis, fleet, costs, plan, lookBack);
+    return estimator.byGroup(
+        Place.ARRANGEMENT, one -> estimator.bytes(one, one.rate.likely(), estimator.historyDays));
+  }
+
+  private static Estimator of(
+      Genesis genesis, FleetProfile fleet, CostConstants costs, Plan plan, LookBack lookBack) {
     var estimator = new Estimator(genesis, fleet, costs, NumberFacts.asItRuns(plan));
     estimator.findHistory(lookBack);
     plan.stages()
@@ -101,7 +117,7 @@ public final class Estimator {
       estimator.findState(
           estimator.plan.stages().get(stage), stage == 0 ? Place.DEPOT : Place.SHARDS);
     }
-    return estimator.result();
+    return estimator;
   }
 
   private void findHistory(LookBack lookBack) {
@@ -356,11 +372,15 @@ public final class Estimator {
   }
 
   private double total(Place place, ToDoubleFunction<Kept> bytes) {
+    return sum(byGroup(place, bytes));
+  }
+
+  private Map<String, Double> byGroup(Place place, ToDoubleFunction<Kept> bytes) {
     var groups = new TreeMap<String, Double>();
     kept.stream()
         .filter(one -> one.place == place)
         .forEach(one -> groups.merge(one.group, bytes.applyAsDouble(one), Math::max));
-    return sum(groups);
+    return groups;
   }
 
   private double bytes(Kept one, double rowsPerDay, double daysIfGrowing) {

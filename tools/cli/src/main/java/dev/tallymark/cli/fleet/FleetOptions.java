@@ -296,7 +296,7 @@ final class FleetOptions {
         facts, retainAnswers == null ? facts : span("--retain-answers", retainAnswers));
   }
 
-  private static OptionalLong span(String option, String time) {
+  static OptionalLong span(String option, String time) {
     if (millis(option, time) == 0) {
       throw new BadConfig(option + " takes a time above zero. Leave it out to keep all for ever.");
     }
