@@ -104,6 +104,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A row keeps a sketch of its next row](a-row-keeps-a-sketch-of-its-next-row.md): what programs cost over history, and why the last ones are last.
 - [Live rows are appended on the twin's own thread](live-rows-are-appended-on-one-thread.md)
 - [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
+- [History is gathered into large batches, and their keys are joined with the index in order](history-is-indexed-in-large-sorted-batches.md): where a backfill's time went.
+- [Runs are merged, and rows are packed, on spare threads](runs-are-merged-on-spare-threads.md)
 - [When the files outgrow memory, the rows of the lanes that may wait give way](rows-give-way-when-the-files-outgrow-memory.md)
 
 ## Flows and tally nodes
@@ -172,6 +174,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 
 ## Long life on the tally nodes
 - [A twin is copied with its outboxes](a-twin-is-copied-with-its-outboxes.md): trimming, floors, and what to do when nobody has a copy.
+- [A copy takes several connections](a-copy-takes-several-connections.md): one carried a fifth of what the machines could.
 - [An empty twin takes a late copy](an-empty-twin-takes-a-late-copy.md): why a twin at the full size read the logs again.
 - [A twin that alone suspends a program copies the other](a-twin-that-alone-suspends-copies-the-other.md): closing a gap in I8, and where lost plans were.
 - [A resumed program goes on from saved progress](a-resumed-program-goes-on-from-saved-progress.md): a later start, and who must have the earlier answers.

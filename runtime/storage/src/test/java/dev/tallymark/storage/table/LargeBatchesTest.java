@@ -2,6 +2,7 @@ package dev.tallymark.storage.table;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.MemoryFiles;
@@ -70,6 +71,8 @@ class LargeBatchesTest {
         case 3 -> {
           var manifest = table.flush();
           table.close();
+          assertThatNoException()
+              .isThrownBy(() -> RowTable.open(COLUMNS, files, workers, manifest));
           table = RowTable.open(COLUMNS, files, workers, manifest);
         }
         default -> {}
@@ -83,7 +86,7 @@ class LargeBatchesTest {
   void keysWithOneHashStayApartWithinALargeBatchAndAcrossSeveral() {
     var byHash = new HashMap<Long, String>();
     var alike = new ArrayList<String>();
-    for (int i = 0; alike.size() < 8; i++) {
+    for (int i = 0; alike.size() < 10; i++) {
       String key = "parcel-" + i + "-" + i % 7_919;
       if (byHash.put(HASH.firstIdOf(bytesOf(key), 0, key.length()), key) instanceof String other) {
         alike.addAll(List.of(key, other));
@@ -95,6 +98,9 @@ class LargeBatchesTest {
     append(table, List.of(alike.get(6)));
     append(table, amongOthers(List.of(3, 2, 3, 5, 4, 5, 7, 6, 1, 0), alike));
     append(table, amongOthers(List.of(7, 6, 5, 4, 3, 2, 1, 0), alike));
+    // The last pair meets in the buffer.
+    append(table, List.of(alike.get(8)));
+    append(table, List.of(alike.get(9)));
     checkKeys(table);
   }
 
