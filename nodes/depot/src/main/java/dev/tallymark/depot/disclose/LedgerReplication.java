@@ -271,7 +271,7 @@ final class LedgerReplication {
             LedgerMessage.Kind.PULL,
             last,
             page -> {
-              store.merge(page.entries());
+              store.mergePage(last.stream().findFirst(), page.entries());
               if (page.entries().isEmpty()) {
                 // The partner's disk may be the next to fail.
                 host.disk().sync(() -> pulled(node));

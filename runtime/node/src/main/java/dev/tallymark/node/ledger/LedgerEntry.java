@@ -34,6 +34,12 @@ public record LedgerEntry(
         Math.max(bytes, other.bytes));
   }
 
+  byte[] encode() {
+    var out = new Out();
+    write(out);
+    return out.toBytes();
+  }
+
   void write(Out out) {
     out.text(account.program()).text(account.author()).text(node);
     out.natural(reserved).natural(returned).natural(tuples).natural(bytes);

@@ -1,5 +1,7 @@
 package dev.tallymark.node.ledger;
 
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
@@ -34,14 +36,21 @@ public record LedgerStore(Disk disk, Optional<String> depot) {
     for (LedgerEntry entry : entries) {
       LedgerEntry held = get(entry.account(), entry.node());
       if (!held.merge(entry).equals(held)) {
-        var out = new Out();
-        held.merge(entry).write(out);
-        batch.put(keyOf(entry.account(), entry.node()), out.toBytes());
+        batch.put(keyOf(entry.account(), entry.node()), held.merge(entry).encode());
       }
     }
     if (!batch.edits().isEmpty()) {
       disk.write(batch);
     }
+  }
+
+  /** Merges another copy's {@link #pageAfter}. It is mostly equal, which one scan shows. */
+  public void mergePage(Optional<LedgerEntry> last, List<LedgerEntry> page) {
+    var held = new HashSet<ByteBuffer>();
+    for (Disk.Item item : page.isEmpty() ? List.<Disk.Item>of() : itemsAfter(last)) {
+      held.add(ByteBuffer.wrap(item.value()));
+    }
+    merge(page.stream().filter(one -> !held.contains(ByteBuffer.wrap(one.encode()))).toList());
   }
 
   /** Keeps the newest sheet of a node of its own site. It is durable after the next sync. */
@@ -81,6 +90,10 @@ public record LedgerStore(Disk disk, Optional<String> depot) {
 
   /** The entries that follow this one, or the first ones. It is empty at the end. */
   public List<LedgerEntry> pageAfter(Optional<LedgerEntry> last) {
+    return itemsAfter(last).stream().map(item -> LedgerEntry.read(new In(item.value()))).toList();
+  }
+
+  private List<Disk.Item> itemsAfter(Optional<LedgerEntry> last) {
     if (last.isEmpty() && depot.isEmpty()) {
       fileSheets();
     }
@@ -88,9 +101,7 @@ public record LedgerStore(Disk disk, Optional<String> depot) {
     byte[] from =
         last.map(it -> new Out().raw(keyOf(it.account(), it.node())).octet(0).toBytes())
             .orElse(prefix);
-    return disk.scan(from, Space.after(prefix), ENTRIES_PER_PAGE, BYTES_PER_PAGE).stream()
-        .map(item -> LedgerEntry.read(new In(item.value())))
-        .toList();
+    return disk.scan(from, Space.after(prefix), ENTRIES_PER_PAGE, BYTES_PER_PAGE);
   }
 
   private Out prefix() {
