@@ -188,6 +188,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## The depot
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
+- [A close that a failover has delayed skips the grace, unless a scan is nearly late](an-overdue-close-skips-the-grace.md)
 - [A commit keeps needing both members, and not the owner and either other](a-commit-keeps-needing-both-members.md)
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
@@ -237,6 +238,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A token is checked where its call takes effect](a-token-is-checked-where-its-call-takes-effect.md): in the catalog too, and 503 while a node cannot tell.
 - [Connections are evicted, never turned away](connections-are-evicted-never-turned-away.md): budgets for strangers, bodies and wide values.
 - [The catalog bounds the retention's floor and each author](the-catalog-bounds-the-floor-and-each-author.md): what one depot or analyst cannot do to all.
+- [A calm site's cost is cold code, and it was not halved](a-calm-sites-cost-is-cold-code.md): each cause beside the floor, the ledger's sheets, and seven trials of the JVM.
 - [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
 - [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.
 - [Nodes come and go under fixed names](nodes-come-and-go-under-fixed-names.md): replacing a voter with no change to Raft, a spare that an empty disk has forgotten, and revocation by time.

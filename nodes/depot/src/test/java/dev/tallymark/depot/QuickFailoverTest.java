@@ -58,7 +58,7 @@ class QuickFailoverTest {
       Rig rig = settledAt(950);
       long nearlyLate = rig.world.wallMillis() - ALLOWANCE + 20;
       rig.a.pause();
-      assertThat(rig.append(rig.site.get(asked), scan("P1", nearlyLate))).isEqualTo(acked(1));
+      assertThat(rig.append(rig.site.get(asked), scan("P1", nearlyLate + 600))).isEqualTo(acked(1));
       rig.world.run(15);
       assertThat(rig.append(rig.site.get(asked), scan("P2", nearlyLate))).isEqualTo(acked(1));
     }

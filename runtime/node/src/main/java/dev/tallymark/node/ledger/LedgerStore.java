@@ -1,13 +1,13 @@
 package dev.tallymark.node.ledger;
 
-import java.nio.ByteBuffer;
-import java.util.HashSet;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 
