@@ -1,3 +1,4 @@
+import type { ReactNode } from "react";
 import type { Accepted, Relation, Schema } from "../api/types";
 import { duration, some } from "../format";
 import { Badge } from "../ui/Bits";
@@ -67,7 +68,13 @@ export function RulesPanel({ analysis }: { analysis: Accepted }) {
   );
 }
 
-export function SchemaPanel({ schema }: { schema: Schema }) {
+export function SchemaPanel({
+  schema,
+  onList,
+}: {
+  schema: Schema;
+  onList: (reference: Relation) => void;
+}) {
   return (
     <div className="scroll reference">
       {schema.streams
@@ -84,7 +91,12 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
           key={one.name}
           relation={one}
           kind={`reference, by ${one.columns.flatMap(({ key, name }) => (key ? [name] : [])).join(" and ")}`}
-        />
+        >
+          <p className="muted">
+            Read it as of a time, as in <code>{`${one.name}{…} @ t`}</code>.{" "}
+            <button onClick={() => onList(one)}>Ask for the rows of {one.name}</button>
+          </p>
+        </Declared>
       ))}
       {schema.statics.map((one) => (
         <Declared
@@ -105,7 +117,15 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
   );
 }
 
-function Declared({ relation, kind }: { relation: Relation; kind: string }) {
+function Declared({
+  relation,
+  kind,
+  children,
+}: {
+  relation: Relation;
+  kind: string;
+  children?: ReactNode;
+}) {
   return (
     <article className="card">
       <h4>
@@ -123,6 +143,7 @@ function Declared({ relation, kind }: { relation: Relation; kind: string }) {
           )}
         </div>
       ))}
+      {children}
     </article>
   );
 }

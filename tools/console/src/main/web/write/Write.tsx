@@ -3,7 +3,7 @@ import { useEffect, useMemo, useRef, useState } from "react";
 import { useLocation } from "wouter";
 import { json, programPath } from "../api/http";
 import { useAnalysis, useMe, useSchema } from "../api/queries";
-import type { Accepted, Analysis, ProgramDetail, Schema } from "../api/types";
+import type { Accepted, Analysis, ProgramDetail, Relation, Schema } from "../api/types";
 import { some } from "../format";
 import { Badge, Tabs, useSettled } from "../ui/Bits";
 import { Empty, Loaded, Loading, Notice } from "../ui/States";
@@ -16,6 +16,7 @@ import { ModulesPanel } from "./ModulesPanel";
 import { Plan } from "./Plan";
 import { Problems } from "./Problems";
 import { RulesPanel, SchemaPanel } from "./Reference";
+import { latestListing } from "./referenceRows";
 import { TrialPanel } from "./TrialPanel";
 
 const TYPING_MS = 300;
@@ -51,6 +52,16 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   function open(text: string, copied?: Omit<Draft, "source" | "pristine">) {
     const asInEditor = text.replace(/\r\n?/g, "\n");
     show({ source: asInEditor, pristine: asInEditor, ...copied });
+  }
+  function list(reference: Relation) {
+    latestListing(reference).then(
+      (text) => {
+        open(text);
+        setTrouble("");
+        setTab("Ask");
+      },
+      (error: Error) => setTrouble(error.message),
+    );
   }
   useEffect(() => {
     if (!from) return;
@@ -141,7 +152,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
         <Tabs tabs={TABS} chosen={tab} onChoose={setTab} />
         {tab === "Plan" && (shown ? <Plan analysis={shown} schema={schema} /> : nothing)}
         {tab === "Rules" && (shown ? <RulesPanel analysis={shown} /> : nothing)}
-        {tab === "Schema" && <SchemaPanel schema={schema} />}
+        {tab === "Schema" && <SchemaPanel schema={schema} onList={list} />}
         <div className="pane" hidden={tab !== "Modules"}>
           <ModulesPanel draft={source} onOpen={open} />
         </div>

@@ -74,6 +74,18 @@ class ConsoleIT {
     }
   }
 
+  @Test
+  void andShowsAndReadsReferences(@TempDir Path temp) throws Exception {
+    Path chromium = requireBrowser();
+    Path tables = Files.createDirectory(temp.resolve("tables"));
+    Files.createFile(tables.resolve("zone.facts"));
+    Path schema = Shell.HOME.resolve("examples/carrier/room/schema.dl");
+    Object[] options = {"--schema", schema, "--static", tables, "--depots", 1, "--office", "--clock", "manual"};
+    try (var cluster = Cluster.up(temp, options)) {
+      browse(chromium, cluster, "OFFICE=yes", "references");
+    }
+  }
+
   /** Runs the tests whose files have {@code only} in their names. */
   private static void browse(Path chromium, Cluster cluster, String variable, String only)
       throws Exception {
