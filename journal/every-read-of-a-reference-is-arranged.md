@@ -15,7 +15,9 @@ A read by a constant key, or by a column that is no key, got its rows as an ordi
 A purge must see all changes of a key. So `ReferenceKeys` lets the shards spread a reference only by one column of its key, and any other search is gathered on one shard.
 `EndedRows` had followed the links of a key, which such an arrangement lacks. It now makes two passes for every arrangement. We did not time it against the links.
 
-**Left open:** a test of a blinded column runs at the office, so the rows that pass are the program's own. Sending all rows and, apart, the tokens that pass would still keep those tokens, and would send rows that the manual says stay.
+**A test of a blinded column** runs at the office, so no arrangement can hold the rows that pass. Sending all rows and, apart, the tokens that pass would still keep those tokens, and would send rows that the manual says stay.
+So these alone take the first option (`OwnReferenceRows`). The office also sends each such key's changes, and the engine's compactor drops a row once no read can see it. Such a stage is always saved whole, since a layer keeps up to a quarter of dead rows.
+If its time has no bound either, it keeps the rows. That is still a known issue.
 
 ## A time with no bound
 
@@ -37,4 +39,4 @@ A join of a reference with two other changing atoms has no one tuple that asks. 
 
 ## Checked by
 
-Three scripts in `PurgeTest`, each with a mutant, and eight more shapes in `ReferenceCampaignTest` and `PurgeCampaignTest`.
+Four scripts in `PurgeTest`, each with a mutant, and eleven more shapes in `ReferenceCampaignTest` and `PurgeCampaignTest`.

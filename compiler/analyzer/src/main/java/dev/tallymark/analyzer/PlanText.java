@@ -55,7 +55,7 @@ public final class PlanText {
 
   public static String of(Compaction compaction) {
     return switch (compaction) {
-      case Compaction.Superseded(var relation, _, var by, var after) ->
+      case Compaction.Superseded(var relation, _, var by, var after, _) ->
           "supersede " + relation + " by " + by + " after " + of(after);
       case Compaction.Recomputed(var relation, var tables) ->
           "recompute " + String.join(", ", tables) + " from " + relation;

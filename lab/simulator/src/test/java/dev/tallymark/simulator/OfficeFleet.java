@@ -45,6 +45,7 @@ final class OfficeFleet {
       .reference cancelled(parcel: symbol blinded key, at: time clock)
       .reference holiday(day: number key, depot: symbol key, at: time clock, reason: symbol)
       .reference rate(zone: number key, at: time clock, cents: number)
+      .reference person(id: symbol blinded key, at: time clock, name: symbol, mail: symbol blinded)
       """;
   static final Schema SCHEMA = Language.schema(new Source("schema.dl", SCHEMA_TEXT)).orElseThrow();
 

@@ -121,7 +121,14 @@ class ReferenceCampaignTest {
           program(
               "p: symbol, z: number",
               MISSING
-                  + "o(p, z) :- missing(p, t), scan{parcel: p, status: s}, account{tier: s, zone: z} @ t."));
+                  + "o(p, z) :- missing(p, t), scan{parcel: p, status: s}, account{tier: s, zone: z} @ t."),
+          program(
+              "p: symbol, w: time",
+              ".decl vip(p: symbol)\nvip(\"p1\"). vip(\"p2\").\no(p, w) :- tick(2s, w), vip(p), cancelled{parcel: p} @ w + 1."),
+          program(
+              "p: symbol, w: time, a: time",
+              "o(p, w, a) :- tick(2s, w), cancelled(p, a) @ w + 1, !contains(\"1\", p)."),
+          program("t: time", "o(t) :- scan{at: t}, !cancelled{parcel: \"p1\"} @ t."));
 
   private static String program(String columns, String rules) {
     return ".decl o(" + columns + ")\n.output o\n" + rules + "\n";

@@ -249,7 +249,7 @@ final class PlanReports {
                 .anyMatch(wait -> wait.through().isEmpty());
         String until = "as the rows of %s, from which it is recomputed".formatted(source);
         return Optional.of(new Kept(name, columns(table), where, until, forEver));
-      } else if (compaction instanceof Compaction.Superseded(var relation, _, var by, _)) {
+      } else if (compaction instanceof Compaction.Superseded(var relation, _, var by, _, _)) {
         boolean deleted = !by.equals(relation);
         if (relation.equals(name)) {
           kept =

@@ -187,7 +187,7 @@ final class Compactions {
   }
 
   /** Waiting for every depot is safe, and needs no static relation that the stage may lack. */
-  private static Wait ungrouped(Wait wait) {
+  static Wait ungrouped(Wait wait) {
     return wait instanceof Wait.Close(var stream, Wait.Group _, var through)
         ? new Wait.Close(stream, new Wait.Every(), through)
         : wait;

@@ -34,7 +34,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lifetimes {
   /** An atom of a step, and what has to be settled before the step is done with a tuple of it. */
-  record Use(Step step, Atom atom, List<Literal> others) {}
+  record Use(Step step, Atom atom, List<Literal> others) {
+    List<Comparison> comparisons() {
+      return others.stream().filter(Comparison.class::isInstance).map(Comparison.class::cast).toList();
+    }
+
+    /**
+     * Of a reference's atom: the read's time is one of those that bound its clock. If none does, the
+     * clock stands in, since the time is later.
+     */
+    List<Term> readTimes(int clock) {
+      Term changed = atom.arguments().get(clock);
+      List<Term> times =
+          comparisons().stream()
+              .filter(test -> test.operator() == Operator.LESS && test.left().equals(changed))
+              .map(Comparison::right)
+              .toList();
+      return times.isEmpty() ? List.of(changed) : times;
+    }
+  }
 
   private final Namespace names;
   private final NeedLiterals needLiterals;
@@ -84,6 +102,26 @@ final class Lifetimes {
         new Comparison(
             Operator.LESS_OR_EQUAL, overRow.apply(limited), row.get(column), Span.NOWHERE));
     return needs.settle(body, new LinkedHashSet<>(row));
+  }
+
+  /**
+   * What settles every read of a reference's table as of up to a time, and the arrival of its rows.
+   * The waits are over that time alone.
+   */
+  List<Wait> doneWith(String table, int clock, Variable time, List<Step> readers) {
+    Atom whole = names.whole(table);
+    var waits = new LinkedHashSet<Wait>();
+    var all = new ArrayList<>(List.of(new Use(new Step.Join(whole, List.of(whole)), whole, List.of(whole))));
+    readers.forEach(step -> uses(step).stream().filter(use -> use.atom().relation().equals(table)).forEach(all::add));
+    for (Use use : all) {
+      for (Term read : use.readTimes(clock)) {
+        var apart = Substitution.by(variable -> new Variable(variable.name() + "'", variable.type()));
+        var body = new ArrayList<>(apart.body(use.others()));
+        body.add(new Comparison(Operator.LESS_OR_EQUAL, apart.apply(read), time, Span.NOWHERE));
+        needs.settle(body, Set.of(time)).stream().map(Compactions::ungrouped).forEach(waits::add);
+      }
+    }
+    return List.copyOf(waits);
   }
 
   /** By how much a value may exceed a variable, wherever the body holds. Null if by any amount. */

@@ -310,6 +310,9 @@ public final class Placement {
       Map<String, ArrangementSpec> arranged,
       boolean fleet) {
     SendOnce.sendRemainders(outlines, division.ambient(), arranged.keySet(), names);
+    if (fleet) {
+      OwnReferenceRows.letExpire(outlines, division.ambient(), arranged.keySet(), names);
+    }
     var builder = new StageBuilder(outlines, division.ambient(), arranged, names);
     return IntStream.range(0, outlines.size())
         .mapToObj(stage -> builder.build(outlines.get(stage), fleet, fleet && stage == 0))

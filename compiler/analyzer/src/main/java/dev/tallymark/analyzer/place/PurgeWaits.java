@@ -73,7 +73,6 @@ public final class PurgeWaits {
     return stages.stream().map(pass::withPurges).toList();
   }
 
-  /** The read's time is one of those that bound the clock. If none does, it is any later one. */
   private void add(Use use) {
     String table = use.atom().relation();
     if (!(specs.get(table) instanceof ArrangementSpec spec)
@@ -84,18 +83,10 @@ public final class PurgeWaits {
     var row = new ArrayList<>(names.row(table));
     row.set(clock, TIME);
     Set<Wait> all = waitsByStream.computeIfAbsent(spec.stream(), _ -> new LinkedHashSet<>());
-    List<Term> times =
-        comparisons(use).stream()
-            .filter(test -> test.operator() == Operator.LESS)
-            .filter(test -> test.left().equals(use.atom().arguments().get(clock)))
-            .map(Comparison::right)
-            .toList();
-    if (times.isEmpty()) {
-      all.addAll(lifetimes.settledUpTo(use, use.atom().arguments().get(clock), clock, row));
-    }
-    for (Term time : times) {
+    for (Term time : use.readTimes(clock)) {
       List<Wait> waits = lifetimes.settledUpTo(use, time, clock, row);
       if (waits.stream().anyMatch(PurgeWaits::isUnbounded)
+          && !time.equals(use.atom().arguments().get(clock))
           && lateRead(use, time).orElse(null) instanceof LateRead read) {
         lateReadsByTable.computeIfAbsent(table, _ -> new LinkedHashSet<>()).add(read);
         waits = waits.stream().map(wait -> isUnbounded(wait) ? cutOff(wait) : wait).toList();
@@ -133,7 +124,7 @@ public final class PurgeWaits {
     if (Variables.of(time).isEmpty()) {
       return Optional.of(new LateRead(asker.relation(), List.of(time)));
     }
-    var known = new ArrayList<Literal>(comparisons(use));
+    var known = new ArrayList<Literal>(use.comparisons());
     known.add(new Comparison(Operator.LESS_OR_EQUAL, time, TIME, Span.NOWHERE));
     var notBefore = new ArrayList<Term>();
     List<Variable> row = names.row(asker.relation());
@@ -146,13 +137,6 @@ public final class PurgeWaits {
     }
     return Optional.of(new LateRead(asker.relation(), List.copyOf(notBefore)))
         .filter(_ -> !notBefore.isEmpty());
-  }
-
-  private static List<Comparison> comparisons(Use use) {
-    return use.others().stream()
-        .filter(Comparison.class::isInstance)
-        .map(Comparison.class::cast)
-        .toList();
   }
 
   private Stage withPurges(Stage stage) {

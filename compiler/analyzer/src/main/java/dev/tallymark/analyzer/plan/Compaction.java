@@ -20,9 +20,15 @@ public sealed interface Compaction {
    *     rows delete it. A row of such another table goes with the rows that it deletes.
    * @param after over the {@linkplain Table#row row} of that table: once met, all earlier rows have
    *     arrived, and nothing will look at them again
+   * @param columns empty, unless {@code by} has only these of the relation's columns. It then has
+   *     the changes of a reference, and the rows that they end must leave the disk too.
    */
-  record Superseded(String relation, int timeColumn, String by, List<Wait> after)
-      implements Compaction {}
+  record Superseded(String relation, int timeColumn, String by, List<Wait> after, List<Integer> columns)
+      implements Compaction {
+    public Superseded(String relation, int timeColumn, String by, List<Wait> after) {
+      this(relation, timeColumn, by, after, List.of());
+    }
+  }
 
   /**
    * No step looks a row up, and whoever gets it next can tell a repeat. So the table holds only so

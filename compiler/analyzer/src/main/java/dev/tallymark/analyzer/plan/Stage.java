@@ -27,7 +27,7 @@ public record Stage(
   public Set<String> compacted() {
     var names = new LinkedHashSet<String>();
     for (Compaction compaction : compactions) {
-      if (compaction instanceof Compaction.Superseded(var relation, _, var by, _)) {
+      if (compaction instanceof Compaction.Superseded(var relation, _, var by, _, _)) {
         names.addAll(List.of(relation, by));
       }
     }

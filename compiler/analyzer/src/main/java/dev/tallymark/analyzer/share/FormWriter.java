@@ -63,7 +63,7 @@ final class FormWriter {
       case Compaction.Recent recent -> out.octet(0).natural(recent.rows());
       case Compaction.Recomputed _, Compaction.Summarized _, Compaction.Purged _ ->
           throw new IllegalArgumentException("depots recompute nothing");
-      case Compaction.Superseded(_, int timeColumn, var by, var after) -> {
+      case Compaction.Superseded(_, int timeColumn, var by, var after, _) -> {
         out.octet(1).natural(timeColumn);
         name(by);
         // The waits must number their variables as the table's row does.

@@ -93,6 +93,9 @@ final class Circuit implements QueryBuilder.Sources {
   /** Those that decide the second tier, and those that begin the third. */
   private final List<Integer> unfinishedTasks = new ArrayList<>();
 
+  /** Whether it has rows of a reference, of which no older layer of a snapshot may keep any. */
+  final boolean erasesRows;
+
   private final Engine.InPlace inPlace;
   private final Waiting.Context context;
   private final List<Seed> seeds = new ArrayList<>();
@@ -117,6 +120,9 @@ final class Circuit implements QueryBuilder.Sources {
     this.inPlace = inPlace;
     this.machine = machine;
     shape = new Shape(stage);
+    erasesRows =
+        stage.compactions().stream()
+            .anyMatch(one -> one instanceof Compaction.Superseded it && !it.columns().isEmpty());
     context = new Waiting.Context(machine, schema, this);
     for (Table table : stage.tables()) {
       var live = new LiveTable(table, machine, agenda);
@@ -420,7 +426,7 @@ final class Circuit implements QueryBuilder.Sources {
         new Compactor(
             machine,
             table(compaction.relation()),
-            compaction.timeColumn(),
+            compaction,
             by,
             store -> requireNonNull(expiry(store, row, compaction.after(), List.of())));
     hold(compaction.relation(), compactor);

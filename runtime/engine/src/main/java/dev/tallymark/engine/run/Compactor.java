@@ -1,5 +1,6 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.store.Index;
@@ -25,22 +26,32 @@ final class Compactor implements Holder {
   private final Expiry expiry;
   private final long[] tuple;
 
+  /** A row of the superseding table, and where the other has its columns. */
+  private final long[] later;
+
+  private final int[] columns;
+
   Compactor(
       Machine machine,
       LiveTable table,
-      int timeColumn,
+      Compaction.Superseded compaction,
       LiveTable by,
       Function<Store, Expiry> expiring) {
     this.machine = machine;
     this.table = table;
     this.by = by;
-    this.timeColumn = timeColumn;
+    timeColumn = compaction.timeColumn();
     tuple = new long[table.store().types().size()];
+    columns =
+        compaction.columns().isEmpty()
+            ? IntStream.range(0, tuple.length).toArray()
+            : compaction.columns().stream().mapToInt(Integer::intValue).toArray();
+    later = new long[columns.length];
     byKey =
         table
             .store()
             .index(
-                IntStream.range(0, tuple.length).filter(c -> c != timeColumn).toArray(),
+                IntStream.of(columns).filter(c -> c != timeColumn).toArray(),
                 timeColumn);
     successors = new Store(by.store().types(), false, machine.pages());
     expiry = expiring.apply(successors);
@@ -53,7 +64,10 @@ final class Compactor implements Holder {
   }
 
   private void supersede(int successor) {
-    successors.read(successor, tuple);
+    successors.read(successor, later);
+    for (int column = 0; column < columns.length; column++) {
+      tuple[columns[column]] = later[column];
+    }
     long time = tuple[timeColumn];
     for (int row = byKey.first(tuple, Long.MIN_VALUE);
         row != Rows.NONE && tuple[timeColumn] < time;
@@ -65,8 +79,7 @@ final class Compactor implements Holder {
       }
     }
     if (!by.equals(table)) {
-      successors.read(successor, tuple);
-      int delete = by.store().find(tuple);
+      int delete = by.store().find(later);
       if (delete != Rows.NONE) {
         by.removeIfComplete(delete);
       }

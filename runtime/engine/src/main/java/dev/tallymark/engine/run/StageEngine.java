@@ -558,7 +558,7 @@ public final class StageEngine implements Engine {
 
   @Override
   public Saving beginLayer(boolean hasLastSave) {
-    boolean isLayered = !savesFixed && layers.areWorthwhile();
+    boolean isLayered = !savesFixed && !circuit.erasesRows && layers.areWorthwhile();
     if (!isLayered || !hasLastSave) {
       layers.clear();
     }
