@@ -39,25 +39,17 @@ describe.runIf(process.env.OFFICE)("on a fleet with an office", () => {
   });
   afterEach(() => expect(troubles).toEqual([]));
 
-  test("a reference that is not closed has no rows to show yet", async () => {
+  test("before any close there is no time to show a reference as of", async () => {
     await click("button", "Ask for the rows of account");
-    await page.getByText("The office has not closed account").waitFor();
+    await page.getByText("The depots have not all closed").waitFor();
   });
 
   test("its current rows are a click away", async () => {
     await close("office", "2026-03-04T00:00:00Z");
     await close("d000", "2026-03-03T00:00:00Z");
     await shoot(page, "references");
-    await expect
-      .poll(
-        async () => {
-          await click("tab", "Schema");
-          await click("button", "Ask for the rows of account");
-          return page.getByLabel("Program", { exact: true }).innerText();
-        },
-        { timeout: 60_000, interval: 500 },
-      )
-      .toContain("account_rows");
+    await click("button", "Ask for the rows of account");
+    await page.getByLabel("Program", { exact: true }).getByText("account_rows").first().waitFor();
     const shown = await answers();
     await shoot(page, "reference-rows");
     expect(shown).toMatch(/ann[^]*express/);

@@ -1,8 +1,10 @@
-import { json } from "../api/http";
-import type { Fleet, Relation } from "../api/types";
+import { text } from "../api/http";
+import type { Relation } from "../api/types";
+
+const NO_FACTS = ".decl one(n: number) .output one one(1).";
 
 /** A question that lists a reference's rows as of just after a time. */
-export function listing({ name, columns }: Relation, through: number): string {
+function listing({ name, columns }: Relation, through: number): string {
   const shown = columns.filter((column) => !column.name.startsWith("_"));
   const declared = shown.map((column) => `${column.name}: ${column.type}`);
   const bound = shown.map((column, i) => `${column.name}: v${i}`);
@@ -17,12 +19,14 @@ export function listing({ name, columns }: Relation, through: number): string {
   ].join("\n");
 }
 
-/** The same, as of the office's close. */
+/** The same, as of what every depot has closed. Only a question has the depots say that. */
 export async function latestListing(reference: Relation): Promise<string> {
-  const { depots } = await json<Fleet>("fleet");
-  const through = depots.find(({ depot }) => depot === "office")?.closes?.[reference.name]?.through;
-  if (through == null || !Number.isSafeInteger(through)) {
-    throw new Error(`The office has not closed ${reference.name} through any date yet.`);
+  const reply = await text("ask?progress=true", { method: "POST", body: NO_FACTS });
+  const { through } = JSON.parse(reply.split("\n")[0]!).question;
+  if (!Number.isSafeInteger(through)) {
+    throw new Error(
+      `The depots have not all closed through a date, as of which to read ${reference.name}.`,
+    );
   }
   return listing(reference, through);
 }

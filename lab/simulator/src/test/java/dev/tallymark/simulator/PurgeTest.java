@@ -239,10 +239,12 @@ class PurgeTest {
     three.change("person", false, "ann", Reference.BEGINNING, "a secret name", "ann@old");
     three.change("person", false, "bob", Reference.BEGINNING, "one who leaves", "bob@old");
     three.change("person", false, "cy", Reference.BEGINNING, "Cy", "cy@old");
-    String start = ".decl o(t: time, n: number) .output o .decl vip(id: symbol) vip(\"ann\"). vip(\"bob\"). o(t, strlen(k)) :- scan{at: t}, ";
+    String start =
+        ".decl o(t: time, n: number) .output o .decl vip(id: symbol) vip(\"ann\"). vip(\"bob\"). o(t, strlen(k)) :- scan{at: t}, ";
     Deployment byConstant = three.deploy("constant", start + "person{id: \"ann\", name: k} @ t.");
     Deployment byList = three.deploy("list", start + "vip(c), person{id: c, name: k} @ t.");
-    Deployment byValue = three.deploy("value", start + "person{name: k, mail: m} @ t, contains(\"old\", m).");
+    Deployment byValue =
+        three.deploy("value", start + "person{name: k, mail: m} @ t, contains(\"old\", m).");
     three.change("person", false, "ann", 5_000L, "Ann", "ann@new");
     three.change("person", true, "bob", 10_000L, "", "");
     three.close(100_000, "d000", OFFICE);
@@ -256,9 +258,11 @@ class PurgeTest {
 
     assertThat(three.nodesWith("a secret name")).isEmpty();
     assertThat(three.nodesWith("one who leaves")).isEmpty();
-    assertThat(three.rows(byConstant)).containsExactlyInAnyOrder(List.of(5_000L, 13L), List.of(100_001L, 3L));
+    assertThat(three.rows(byConstant))
+        .containsExactlyInAnyOrder(List.of(5_000L, 13L), List.of(100_001L, 3L));
     assertThat(three.rows(byList))
-        .containsExactlyInAnyOrder(List.of(5_000L, 13L), List.of(5_000L, 14L), List.of(100_001L, 3L));
+        .containsExactlyInAnyOrder(
+            List.of(5_000L, 13L), List.of(5_000L, 14L), List.of(100_001L, 3L));
     assertThat(three.rows(byValue))
         .containsExactlyInAnyOrder(
             List.of(5_000L, 13L), List.of(5_000L, 14L), List.of(5_000L, 2L), List.of(100_001L, 2L));

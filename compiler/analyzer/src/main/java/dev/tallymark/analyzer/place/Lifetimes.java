@@ -36,12 +36,15 @@ final class Lifetimes {
   /** An atom of a step, and what has to be settled before the step is done with a tuple of it. */
   record Use(Step step, Atom atom, List<Literal> others) {
     List<Comparison> comparisons() {
-      return others.stream().filter(Comparison.class::isInstance).map(Comparison.class::cast).toList();
+      return others.stream()
+          .filter(Comparison.class::isInstance)
+          .map(Comparison.class::cast)
+          .toList();
     }
 
     /**
-     * Of a reference's atom: the read's time is one of those that bound its clock. If none does, the
-     * clock stands in, since the time is later.
+     * Of a reference's atom: the read's time is one of those that bound its clock. If none does,
+     * the clock stands in, since the time is later.
      */
     List<Term> readTimes(int clock) {
       Term changed = atom.arguments().get(clock);
@@ -111,11 +114,18 @@ final class Lifetimes {
   List<Wait> doneWith(String table, int clock, Variable time, List<Step> readers) {
     Atom whole = names.whole(table);
     var waits = new LinkedHashSet<Wait>();
-    var all = new ArrayList<>(List.of(new Use(new Step.Join(whole, List.of(whole)), whole, List.of(whole))));
-    readers.forEach(step -> uses(step).stream().filter(use -> use.atom().relation().equals(table)).forEach(all::add));
+    var all =
+        new ArrayList<>(
+            List.of(new Use(new Step.Join(whole, List.of(whole)), whole, List.of(whole))));
+    readers.forEach(
+        step ->
+            uses(step).stream()
+                .filter(use -> use.atom().relation().equals(table))
+                .forEach(all::add));
     for (Use use : all) {
       for (Term read : use.readTimes(clock)) {
-        var apart = Substitution.by(variable -> new Variable(variable.name() + "'", variable.type()));
+        var apart =
+            Substitution.by(variable -> new Variable(variable.name() + "'", variable.type()));
         var body = new ArrayList<>(apart.body(use.others()));
         body.add(new Comparison(Operator.LESS_OR_EQUAL, apart.apply(read), time, Span.NOWHERE));
         needs.settle(body, Set.of(time)).stream().map(Compactions::ungrouped).forEach(waits::add);

@@ -72,24 +72,31 @@ final class OwnReferenceRows {
     Set<Variable> varying = varyingWithinAKey(rows, reference);
     List<Integer> columns =
         IntStream.range(0, rows.head().size())
-            .filter(column -> column == clock || !varying.contains((Variable) rows.head().get(column)))
+            .filter(
+                column -> column == clock || !varying.contains((Variable) rows.head().get(column)))
             .boxed()
             .toList();
 
     var change = new ArrayList<>(names.whole(reference.relation().name()).arguments());
     change.replaceAll(column -> names.fresh("change", column.type()));
     reference.key().forEach(column -> change.set(column, fact.get(column)));
-    var body = new ArrayList<Literal>(List.of(new Atom(rows.fact().relation(), change, Span.NOWHERE)));
-    rows.rest().stream().filter(one -> Collections.disjoint(Variables.of(one), varying)).forEach(body::add);
+    var body =
+        new ArrayList<Literal>(List.of(new Atom(rows.fact().relation(), change, Span.NOWHERE)));
+    rows.rest().stream()
+        .filter(one -> Collections.disjoint(Variables.of(one), varying))
+        .forEach(body::add);
     // A deletion ends itself too.
     Term at = change.get(reference.clock());
     var ends = new Term.Call(Functor.ADD, List.of(at, change.get(reference.deleted())), Type.TIME);
     body.add(Literals.equal(rows.head().get(clock), ends));
     var first = new Term.Numeric(Reference.BEGINNING, Type.TIME);
     body.add(new Comparison(Literal.Operator.GREATER, at, first, Span.NOWHERE));
-    body.add(new Comparison(Literal.Operator.LESS_OR_EQUAL, at, rows.head().get(clock), Span.NOWHERE));
+    body.add(
+        new Comparison(Literal.Operator.LESS_OR_EQUAL, at, rows.head().get(clock), Span.NOWHERE));
     List<Variable> row = columns.stream().map(rows.head()::get).map(Variable.class::cast).toList();
-    Atom changes = names.declare(send.relation() + "/ended", row, body, ArrangeInputs.spanOf(send.relation(), office));
+    Atom changes =
+        names.declare(
+            send.relation() + "/ended", row, body, ArrangeInputs.spanOf(send.relation(), office));
 
     var time = names.row(changes.relation()).get(columns.indexOf(clock));
     List<Wait> after = lifetimes.doneWith(send.relation(), clock, time, outlines.get(stage).steps);
@@ -99,10 +106,17 @@ final class OwnReferenceRows {
     office.steps.add(new Step.Join(changes, List.copyOf(body)));
     office.sends.add(
         send instanceof Send.ByKey byKey && columns.containsAll(byKey.key())
-            ? new Send.ByKey(changes.relation(), stage, byKey.key().stream().map(columns::indexOf).toList(), byKey.home())
+            ? new Send.ByKey(
+                changes.relation(),
+                stage,
+                byKey.key().stream().map(columns::indexOf).toList(),
+                byKey.home())
             : new Send.Broadcast(changes.relation(), stage));
     outlines.get(stage).received.add(changes.relation());
-    outlines.get(stage).compactions.add(new Compaction.Superseded(send.relation(), clock, changes.relation(), after, columns));
+    outlines
+        .get(stage)
+        .compactions
+        .add(new Compaction.Superseded(send.relation(), clock, changes.relation(), after, columns));
   }
 
   /** The variables of the columns outside the key, and whatever is computed with those. */

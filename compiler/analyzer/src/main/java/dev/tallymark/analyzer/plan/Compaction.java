@@ -23,7 +23,8 @@ public sealed interface Compaction {
    * @param columns empty, unless {@code by} has only these of the relation's columns. It then has
    *     the changes of a reference, and the rows that they end must leave the disk too.
    */
-  record Superseded(String relation, int timeColumn, String by, List<Wait> after, List<Integer> columns)
+  record Superseded(
+      String relation, int timeColumn, String by, List<Wait> after, List<Integer> columns)
       implements Compaction {
     public Superseded(String relation, int timeColumn, String by, List<Wait> after) {
       this(relation, timeColumn, by, after, List.of());

@@ -50,9 +50,7 @@ final class Compactor implements Holder {
     byKey =
         table
             .store()
-            .index(
-                IntStream.of(columns).filter(c -> c != timeColumn).toArray(),
-                timeColumn);
+            .index(IntStream.of(columns).filter(c -> c != timeColumn).toArray(), timeColumn);
     successors = new Store(by.store().types(), false, machine.pages());
     expiry = expiring.apply(successors);
     expiry.beforeForgetting(this::supersede);

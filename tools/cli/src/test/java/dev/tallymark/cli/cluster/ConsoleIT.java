@@ -80,7 +80,9 @@ class ConsoleIT {
     Path tables = Files.createDirectory(temp.resolve("tables"));
     Files.createFile(tables.resolve("zone.facts"));
     Path schema = Shell.HOME.resolve("examples/carrier/room/schema.dl");
-    Object[] options = {"--schema", schema, "--static", tables, "--depots", 1, "--office", "--clock", "manual"};
+    Object[] options = {
+      "--schema", schema, "--static", tables, "--depots", 1, "--office", "--clock", "manual"
+    };
     try (var cluster = Cluster.up(temp, options)) {
       browse(chromium, cluster, "OFFICE=yes", "references");
     }
