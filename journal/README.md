@@ -111,6 +111,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## Flows and tally nodes
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [One scheduler shares a site's line](one-scheduler-shares-a-sites-line.md): priorities, a window that follows the round trip, and no repeat of what still waits.
+- [One twin of each shard catches up first](one-twin-of-each-shard-catches-up-first.md): where the seconds go when all tally nodes return.
 - [The seals for one node share a message, and so do its acknowledgements](the-seals-and-acknowledgements-of-a-node-share-a-message.md): bundles on a site's line, and the timing of a line that has become longer.
 - [Routine messages wake fewer threads, and a calm fleet costs the same](routine-messages-wake-fewer-threads.md): where a calm site's CPU goes, and why it was not halved.
 - [A slow lane is a place in the log](slow-lanes-are-places-in-the-log.md): slowing one program without slowing the others.
@@ -166,6 +167,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [An expired answer may leave its name](an-expired-answer-may-leave-its-name.md): forgetting answers without sending them again.
 - [Answers are stored in blocks, indexed later, and encoded once](answers-are-stored-in-blocks-and-encoded-once.md)
+- [Copied answers are taken whole, and indexed from the newest back](copied-answers-are-indexed-from-the-newest-back.md)
+- [Subscribers stay on the first thread, and share their text outside the heap](subscribers-stay-on-the-first-thread.md)
 - [Answers stay on the node's first thread, and a close does each thing once](the-first-thread-keeps-the-answers.md)
 - [A program's backlog waits in the store](a-backlog-waits-in-the-store.md)
 - [A subscriber that resumes waits for no election](a-resumed-subscriber-waits-for-no-election.md)

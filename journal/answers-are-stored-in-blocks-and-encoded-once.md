@@ -59,4 +59,4 @@ Six runs on a quiet machine gave nothing, because their driver ran three fleets 
 
 A borrower now asks for the next piece while it takes one. That gave 8 to 10 MB/s, from 6.6. The borrower's loop is the limit, at about 3.5 µs for an answer of 39 bytes, which includes one key in RocksDB. The target allows 0.4 µs, so it needs no key for each copied answer.
 
-The design that we did not build: write the blocks only, and index them in the background from the newest back, keeping the greatest date among the rest. A new row with a later date needs no index. Any other makes its lane wait until the index is whole, as it waits for the copy today.
+The design that was [built later](copied-answers-are-indexed-from-the-newest-back.md): write the blocks only, and index them in the background from the newest back, keeping the greatest date among the rest. A new row with a later date needs no index. Any other makes its lane wait until the index is whole, as it waits for the copy today.

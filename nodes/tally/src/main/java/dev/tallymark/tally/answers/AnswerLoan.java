@@ -288,7 +288,12 @@ public final class AnswerLoan {
     }
 
     private boolean takeAnswers(AnswerLog log, List<AnswerLog.Entry> entries) {
-      if (!log.addCopies(Optional.ofNullable(lastTaken.get(log.program())), entries)) {
+      // Of a log that has missed a piece, it cannot tell what these follow.
+      boolean isTaken =
+          skipped.contains(log.program())
+              ? log.merge(entries)
+              : log.addCopies(Optional.ofNullable(lastTaken.get(log.program())), entries);
+      if (!isTaken) {
         return false;
       }
       if (!entries.isEmpty()) {

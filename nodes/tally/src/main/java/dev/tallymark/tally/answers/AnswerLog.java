@@ -477,11 +477,7 @@ final class AnswerLog {
       wake();
       return true;
     }
-    if (!copies.stream().allMatch(copy -> canTell(copy.output, copy.tuple))) {
-      return false;
-    }
-    merge(copies);
-    return true;
+    return merge(copies);
   }
 
   /** Whether it has had all the rows that another log has had, up to that answer. */
@@ -541,7 +537,11 @@ final class AnswerLog {
     return answer.tuple.stamp() == Time.NEVER ? heldThrough(answer.version) : answer.tuple.stamp();
   }
 
-  private void merge(List<Entry> copies) {
+  /** The same, one by one. */
+  boolean merge(List<Entry> copies) {
+    if (!copies.stream().allMatch(copy -> canTell(copy.output, copy.tuple))) {
+      return false;
+    }
     for (Entry copy : copies) {
       // That node has held its totals against all the earlier ones.
       var _ =
@@ -552,6 +552,7 @@ final class AnswerLog {
     tail.write();
     writer.keepUp();
     wake();
+    return true;
   }
 
   /** Those that wait at another node. */
