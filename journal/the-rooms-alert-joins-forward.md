@@ -35,6 +35,30 @@ We first blamed the recursion, and then the rules of time zones. It was the arit
 
 `cases.dl` was refused as `early-change`, since its state has times among its columns, and a need was bounded by one of those. That check now asks what the rules prove.
 
+## Its cost beside `missing`
+
+Each ran alone, three times in turn, on 32 cores with a load of over 100 from other work. So the times are rough, and the bytes are not.
+
+```sh
+bin/tallymark bench --seed 11 --depots 4 --shards 2 --office --programs alert --analysts 0 --warmup 10 --seconds 20    # and 12, 13
+```
+
+| | `missing` | `alert` |
+| --- | --- | --- |
+| facts of 50 hours, in millions | 13.7, 12.9, 13.5 | 15.4, 14.5, 15.0 |
+| a twin's CPU for each stored fact until live, in µs | 1.60, 1.05, 1.52 | 4.23, 4.68, 3.96 |
+| bytes off the hub for each | 13 | 27 |
+| from its deployment to live, in s | 13, 7, 14 | 46, 68, 47 |
+| a tally node's disk, in MiB | 174, 159, 158 | 517, 434, 483 |
+| its heap, in MiB | 49, 47, 49 | 296, 276, 323 |
+| both tally nodes' cores, once live | 0.19, 0.18, 0.22 | 0.31, 0.22, 0.26 |
+
+So it costs about three times as much. It reads all 50 hours, where `missing` reads 24. Its state had not levelled off by then, since bookings stay for 14 days.
+One run of both together, with six depots and 330 s, gave waits of 55 ms at the median and 130 at p99 for `alert`, in the normal lane, and 36 and 261 for `missing`. All checked answers were right in every run.
+No run crossed a full hour. That no work gathers there follows from the rules, and was not measured.
+
+A replacement of the alert, or a new table of zones, took about 30 s on that busy machine. We did not look for where that time goes.
+
 ## Checked by
 
 `bin/long-checks room` plays 21 days at four depots, with 225,243 uploads, of which 776 came too late. With seed 1, 44 nodes were killed, and one line was cut for three of the carrier's hours.

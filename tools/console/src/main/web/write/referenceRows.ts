@@ -5,7 +5,8 @@ const NO_FACTS = ".decl one(n: number) .output one one(1).";
 
 /** A question that lists a reference's rows as of just after a time. */
 function listing({ name, columns }: Relation, through: number): string {
-  const shown = columns.filter((column) => !column.name.startsWith("_"));
+  // The clock of a first snapshot's rows is no date.
+  const shown = columns.filter((column) => column.role !== "clock" && !column.name.startsWith("_"));
   const declared = shown.map((column) => `${column.name}: ${column.type}`);
   const bound = shown.map((column, i) => `${column.name}: v${i}`);
   const key = shown.find((column) => column.key)!;
