@@ -48,6 +48,8 @@ class WaitsOnExpiredFactsTest {
       "scan{parcel: p, depot: d, at: t, route: r, due: e, status: \"pickup\"}";
   private static final String UNDONE =
       "!{ scan{parcel: p, at: u, status: \"done\"}, t < u, u <= e }";
+  private static final String RETURNED_IN_TIME =
+      "scan{parcel: p, at: u, status: \"returned\"}, t < u, u <= e";
   private static final String OUTPUT = ".decl o(parcel: symbol, due: time) .output o\n";
   private static final String LATE = rule("!cancelled(p), " + UNDONE);
   private static final String WARNING =
@@ -352,6 +354,7 @@ class WaitsOnExpiredFactsTest {
             UNDONE.replace("!{", "n = count : {") + ", n < 2")) {
       expectRefusal(edit(rule(wait) + added, where), "other expired facts");
     }
+    expectRefusal(edit(rule(RETURNED_IN_TIME) + added, where), "other expired facts");
     expectQuietly(edit(rule(UNDONE) + added, where));
   }
 
@@ -362,8 +365,11 @@ class WaitsOnExpiredFactsTest {
     closeAndExpire(100);
     String added = "soon(p) :- %s, !cancelled(p), %s.\n".formatted(PICKUP, UNDONE);
 
-    expectRefusal(
-        edit(rule("e < t") + WARNING + added, LocalWork.ALL_ON_SHARDS), "other expired facts");
+    String ofOtherFacts = rule("e < t").replace("pickup", "never");
+
+    for (String edited : List.of(rule("e < t"), ofOtherFacts)) {
+      expectRefusal(edit(edited + WARNING + added, LocalWork.ALL_ON_SHARDS), "other expired facts");
+    }
   }
 
   @Test
@@ -395,6 +401,19 @@ class WaitsOnExpiredFactsTest {
     expectRefusal(
         edit(rule(UNDONE + ", " + UNDONE.replace("done", "returned")), LocalWork.ALL_ON_SHARDS),
         "other expired facts");
+  }
+
+  @Test
+  void evenBesideARuleThatCounts() {
+    String counts =
+        "o(p, t) :- %s, r = \"x\", %s, n = 1.\n"
+            .formatted(PICKUP, UNDONE.replace("!{", "n = count : {"));
+    deploy(LATE + counts, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    String twice = rule(UNDONE + ", " + UNDONE.replace("done", "returned"));
+
+    expectRefusal(edit(twice + counts, LocalWork.ALL_ON_SHARDS), "other expired facts");
   }
 
   @Test

@@ -37,17 +37,22 @@ final class ColumnsForChanges {
     var hidden = new LinkedHashSet<Variable>();
     Relation read = names.relation(fact.relation());
     Relation stream = names.relation(LateUnions.writtenName(fact.relation()));
+    // A narrowed union may have worked the deadline out already.
+    boolean readsAComputedTime = false;
     int ownClock = names.schema().ownClockOf(stream);
     for (int i = 0; i < read.columns().size(); i++) {
       Term value = fact.arguments().get(i);
       int column = stream.columnNames().indexOf(read.columns().get(i).name());
       Column.Role role = column < 0 ? Column.Role.PRIVATE : stream.columns().get(column).role();
+      readsAComputedTime |= column < 0 && value.type() == Type.TIME && wait.outer().contains(value);
       (role == Column.Role.PRIVATE ? hidden : open).addAll(Variables.of(value));
       if (value.type() == Type.TIME && role == Column.Role.PLAIN && column != ownClock) {
         deadlines.addAll(Variables.of(value));
       }
     }
-    deadlines.retainAll(withSources(Variables.of(wait), body));
+    if (!readsAComputedTime) {
+      deadlines.retainAll(withSources(Variables.of(wait), body));
+    }
     if (deadlines.isEmpty()) {
       return Set.of();
     }

@@ -1,7 +1,10 @@
 package dev.tallymark.analyzer.waits;
 
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.waits.PlanWays.Placed;
 import dev.tallymark.analyzer.waits.PlanWays.Ways;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
@@ -16,7 +19,7 @@ import java.util.stream.Collectors;
  * plan's.
  *
  * @param outputs the positions of those that it feeds
- * @param way empty if it joins several facts, of which any may be the oldest
+ * @param way empty if it joins several facts
  * @param witnesses each single fact that refutes it. None if it does not wait, and empty if it
  *     counts, or has waited before.
  * @param longestMillis after the fact's clock
@@ -40,6 +43,14 @@ record RuleWait(
         }
       } else {
         rules.add(new RuleWait(plan, outputs, Optional.empty(), Optional.empty(), longest));
+      }
+    }
+    for (Placed placed : plan.steps()) {
+      if (placed.step() instanceof Step.Join join && plan.inputsOf(join).size() > 1) {
+        Set<Integer> outputs = plan.outputsAbove(join.head().relation());
+        rules.add(
+            new RuleWait(
+                plan, outputs, Optional.empty(), Optional.empty(), RetentionLag.UNBOUNDED));
       }
     }
     plan.answers()
@@ -81,7 +92,10 @@ record RuleWait(
   /** Whether it waits as that rule does, and for no other witnesses. Its deadline may differ. */
   boolean follows(RuleWait old) {
     if (witnesses.isEmpty() || old.witnesses.isEmpty()) {
-      return witnesses.isEmpty() && old.witnesses.isEmpty();
+      return witnesses.isEmpty()
+          && old.witnesses.isEmpty()
+          && way.isPresent() == old.way.isPresent()
+          && (longestMillis < LookBack.LAST_CLOCK || old.longestMillis >= LookBack.LAST_CLOCK);
     }
     List<Set<String>> sought = old.conditions();
     return waits() == old.waits()
