@@ -1,5 +1,10 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
@@ -62,7 +67,7 @@ class ReshardingTest {
 
   @Test
   void totalsAndCursorsGoOnAcrossTheShards() {
-    Deployment program = deploy("routes", ROUTES);
+    Deployment program = deploy("routes", ROUTES, LocalWork.ALL_ON_SHARDS);
     scanTwenty(0);
     fleet.close(HOUR, "d000", "d001");
     fleet.settle();
@@ -171,7 +176,7 @@ class ReshardingTest {
         .network()
         .lose(one -> one.topic() == Topic.COPY && LaneShard.read(new In(one.body())).isAnswers());
     begin(TWO);
-    assertThat(now(program).successor().orElseThrow().resumedFrom()).isPositive();
+    assertThat(now(program).successor()).hasValueSatisfying(successor -> assertThat(successor.resumedFrom()).isPositive());
 
     mend.run();
     awaitEnd();
@@ -241,8 +246,7 @@ class ReshardingTest {
                         && !LaneShard.read(new In(one.body())).lane().generation().isFounding());
     begin(TWO);
     fleet.scan("late", "d000", 26 * HOUR, "arrive");
-    fleet.close(51 * HOUR, "d000");
-    assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE);
+    fleet.close(51 * HOUR, "d000"); assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE); assertThat(fleet.progressOf("t2", program)).isEqualTo(51 * HOUR);
 
     mend.run();
     awaitEnd();
@@ -356,7 +360,7 @@ class ReshardingTest {
   }
 
   @Test
-  void whatIsLeftOfOldShardsIsDeletedAtAStart() {
+  void aNodeThatWasDownDeletesTheOldShardsWhenItHearsOfTheirEnd() {
     deployMissing();
     loseAParcel(EARLY);
     fleet.world.run(30_000);
@@ -373,7 +377,24 @@ class ReshardingTest {
         .noneMatch(name -> name.folder().equals(old.folderName()));
   }
 
-  private Fleet catalog() {
+  @Test
+ void whatIsLeftOfOldShardsIsDeletedAtAStart() {
+   fleet.settle();
+   reshard(TWO);
+   var old = new LaneShard(catalog().generation().lane(Priority.CRITICAL), 1);
+   reshard(THREE);
+   Machine<?> machine = fleet.tally("t1");
+ byte[] leftOver = TwinStore.checkpointKey(old);
+ machine.powerCut();
+ var items = new TreeMap<>(machine.disk().items());
+ items.put(leftOver, new byte[0]);
+ machine.restore(new FakeDisk.Copy(items));
+
+ machine.start();
+ fleet.settle();
+ assertThat(machine.disk().items().containsKey(leftOver)).isFalse(); }
+
+private Fleet catalog() {
     return fleet.catalog.fleet();
   }
 
@@ -414,14 +435,14 @@ class ReshardingTest {
     var successor =
         new Change.Successor(
             program.id(),
-            Optional.of(compile(program.source(), begun.shards().size())),
+            Optional.of(compile(program.source(), new Layout.Fleet(begun.shards().size()))),
             Optional.empty());
     return new Change.AddSuccessors(begun.generation(), List.of(successor));
   }
 
-  private static CompiledProgram compile(String source, int shards) {
+  private static CompiledProgram compile(String source, Layout.Fleet layout) {
     return CompiledProgram.compile(
-            ScriptedFleet.SCHEMA, shards, new Source("program", source), StartPoint.BEGINNING)
+            ScriptedFleet.SCHEMA, layout, new Source("program", source), StartPoint.BEGINNING)
         .orElseThrow();
   }
 
@@ -429,9 +450,10 @@ class ReshardingTest {
     return deploy("missing", example("missing"));
   }
 
-  private Deployment deploy(String name, String source) {
-    fleet.catalog.apply(
-        new Change.AddProgram(name, source, Time.NEVER, true).with(compile(source, 1)));
+  private Deployment deploy(String name, String source) { return deploy(name, source, LocalWork.AT_DEPOTS); }
+
+ private Deployment deploy(String name, String source, LocalWork where) {
+ fleet.catalog.apply(new Change.AddProgram(name, source, Time.NEVER, true).with(ProgramOptions.DEFAULT.withLocalWork(where)).with(compile(source, new Layout.Fleet(1, where))));
     fleet.settle();
     return requireNonNull(catalog().programs().get(name));
   }
