@@ -66,4 +66,5 @@ One node planned about 80 programs a second, which was the limit for the last 2,
 ## Wrong guesses
 
 - We expected the simulator to find faults in the takeover. Its first 420 seeds found none. Three stood still behind a change of priority that waits for a program's first progress once a depot has closed ahead, which the status now says.
+- Of 200 more, one found [an older fault](bugs/a-row-of-an-overridden-version-came-from-a-peer.md) in the copying of answers.
 - The takeover first had that same rule, and so would never have moved a program without a progress in a fleet where any depot had ever had a holiday. It now asks whether those depots are on.

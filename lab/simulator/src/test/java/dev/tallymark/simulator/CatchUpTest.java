@@ -82,6 +82,35 @@ class CatchUpTest {
   }
 
   @Test
+  void aRowThatWaitedAtAPeerIsNotTakenOnceItsVersionIsOverridden() {
+    Deployment program = ann.deploy("p", EVERYWHERE);
+    ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);
+    fleet.scan("B", "d000", 12 * HOUR, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    fleet.world.run(60_000);
+
+    // The peers vote for the next change, and do not hear that it was made.
+    var bob = new Reviser(fleet, "t2");
+    List<ReplaceOutcome> outcome =
+        bob.begin(program, COUNT.formatted("status: \"none\",", "10h"), OptionalLong.of(15 * HOUR));
+    List<String> peers = List.of("t0", "t1");
+    fleet.world.runUntil(
+        () ->
+            peers.stream()
+                .noneMatch(node -> fleet.catalogOf(node).current().revisions().fences().isEmpty()),
+        5_000);
+    peers.forEach(node -> fleet.catalog.setCutOff(node, true));
+    assertThat(bob.finish(outcome)).isEqualTo(done(15 * HOUR, "p"));
+    fleet.tally("t2").wipe();
+    fleet.tally("t2").start();
+    fleet.world.run(15_000);
+    peers.forEach(node -> fleet.catalog.setCutOff(node, false));
+    close(90);
+
+    assertThat(ann.rowsAt("t2", program)).noneMatch(row -> row.endsWith("v2"));
+  }
+
+  @Test
   void aNewTotalWaitsUntilTheOldVersionHasGivenAllOfItsOwn() {
     itWaitsThrough("nothing");
   }

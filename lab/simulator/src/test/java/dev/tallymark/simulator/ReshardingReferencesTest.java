@@ -36,12 +36,15 @@ class ReshardingReferencesTest {
   @ParameterizedTest
   @CsvSource({"1, 3, 50, false", "2, 1, 50, false", "2, 3, 8, true"})
   void aReaderGivesTheSameRows(int from, int to, long keptHours, boolean gathers) {
-    var fleet = new OfficeFleet(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2, 2, from).withOffice();
+    var fleet =
+        new OfficeFleet(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2, 2, from)
+            .withOffice();
     fleet.change("tier", false, "d000", 0L, "silver");
     fleet.change("tier", false, "d001", 0L, "plain");
     fleet.change("tier", false, "d000", 5 * HOUR, "gold");
     Deployment reader = fleet.deploy("o", RULE);
-    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(keptHours * HOUR), OptionalLong.empty()));
+    fleet.nodes.catalog.apply(
+        new Change.Retain(OptionalLong.of(keptHours * HOUR), OptionalLong.empty()));
     for (long hour = 10; hour < 90; hour += 10) {
       play(fleet, hour);
     }

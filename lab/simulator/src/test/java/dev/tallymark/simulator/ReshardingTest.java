@@ -1,10 +1,5 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.fakes.Machine;
-import dev.tallymark.fakes.FakeDisk;
-import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.LocalWork;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
@@ -12,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Health;
@@ -55,19 +52,21 @@ class ReshardingTest {
   private static final List<List<String>> THREE =
       List.of(List.of("t0", "t1"), List.of("t1", "t2"), List.of("t2", "t0"));
 
-  /** Its plan for several shards counts on each of them, and then adds the counts up. */
+  /** It goes by parcel and then by route, which is one stage on one shard and two on several. */
   private static final String ROUTES =
       """
       .decl routes(route: symbol, hour: time, scans: number)
       .output routes
-      routes(r, w, n) :- scan{route: r, at: t}, w = bucket(t, 1h), n = count : { scan{route: r, at: u}, bucket(u, 1h) = w }.
+      .decl alone(parcel: symbol, route: symbol, at: time)
+      alone(p, r, t) :- scan{parcel: p, route: r, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1ms }.
+      routes(r, w, n) :- alone(_, r, t), w = bucket(t, 1h), n = count : { alone(_, r, u), bucket(u, 1h) = w }.
       """;
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
 
   @Test
   void totalsAndCursorsGoOnAcrossTheShards() {
-    Deployment program = deploy("routes", ROUTES, LocalWork.ALL_ON_SHARDS);
+    Deployment program = deploy("routes", ROUTES);
     scanTwenty(0);
     fleet.close(HOUR, "d000", "d001");
     fleet.settle();
@@ -176,7 +175,8 @@ class ReshardingTest {
         .network()
         .lose(one -> one.topic() == Topic.COPY && LaneShard.read(new In(one.body())).isAnswers());
     begin(TWO);
-    assertThat(now(program).successor()).hasValueSatisfying(successor -> assertThat(successor.resumedFrom()).isPositive());
+    assertThat(now(program).successor())
+        .hasValueSatisfying(successor -> assertThat(successor.resumedFrom()).isPositive());
 
     mend.run();
     awaitEnd();
@@ -246,7 +246,9 @@ class ReshardingTest {
                         && !LaneShard.read(new In(one.body())).lane().generation().isFounding());
     begin(TWO);
     fleet.scan("late", "d000", 26 * HOUR, "arrive");
-    fleet.close(51 * HOUR, "d000"); assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE); assertThat(fleet.progressOf("t2", program)).isEqualTo(51 * HOUR);
+    fleet.close(51 * HOUR, "d000");
+    assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE);
+    assertThat(fleet.progressOf("t2", program)).isEqualTo(51 * HOUR);
 
     mend.run();
     awaitEnd();
@@ -378,23 +380,24 @@ class ReshardingTest {
   }
 
   @Test
- void whatIsLeftOfOldShardsIsDeletedAtAStart() {
-   fleet.settle();
-   reshard(TWO);
-   var old = new LaneShard(catalog().generation().lane(Priority.CRITICAL), 1);
-   reshard(THREE);
-   Machine<?> machine = fleet.tally("t1");
- byte[] leftOver = TwinStore.checkpointKey(old);
- machine.powerCut();
- var items = new TreeMap<>(machine.disk().items());
- items.put(leftOver, new byte[0]);
- machine.restore(new FakeDisk.Copy(items));
+  void whatIsLeftOfOldShardsIsDeletedAtAStart() {
+    fleet.settle();
+    reshard(TWO);
+    var old = new LaneShard(catalog().generation().lane(Priority.CRITICAL), 1);
+    reshard(THREE);
+    Machine<?> machine = fleet.tally("t1");
+    byte[] leftOver = TwinStore.checkpointKey(old);
+    machine.powerCut();
+    var items = new TreeMap<>(machine.disk().items());
+    items.put(leftOver, new byte[0]);
+    machine.restore(new FakeDisk.Copy(items));
 
- machine.start();
- fleet.settle();
- assertThat(machine.disk().items().containsKey(leftOver)).isFalse(); }
+    machine.start();
+    fleet.settle();
+    assertThat(machine.disk().items().containsKey(leftOver)).isFalse();
+  }
 
-private Fleet catalog() {
+  private Fleet catalog() {
     return fleet.catalog.fleet();
   }
 
@@ -435,14 +438,14 @@ private Fleet catalog() {
     var successor =
         new Change.Successor(
             program.id(),
-            Optional.of(compile(program.source(), new Layout.Fleet(begun.shards().size()))),
+            Optional.of(compile(program.source(), begun.shards().size())),
             Optional.empty());
     return new Change.AddSuccessors(begun.generation(), List.of(successor));
   }
 
-  private static CompiledProgram compile(String source, Layout.Fleet layout) {
+  private static CompiledProgram compile(String source, int shards) {
     return CompiledProgram.compile(
-            ScriptedFleet.SCHEMA, layout, new Source("program", source), StartPoint.BEGINNING)
+            ScriptedFleet.SCHEMA, shards, new Source("program", source), StartPoint.BEGINNING)
         .orElseThrow();
   }
 
@@ -450,10 +453,9 @@ private Fleet catalog() {
     return deploy("missing", example("missing"));
   }
 
-  private Deployment deploy(String name, String source) { return deploy(name, source, LocalWork.AT_DEPOTS); }
-
- private Deployment deploy(String name, String source, LocalWork where) {
- fleet.catalog.apply(new Change.AddProgram(name, source, Time.NEVER, true).with(ProgramOptions.DEFAULT.withLocalWork(where)).with(compile(source, new Layout.Fleet(1, where))));
+  private Deployment deploy(String name, String source) {
+    fleet.catalog.apply(
+        new Change.AddProgram(name, source, Time.NEVER, true).with(compile(source, 1)));
     fleet.settle();
     return requireNonNull(catalog().programs().get(name));
   }

@@ -555,9 +555,9 @@ final class AnswerLog {
     return true;
   }
 
-  /** Those that wait at another node. */
+  /** Those that wait at another node, which may not have heard of the newest version. */
   void addParkedCopies(List<Entry> copies) {
-    copies.forEach(this::offer);
+    copies.stream().filter(copy -> !gate.wasOverridden(copy.version())).forEach(this::offer);
     tail.write();
     wake();
   }

@@ -91,8 +91,8 @@ final class VersionGate {
     isPreparing = false;
     for (int version : waiting.versions()) {
       if (!(successors.get(version) instanceof Timeline.Period period)) {
-        if (version <= newest) {
-          waiting.remove(version); // it was overridden before it began
+        if (wasOverridden(version)) {
+          waiting.remove(version);
         }
         continue;
       }
@@ -114,6 +114,11 @@ final class VersionGate {
       waiting.remove(version);
     }
     return through;
+  }
+
+  /** For a version whose answers wait here or at a peer: whether it gave way before it began. */
+  boolean wasOverridden(int version) {
+    return version <= newest && !successors.containsKey(version);
   }
 
   /** Whether {@link #release} has more to do at once. */
