@@ -21,7 +21,7 @@ A generation is named by the catalog's version and its count, and never used aga
 
 | rule | else |
 | --- | --- |
-| Plan again, from the run's own text, schema, tables and stamps | a plan for one shard gives a partial count on each of three |
+| Plan again, from the run's own text, schema, tables and stamps | two shards name their parts of a count alike, and equal parts count once |
 | A successor takes over when two nodes have saved the progress that it starts from | nothing gives the answers before its start again (I8) |
 | Both twins of every new shard must be level first | the one that is level dies, and the alert waits for the other's backfill |
 | A successor from before a write-off is dropped | the two runs may have had different parts of the lost site's log |
@@ -67,4 +67,5 @@ One node planned about 80 programs a second, which was the limit for the last 2,
 
 - We expected the simulator to find faults in the takeover. Its first 420 seeds found none. Three stood still behind a change of priority that waits for a program's first progress once a depot has closed ahead, which the status now says.
 - Of 200 more, one found [an older fault](bugs/a-row-of-an-overridden-version-came-from-a-peer.md) in the copying of answers.
+- We took any count to show a stale plan. A plan for one shard is right on three, and so was a plan for three on two. The mutant needed a plan for two on four, and counts of one.
 - The takeover first had that same rule, and so would never have moved a program without a progress in a fleet where any depot had ever had a holiday. It now asks whether those depots are on.

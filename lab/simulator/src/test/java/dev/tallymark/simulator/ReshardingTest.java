@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Source;
@@ -22,6 +24,7 @@ import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.fleet.WriteOff;
@@ -41,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A fleet goes from one number of shards to another, and its subscribers notice nothing. */
@@ -93,6 +97,27 @@ class ReshardingTest {
                     .subscribe(now(program), Optional.of(cursor), () -> {})
                     .poll(100)))
         .containsExactly(List.of("r", HOUR, 60L));
+  }
+
+  /** Each shard names its part of a count by the number of shards that the plan was made for. */
+  @Test
+  void equalPartsOfACountStayApartOnMoreShards() {
+    Deployment program =
+        deploy(
+            "routes",
+            """
+        .decl routes(route: symbol, hour: time, scans: number)
+        .output routes
+        routes(r, w, n) :- scan{route: r, at: t}, w = bucket(t, 1h), n = count : { scan{parcel: p, route: r, at: u}, bucket(u, 1h) = w }.
+        """,
+            LocalWork.ALL_ON_SHARDS);
+    reshard(TWO);
+    reshard(Stream.concat(TWO.stream(), TWO.stream()).toList());
+    for (int parcel = 0; parcel < 80; parcel++) {
+      fleet.scan("p" + parcel, "d000", parcel / 2 * HOUR, "arrive");
+    }
+    fleet.close(41 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t2", program)).hasSize(40).allMatch(row -> row.getLast().equals(2L));
   }
 
   @Test
@@ -438,14 +463,14 @@ class ReshardingTest {
     var successor =
         new Change.Successor(
             program.id(),
-            Optional.of(compile(program.source(), begun.shards().size())),
+            Optional.of(compile(program.source(), new Layout.Fleet(begun.shards().size()))),
             Optional.empty());
     return new Change.AddSuccessors(begun.generation(), List.of(successor));
   }
 
-  private static CompiledProgram compile(String source, int shards) {
+  private static CompiledProgram compile(String source, Layout.Fleet layout) {
     return CompiledProgram.compile(
-            ScriptedFleet.SCHEMA, shards, new Source("program", source), StartPoint.BEGINNING)
+            ScriptedFleet.SCHEMA, layout, new Source("program", source), StartPoint.BEGINNING)
         .orElseThrow();
   }
 
@@ -454,8 +479,14 @@ class ReshardingTest {
   }
 
   private Deployment deploy(String name, String source) {
+    return deploy(name, source, LocalWork.AT_DEPOTS);
+  }
+
+  private Deployment deploy(String name, String source, LocalWork where) {
     fleet.catalog.apply(
-        new Change.AddProgram(name, source, Time.NEVER, true).with(compile(source, 1)));
+        new Change.AddProgram(name, source, Time.NEVER, true)
+            .with(ProgramOptions.DEFAULT.withLocalWork(where))
+            .with(compile(source, new Layout.Fleet(1, where))));
     fleet.settle();
     return requireNonNull(catalog().programs().get(name));
   }
