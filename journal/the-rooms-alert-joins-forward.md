@@ -59,7 +59,12 @@ No run crossed a full hour. That no work gathers there follows from the rules, a
 
 A replacement of the alert, or a new table of zones, took about 30 s on that busy machine. We did not look for where that time goes.
 
+## `why` does not yet work for it
+
+For a parcel with no alert it is refused as `too-large`, also with every column given. Raising the probes' budget from 90 to 240 million steps changed nothing but the time, from 9 s to 23, so we left it.
+For an alert it took 36 s, and ended with "the rest could not be found". We have not found which probe is at fault.
+
 ## Checked by
 
 `bin/long-checks room` plays 21 days at four depots, with 225,243 uploads, of which 776 came too late. With seed 1, 44 nodes were killed, and one line was cut for three of the carrier's hours.
-All 7,802 alerts and 15,604 changes of cases were those of a model-written Python model, in PostgreSQL and at each tally node. Half of those alerts are of the parcels that are under way when the traffic ends.
+All 7,802 alerts and 15,604 changes of cases were those of a model-written Python model, in PostgreSQL and at each tally node. Seed 2 held too, with 42 kills, and showed all 18 alerts that the cut held back in `alert_held`. Half of the alerts are of the parcels that are under way when the traffic ends.
