@@ -71,7 +71,7 @@ public record RestartRequest(
                   default -> done.accept(new RestartOutcome.NoNewVersion(made));
                 }
               };
-          tally.replacements().restart(catalog, program, priority, end);
+          tally.restartAsANewVersion(catalog, program, priority, end);
         };
     return new RestartRequest(tally, catalog, planner, program, unlessFactsAreGone);
   }

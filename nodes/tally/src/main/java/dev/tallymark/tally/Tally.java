@@ -17,6 +17,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.RetentionForChanges;
 import dev.tallymark.tally.replace.SwitchedOffSites;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -334,6 +336,15 @@ public interface Tally {
   default void findSwitchedOff(
       Deployment program, List<Deployment> runs, Consumer<SwitchedOffSites> done) {
     done.accept(SwitchedOffSites.NONE);
+  }
+
+  /** See {@link Replacements#restart}. A node that only serves answers can make no version. */
+  default void restartAsANewVersion(
+      Catalog asCaller,
+      Deployment program,
+      Optional<Priority> priority,
+      Consumer<ReplaceOutcome> done) {
+    done.accept(new ReplaceOutcome.CannotStart(new TreeMap<>()));
   }
 
   /** Calls back once, with the retention that a change would need now. */

@@ -37,6 +37,7 @@ import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.RetentionForChanges;
 import dev.tallymark.tally.replace.SwitchedOffSites;
@@ -535,6 +536,15 @@ public final class TallyNode implements Tally {
   @Override
   public void add(Catalog asCaller, Change.AddProgram add, Consumer<Replacements.Added> done) {
     replacements.add(asCaller, add, done);
+  }
+
+  @Override
+  public void restartAsANewVersion(
+      Catalog asCaller,
+      Deployment program,
+      Optional<Priority> priority,
+      Consumer<ReplaceOutcome> done) {
+    replacements().restart(asCaller, program, priority, done);
   }
 
   @Override
