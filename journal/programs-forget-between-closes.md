@@ -43,4 +43,4 @@ A lane in which nothing streams takes the depots' rows every 50 ms, in place of 
 | A lower priority in place of the normal lane's hold of 60 ms | At the full size the slowest commit came after 94 ms, and so after the hold. The lane has a lower priority already. Its feeds would run just when the depots' shared machines are fullest |
 
 ## What stands in the way of half the CPU
-After these changes a twin's profile is 31% polls of programs that sift, 30% their engines, 13% the depots' rows and seals, and 9% cuts with their polls. The first two are the programs' own work, spread over 60 shapes.
+After these changes a twin's profile is 27% polls of programs that sift, 30% their engines, 13% the depots' rows and seals, and 9% cuts with their polls. The first two are the programs' own work, spread over 60 shapes.
