@@ -16,7 +16,7 @@ Other work kept the machine busy, and moved its figures by up to 30% between run
 | another pair: before; sketches alone | 875; 881 | 161; 134 | 73; 65 | 47; 52 |
 
 In the last pair the shapes that no change touched were a tenth slower, so sketches alone took about a quarter off the anti-joins, and 7% off the whole.
-WAVES
+With the night's waves, the fourth change below took the seven anti-join shapes from 670 to 628.
 
 1. **Sketches.** A read of a partner's column took 64 ns, though 61 went together on average: each is a miss in the cache and in the page tables. `NextRows` used to keep the distance to the next row. In the same four bytes it now keeps that row's clock to 65 s and the codes of two symbols, which the new row writes without reading anything.
    `SketchTests` takes for each comparison the end of that minute which is worst for it, so a sketch refutes only what its row would.
@@ -38,8 +38,30 @@ WAVES
 
 **Costs.** An anti-join that compares a number or a third symbol of its witness, or whose window is under two minutes, no longer gains from `NextRows`, and searches for its key. So does a row whose next has a symbol beyond its column's first 1,023.
 
+## A tenth of the target
+
+```sh
+bin/tallymark bench --seed 7 --depots 60 --analysts 3000 --depots-named 600 --shards 1 --sample 4000 \
+  --up=--tally-heap=26g --warmup 3 --seconds 5 --patience 300
+```
+
+That is 202 million facts, on 32 quiet cores. The commits ran in turn, twice each, since a third pair did not fit the time. The later one also has the larger batches of rows and all else since, so this is not the gain of this entry alone.
+Its 335 and 319 sampled answers were right. Those of eae64049a were not checked.
+
+| | eae64049a | e3373c719 | target |
+| --- | ---: | ---: | ---: |
+| all are deployed, s | 47, 46 | 44, 37 | |
+| half are live; nine in ten | not reported | 97, 80; 99, 85 | |
+| all but `skipped_step` | 158, 152 | 122, 102 | |
+| all | 189, 177 | **135, 114** | 60 |
+| CPU-s of both tally nodes until then | 2,209, 2,252 | 1,678, 1,455 | |
+| of the depots | 1,268, 1,254 | 1,350, 1,115 | |
+
+That CPU alone is 80 to 95 s of 32 cores. So the target needs less work, at the depots as much as at the twins, and no schedule can reach it.
+
 ## What stands in the way
 
 - **A twin's workers wait while its own thread does anything else.** In the tail at the full size that thread spent 36% of its CPU on closes, seals and outboxes, and each worker was busy for 54% as long as it was. Long programs would have to run beside that thread, and not in its turns.
 - **One engine has one core.** Only its sift is spread. In the driver one `skipped_step` takes 150 ns a fact and one `losses_by_period` 56, over half of it in their engines. At 500 million facts that is at least 75 and 28 s.
 - **The depots' pass is not the limit.** The hub used 1.1 of its 8 cores at the full size. With only the quick compiler, a depot of 7.7 million facts took 3.9 µs a fact: 1.4 to read, blind and pack the normal lane's rows, 0.3 for the critical lane's, 0.6 for its index of symbols, 0.5 in the feed and 0.3 collecting. With four shards and 3 million facts it took about 6. No method has 8%.
+- **Compiling and planning** took a node about 55 and 38 CPU-s, whatever the history. Profiles in the class cache were not tried.
