@@ -63,6 +63,7 @@ Our first version sent the spare's copy under the partner's id, so the spare's a
 
 The unasked chunk is one that a fetch would have brought, and is checked by the same digests. `pair.pml` leaves a spare's warming out, so it is unchanged.
 Our first version began the stream to a spare anew after each such chunk, and a slow spare then fell behind a peak. `SlowSiteTest` caught that.
+The campaign of power cuts passed afterwards, with 10 faults, 25,906 facts and 22,684 answers. It cut no spare, so only the 300 seeds of `SiteUnderFaultsTest` try the chunk under faults.
 
 ## What failed
 Each ran once, at one to four sites of a fleet whose other sites were unchanged. Differences of under 3% are noise.
