@@ -30,7 +30,7 @@ That is 43 million facts. Each column is the run with the median time of three. 
 
 The first column was measured on another machine of the same kind, in turn with eae64049a, which was live after 38.9 s (37.2 to 42.7). The other two ran in turn, and the host was short of CPU during the first run of each. Collections took 0.9 s in each column.
 
-**The thread was never idle.** What had looked so was its wait for the slowest task of some 13,000 phases, each a millisecond or two long. An append had 17,000 facts on average. Waking seven threads, and waiting for the last, cost a third to a half of such a phase.
+**The thread was outside its turns for only 3% of the time.** It ran some 13,000 phases, each a millisecond or two long. We take the idle 40% on 32 cores to be its wait for their slowest tasks, but did not time that there. An append had 17,000 facts on average. Waking seven threads, and waiting for the last, cost a third to a half of such a phase.
 Neither the windows nor the depots nor checkpoints bound the rate here.
 
 ## The design
@@ -76,3 +76,8 @@ Those three are not in the table, and were not timed.
 
 Eight busy cores would need about 8.5 s for this lane's 68 CPU-s, and the node also spends 30 on optimizing its code and 21 on the critical lane. So the store's phases are now short of cores, and no longer of work.
 The programs' phases use 2.6 cores, and nothing can be appended beside them, since they read what an append changes. Unpacking and decoding could be, for about 300 MB more heap.
+
+**Not measured:** whether twice the shards on twice the cores backfill 1.7 times as fast. That needs quiet cores, and over 60 million facts, since a node's 60 CPU-s of compiling and planning do not shrink with its share.
+
+**Memory was not reduced.** Before these changes a full-size node had 8.5 GiB of anonymous memory and 13.8 of mapped files, which is 71% of it, and others up to 77%. About 7 GB of its 18.3 on disk were keys.
+Their last merges should free about 2 GB (estimated), but each needs four times its inputs of free disk, and that node had 4.4 GB.
