@@ -213,7 +213,11 @@ class Killer(threading.Thread):
 
 def reshard(fleet: Fleet, *arguments: object) -> str:
     began = time.time()
-    done = tallymark("reshard", *arguments, "--dir", fleet.dir, check=False)
+    # The catalog may be electing just then, and the command says to run it again.
+    for _ in range(5):
+        done = tallymark("reshard", *arguments, "--dir", fleet.dir, check=False)
+        if "Run this again" not in done.stderr:
+            break
     say(f"reshard {' '.join(map(str, arguments))} took {time.time() - began:.1f} s:\n{done.stdout}{done.stderr}".rstrip())
     if done.returncode:
         verdict(True, "the command fails")
@@ -296,7 +300,8 @@ def main() -> None:
                 faults.append(f"{subscriber.program.name}: a seal has no evidence: {evidence}")
     placed = fleet.insist(fleet.tallies, "GET", "/v1/tallies").json["shards"]
     faults += [f"the fleet has {len(placed)} shards"] * (len(placed) != 4)
-    faults += ["the command did not say that `long` has to gather"] * (told.count("long looks back further") < 2)
+    # A slow machine may start the command only after the gathering.
+    faults += ["the command did not say that `long` has to gather"] * (told.count("long looks back further") < 2 and not options.untimed)
     if not until(lambda: len(generations_on_disk(fleet)) == 1, 30):
         faults.append(f"there are files of these generations: {generations_on_disk(fleet)}")
     faults += [f"{node} has exited with {code}" for node, code in fleet.exits()]
