@@ -41,14 +41,14 @@ and stops the program while it backfills.
 
 ## Measured
 
-`lab/checks/campaigns/reshard_campaign.py`, seed 1, at 1,500 scans a second: 3 depots, 4 tally nodes, 7 programs, 12 s of facts, 5 nodes killed. One run on a shared machine of 32 cores at a load of about 40.
+`lab/checks/campaigns/reshard_campaign.py` has 3 depots, 4 tally nodes and 12 s of facts. These are its three whole runs, on a shared machine of 32 cores at loads of 20 to 50. No answer differed from the model.
+Each cell has the critical alert's median and longest wait in ms, without the 15 s after the kill of a depot's node.
 
-| phase | alerts | median wait, ms | longest, ms |
-| --- | ---: | ---: | ---: |
-| on 2 shards | 383 | 44 | 84 |
-| from 2 to 8 | 671 | 45 | 130 |
-| towards 3 and back | 439 | 37 | 87 |
-| from 8 to 4 | 159 | 22 | 37 |
+| seed | scans a second | programs | kills | on 2 shards | from 2 to 8 | towards 3 and back | from 8 to 4 | on 4 shards |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 1,500 | 7 | 5 | 44, 84 | 45, 130 | 37, 87 | 22, 37 | 25, 37 |
+| 2 | 3,000 | 12 | 3 | 33, 84 | 31, 137 | 37, 62 | 73, 467 | 121, 336 |
+| 3 | 3,000 | 12 | 3 | 117, 271 | 77, 355 | 16, 55 | 17, 77 | 14, 151 |
 
 With 3,011 programs: `bench --seed 29 --analysts 3000 --depots-named 600 --depots 8 --tallies 4 --attach 2 --shards 2 --rate 56 --seconds 200`, over 9.8 million facts, and `reshard 4` during the measured seconds.
 One run, on the same machine at a load of about 90. The 508 sampled answers were right.
