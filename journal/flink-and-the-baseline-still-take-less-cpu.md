@@ -48,3 +48,17 @@ We did not search for the largest size that it finishes. Each commit ran its own
 
 **The tally nodes got worse:** 1.6 times the CPU, and twice the memory. In all, the fleet takes an eighth more CPU.
 Our guess is that a store of files and its indexes cost more than they save when eleven programs share almost no state.
+
+## Once more, after the speed work of formats 10
+
+Commit e7dbdfede ran the same command once, with seed 41, **on 32 cores with a load of 125.** So the waits say little, and the cores compare only with each other.
+
+| | `missing`: Tallymark | Flink | 100 more programs: Tallymark |
+| --- | ---: | ---: | ---: |
+| cores at tally nodes or Flink | 0.37 | 0.39 | 0.97 |
+| at the depots, beyond the 0.48 that they take with no program | 0.04 | | 0.45 |
+| alert p50 and p99, ms | 56, 156 | 75, 307 | 61, 508 |
+
+The answers of the first two columns were checked and right. Our own timeout ended the last run before its check, and before Flink's turn.
+So `missing` costs about what it does on Flink, and half of that is still missed. In a profile, a quarter of a tally node was the compiler, and over a third of the twin the search for keys.
+With 100 programs, the depots' normal feeds alone took 0.31 cores.
