@@ -64,4 +64,4 @@ That CPU alone is 80 to 95 s of 32 cores. So the target needs less work, at the 
 - **A twin's workers wait while its own thread does anything else.** In the tail at the full size that thread spent 36% of its CPU on closes, seals and outboxes, and each worker was busy for 54% as long as it was. Long programs would have to run beside that thread, and not in its turns.
 - **One engine has one core.** Only its sift is spread. In the driver one `skipped_step` takes 150 ns a fact and one `losses_by_period` 56, over half of it in their engines. At 500 million facts that is at least 75 and 28 s.
 - **The depots' pass is not the limit.** The hub used 1.1 of its 8 cores at the full size. With only the quick compiler, a depot of 7.7 million facts took 3.9 µs a fact: 1.4 to read, blind and pack the normal lane's rows, 0.3 for the critical lane's, 0.6 for its index of symbols, 0.5 in the feed and 0.3 collecting. With four shards and 3 million facts it took about 6. No method has 8%.
-- **Compiling and planning** took a node about 55 and 38 CPU-s, whatever the history. Profiles in the class cache were not tried.
+- **Compiling and planning** took a node about 72 and 38 CPU-s, whatever the history. Profiles in the class cache were not tried.

@@ -54,7 +54,9 @@ final class WindowTotals {
   }
 
   long from() {
-    return from;
+    synchronized (counter) {
+      return from;
+    }
   }
 
   /** The last time of the earliest window that has a total to give. */
