@@ -21,6 +21,17 @@ So the target was the floor. **One twin is enough for an answer,** so the line n
 
 **Cost.** On a full line the second twin is a good copy no sooner than before, but now lags the first, so the depot's spool holds more.
 
+## On 32 quiet cores it gained little, and the target is missed
+The same driver ran with no other programs, and two fleets at once. Seven of twelve runs met their time limit of 85 s, which includes founding and checking, and gave no figure.
+
+| | until the alert is current, s | MB by then |
+| --- | --- | --- |
+| before, BBR | 8.6 | 42 |
+| after, BBR | 8.5, 7.5 | 42, 28 |
+| after, CUBIC | 8.7, 8.6 | 42, 41 |
+
+Rows begin to cross after 2 s, the rate takes 2 to 4 s to rise to 9 or 10 MB/s, and the last second decides. The line was seldom full, so the second twins lost little to the first.
+
 ## What else stands in the way
 It helps only while the line is full. Alone, the critical lane sent 4 to 6 MB/s of the line's 12.
 In a run on a line of 33 Mbit/s, CUBIC left its slow start at 38 to 129 packets with none lost, which is under 2 MB/s a connection. We take the jitter for the cause.

@@ -28,7 +28,8 @@ A connection gets its loop before its lane is known, so it would have to be move
 | An earlier stamp for an answer is set in memory | it forced the index and a seek. At full size that was 5% of the first thread |
 | A log with no state and no gap skips those checks at a close | they were 4% of the first thread, with 1,500 programs |
 
-None of these was timed by itself. The shares are from profiles before them.
+With all of them, the first storm took 5.3, 4.9 and 5.0 s, and the second 3.2, 2.7 and 2.8, with 2.4, 2.1 and 2.2 s of CPU. Those runs did not alternate with the ones above, and the gain is near their spread.
+None of the changes was timed by itself. The shares are from profiles before them.
 
 ## What stands in the way of a cheaper calm
 At full size, with 23,500 answers a second, the first thread took 0.22 cores of a node's 1.2 to 2.0. Adding answers was 13% of it, their index 7%, progress 6% and subscribers 6%.
