@@ -271,6 +271,38 @@ class JoinQuorumTest {
         .isLessThan(40 * HOUR);
   }
 
+  /** One twin's copy has waited for every depot, so it waits for the old version too. */
+  @Test
+  void aRowThatTheTwinsSealDifferentlyIsNotTakenForLate() {
+    fleet = new ScriptedFleet(3, 3, 1);
+    var ann = new Reviser(fleet, "t0");
+    Deployment program =
+        ann.deploy("p", ".decl out(at: time) .output out out(t) :- packed{at: t}.");
+    assertThat(ann.replace(program, UNSEEN, 0)).isEqualTo(Reviser.done(0, "p"));
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.settle();
+    List<String> twins = fleet.catalog.fleet().shards().getFirst();
+    Runnable hearDepot =
+        fleet.world.network().cut(List.of(twins.getFirst()), ScriptedFleet.site("d000"));
+    Runnable hearTwin = fleet.world.network().cut(List.of(twins.getLast()), List.of("t0", "t2"));
+    for (String depot : List.of("d000", "d001", "d002")) {
+      fleet.closeOneStream("scan", 30 * HOUR, depot);
+      fleet.settle();
+    }
+
+    hearDepot.run();
+    fleet.world.run(10_000);
+    assertThat(ann.rowsAt("t2", program)).isEmpty();
+    hearTwin.run();
+    fleet.world.run(10_000);
+    fleet.close(40 * HOUR, "d000", "d001", "d002");
+    fleet.settle();
+
+    assertThat(fleet.tally("t2").node().suspended(ann.now("p"))).isEmpty();
+    assertThat(ann.rowsAt("t2", program)).containsExactly(HOUR + " v2");
+    assertThat(ann.progressAt("t2", program)).isEqualTo(40 * HOUR);
+  }
+
   /** The depots in the evidence of the first answer. */
   private List<String> witnesses(String node, Deployment program) {
     Tally.Answer answer =

@@ -42,14 +42,17 @@ final class ParkedAnswers {
   /** Of two derivations of a row it keeps the earlier, which no later end can take from it. */
   void add(AnswerLog.Entry answer) {
     versions.add(answer.version());
-    byte[] key =
-        keyOf(answer.version()).natural(answer.output()).raw(answer.tuple().values()).toBytes();
-    if (!(disk.get(key) instanceof byte[] kept)
-        || AnswerLog.Entry.readCopy(new In(kept)).tuple().stamp() > answer.tuple().stamp()) {
+    if (!has(answer)) {
       var value = new Out();
       answer.writeCopy(value);
-      disk.write(new Batch().put(key, value.toBytes()));
+      disk.write(new Batch().put(keyOf(answer), value.toBytes()));
     }
+  }
+
+  /** Whether it has that row, with this stamp or an earlier one. */
+  boolean has(AnswerLog.Entry answer) {
+    return disk.get(keyOf(answer)) instanceof byte[] kept
+        && AnswerLog.Entry.readCopy(new In(kept)).tuple().stamp() <= answer.tuple().stamp();
   }
 
   /** Hands on the answers of a version, some at a time. */
@@ -83,6 +86,10 @@ final class ParkedAnswers {
 
   private List<Disk.Item> scan(byte[] from, byte[] to, int max) {
     return disk.scan(from, to, max, BYTES_A_READ);
+  }
+
+  private byte[] keyOf(AnswerLog.Entry answer) {
+    return keyOf(answer.version()).natural(answer.output()).raw(answer.tuple().values()).toBytes();
   }
 
   private Out keyOf(int version) {

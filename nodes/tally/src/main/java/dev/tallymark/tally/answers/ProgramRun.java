@@ -183,9 +183,12 @@ final class ProgramRun {
             log.addAgain(
                 new AnswerLog.Entry(output, tuple, tenure.version(), overrun.isOfCatchUp()),
                 overrun);
-      } else if (log.add(new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp))) {
-        checkIsAboveProgress(tuple);
-        added = true;
+      } else {
+        var entry = new AnswerLog.Entry(output, tuple, tenure.version(), catchesUp);
+        if (log.add(entry)) {
+          checkIsAboveProgress(entry);
+          added = true;
+        }
       }
     }
     if (added) {
@@ -232,8 +235,10 @@ final class ProgramRun {
         && answer.need().writtenOff().isEmpty();
   }
 
-  private void checkIsAboveProgress(Tuple answer) {
-    if (isCovered(answer)) {
+  /** The other twin's copy may have come in time, with a need that keeps it at the gate. */
+  private void checkIsAboveProgress(AnswerLog.Entry entry) {
+    Tuple answer = entry.tuple();
+    if (isCovered(answer) && !log.gate().waiting().has(entry)) {
       isBroken = true;
       whenBroken.accept(
           this,
