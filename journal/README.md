@@ -191,7 +191,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## The depot
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
-- [A close that a failover has delayed skips the grace, unless a scan is nearly late](an-overdue-close-skips-the-grace.md)
+- [A close that a failover has delayed keeps its grace: skipping it refused punctual scans](an-overdue-close-skips-the-grace.md)
 - [A commit keeps needing both members, and not the owner and either other](a-commit-keeps-needing-both-members.md)
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.

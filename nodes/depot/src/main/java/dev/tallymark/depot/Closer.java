@@ -79,7 +79,6 @@ final class Closer {
   private long sleeps;
 
   private boolean awaitsCommit;
-  private boolean mayEndGrace;
 
   /** A backlog has ended if none of it has come for so long. */
   private long stretchMillis;
@@ -108,28 +107,6 @@ final class Closer {
         lastClose == Time.NEVER ? 0 : lead.now() - allowance - SECOND - Math.max(lastClose, 0);
     hold(lastClose == Time.NEVER ? RETRY_GRACE_MILLIS : graceAfterTakeover(outage));
     sleep(holdUntil - clock.steadyMillis());
-    if (outage >= SHORT_GRACE_MILLIS && holdUntil <= clock.steadyMillis() + SHORT_GRACE_MILLIS) {
-      endGraceUnlessNeeded();
-    }
-  }
-
-  /**
-   * A close is overdue, so scanners have had time to turn to a node that runs. What is left of the
-   * grace is for those whose calls were held there, and only if their facts are nearly late.
-   */
-  private void endGraceUnlessNeeded() {
-    long graceEnd = holdUntil;
-    mayEndGrace = true;
-    Runnable end =
-        () -> {
-          if (mayEndGrace && holdUntil == graceEnd && clock.steadyMillis() < graceEnd) {
-            holdUntil = clock.steadyMillis();
-            sleep(0);
-          }
-          mayEndGrace = false;
-        };
-    // The replica forwards the calls that it has held just after its first answer.
-    lead.whenConfirmed(() -> lead.whenConfirmed(end));
   }
 
   /** A grace that is under way goes on. */
@@ -171,7 +148,6 @@ final class Closer {
 
   /** Facts were taken, the oldest with this clock. Backlog is what only the grace let in. */
   void took(LongSupplier oldest) {
-    mayEndGrace = mayEndGrace && oldest.getAsLong() > lead.now() - allowance + SECOND;
     if (lead.pace().lastMillis() > PAUSE_MILLIS) {
       // The reply and the next batch may have to cross the line that makes the commits slow.
       waiting.took(oldest.getAsLong(), () -> 2 * lead.pace().lastMillis());

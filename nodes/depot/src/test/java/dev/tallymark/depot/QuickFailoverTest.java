@@ -41,26 +41,18 @@ class QuickFailoverTest {
   }
 
   @Test
-  void aCloseThatAFailoverHasDelayedWaitsForNoScannerThatIsInGoodTime() {
-    Rig rig = settledAt(950);
-    long closed = rig.history.closedThrough();
-    rig.a.pause();
-    var rows = List.of(scan("P1", rig.world.wallMillis()));
-    rig.world.run(50);
-    rig.spare().call(node -> node.append(Scans.SCAN, rows, false, _ -> {}));
-    rig.world.runUntil(() -> rig.history.closedThrough() > closed, 5000);
-    assertThat(rig.world.wallMillis() - (closed + 1000 + ALLOWANCE)).isLessThan(180);
-  }
-
-  @Test
-  void butItWaitsForTheNextBatchOfOneThatIsNearlyLate() {
-    for (int asked = 1; asked <= 2; asked++) {
-      Rig rig = settledAt(950);
-      long nearlyLate = rig.world.wallMillis() - ALLOWANCE + 20;
-      rig.a.pause();
-      assertThat(rig.append(rig.site.get(asked), scan("P1", nearlyLate + 600))).isEqualTo(acked(1));
-      rig.world.run(15);
-      assertThat(rig.append(rig.site.get(asked), scan("P2", nearlyLate))).isEqualTo(acked(1));
+  void aCloseThatAFailoverHasDelayedWaitsForTheBatchBehindAHeldCall() {
+    for (long heldAge : List.of(ALLOWANCE - 20L, 0L)) {
+      for (int asked = 1; asked <= 2; asked++) {
+        Rig rig = settledAt(950);
+        long now = rig.world.wallMillis();
+        rig.a.pause();
+        assertThat(rig.append(rig.site.get(asked), scan("P1", now - heldAge))).isEqualTo(acked(1));
+        rig.world.run(15);
+        assertThat(rig.append(rig.site.get(asked), scan("P2", now - ALLOWANCE + 20)))
+            .as("behind a scan that was %d ms old, at node %d", heldAge, asked)
+            .isEqualTo(acked(1));
+      }
     }
   }
 
