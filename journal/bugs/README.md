@@ -399,6 +399,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D27: a wrong close at most depots expired fresh facts](d27-a-wrong-close-at-most-depots-expired-fresh-facts.md)
 - [The last ticks were lost while the office lagged](ticks-were-lost-while-the-office-lagged.md)
 - [A reference's reader could not catch up once facts had expired](a-references-reader-could-not-catch-up-after-expiry.md)
+- [A purge brought a deleted customer's row back](a-purge-brought-a-deleted-row-back.md)
 - [W55: the console dropped warnings and called an open span complete, and forgotten quotes passed](w55-the-console-misled.md)
 - [M22: alarms blinked, stayed on, or stayed green, and `status` took silence for refusal](m22-alarms-blinked-or-stayed-green.md)
 - [An importer showed restricted rules](an-importer-showed-restricted-rules.md)

@@ -36,6 +36,9 @@ public interface RowSource {
   /** A read of its reference as of an earlier time may miss rows, which have been purged. */
   long firstRead();
 
+  /** Rises whenever rows of its reference may have been purged. */
+  long purges();
+
   /** No row has an earlier clock. */
   long leastClock();
 

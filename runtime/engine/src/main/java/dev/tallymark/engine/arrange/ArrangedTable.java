@@ -48,6 +48,7 @@ final class ArrangedTable implements RowSource {
   private final FoundRows foundRows = new FoundRows();
   private final FoundKeys foundKeys;
   private long droppedRows;
+  private long purges;
   private Arrangement arrangement;
   private int[] columns = {};
   private long skippedBefore = Long.MAX_VALUE;
@@ -88,6 +89,7 @@ final class ArrangedTable implements RowSource {
   void bind(Arrangement other) {
     Invariant.check(other.spec().covers(spec), "an arrangement has all that its readers read");
     arrangement = other;
+    purges += isReference ? 1 : 0;
     droppedRows = other.droppedRows();
     columns = spec.positionsIn(other.spec());
   }
@@ -306,6 +308,11 @@ final class ArrangedTable implements RowSource {
   @Override
   public long firstRead() {
     return firstRead.getAsLong();
+  }
+
+  @Override
+  public long purges() {
+    return purges;
   }
 
   void setFirstRead(LongSupplier time) {

@@ -2,6 +2,7 @@ package dev.tallymark.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.rewrite.OuterPeriods;
 import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.store.Index;
@@ -375,7 +376,11 @@ public final class QueryBuilder {
     if (window.addsUp(aggregate)) {
       Query body = whole(sources, inner, window.body(), terms);
       var folding = new Folding(machine, body, into.ignoresRepeats());
-      return new SlidingFold(machine, place, folding, into, resultType);
+      List<RowSource> searched =
+          Literals.atoms(window.body()).stream()
+              .flatMap(atom -> sources.inPlace(atom.relation()).stream())
+              .toList();
+      return new SlidingFold(machine, place, folding, into, resultType, searched);
     }
     List<Term> timed = Stream.concat(Stream.of(window.time()), terms.stream()).toList();
     Query body = whole(sources, inner, window.body(), timed);

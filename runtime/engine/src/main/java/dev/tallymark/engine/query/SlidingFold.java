@@ -2,11 +2,13 @@ package dev.tallymark.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.query.Accumulator.Partial;
 import dev.tallymark.language.core.Type;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +53,12 @@ final class SlidingFold implements WindowFold {
   private final Accumulator accumulator;
   private final WindowPlace place;
   private final Type resultType;
+  private final List<RowSource> searched;
   private final Map<ByteBuffer, BlockTotals> busyKeys = new HashMap<>();
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private long bytes;
   private long bytesAtLastSweep;
+  private long purgesSeen;
 
   private @Nullable BlockTotals blocks;
   private Partial sum = Partial.NONE;
@@ -65,16 +69,21 @@ final class SlidingFold implements WindowFold {
       WindowPlace place,
       Folding folding,
       Accumulator accumulator,
-      Type resultType) {
+      Type resultType,
+      List<RowSource> searched) {
     this.machine = machine;
     this.place = place;
     this.folding = folding;
     this.accumulator = accumulator;
     this.resultType = resultType;
+    this.searched = searched;
   }
 
   @Override
   public boolean start(long[] registers) {
+    if (!busyKeys.isEmpty()) {
+      forgetIfPurged();
+    }
     if (busyKeys.isEmpty()
         || !(busyKeys.get(place.keyIn(registers)) instanceof BlockTotals known)
         || !place.find(registers)) {
@@ -122,6 +131,20 @@ final class SlidingFold implements WindowFold {
   public OptionalLong result() {
     accumulator.reset(sum);
     return accumulator.result(resultType);
+  }
+
+  /** A block from before a purge could show a reference's old row, whose deletion has gone. */
+  private void forgetIfPurged() {
+    long purges = 0;
+    for (RowSource rows : searched) {
+      purges += rows.purges();
+    }
+    if (purges != purgesSeen) {
+      purgesSeen = purges;
+      busyKeys.clear();
+      count(-bytes);
+      bytesAtLastSweep = 0;
+    }
   }
 
   private void begin(Task task, BlockTotals known, long[] registers) {
