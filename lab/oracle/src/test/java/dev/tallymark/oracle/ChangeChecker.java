@@ -123,7 +123,7 @@ final class ChangeChecker {
               kept ->
                   readsAllHistory(step)
                       || listsALongerWait(step, kept)
-                      || readsAllHistory(refusal.old())
+                      || (readsAllHistory(refusal.old()) && mayLoseAnOpenWait(refusal, kept))
                       || changesTheLatenessOfAnOpenWait(refusal, kept)
                       || isSuspendedBeforeADeadline(refusal, kept))) {
         breaches.add(
@@ -182,11 +182,20 @@ final class ChangeChecker {
   /** With another lateness, the old version's open waits say nothing of the late facts. */
   private static boolean changesTheLatenessOfAnOpenWait(
       VersionChain.Refusal refusal, long retention) {
+    return refusal.step().version().program().contains(".late")
+            != refusal.old().version().program().contains(".late")
+        && waitsOnAnExpiredFact(refusal, retention);
+  }
+
+  /** The old version waits on a fact that is gone, or is suspended and so cannot tell. */
+  private static boolean mayLoseAnOpenWait(VersionChain.Refusal refusal, long retention) {
+    Beginning change = refusal.step().beginning();
+    return change.from() < change.orderedAt() || waitsOnAnExpiredFact(refusal, retention);
+  }
+
+  private static boolean waitsOnAnExpiredFact(VersionChain.Refusal refusal, long retention) {
     Beginning change = refusal.step().beginning();
     Case old = refusal.old().version();
-    if (refusal.step().version().program().contains(".late") == old.program().contains(".late")) {
-      return false;
-    }
     Schema schema = Language.schema(new Source("schema.dl", old.schema())).orElseThrow();
     Case soFar = old.withHistory(ChangeChain.through(change.from(), old.history(), schema));
     var alone = new Succession(List.of(Version.of(soFar, Beginning.at(change.from()))), "o");

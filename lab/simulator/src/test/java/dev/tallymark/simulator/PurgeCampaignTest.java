@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
@@ -16,6 +17,7 @@ import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,10 +37,11 @@ class PurgeCampaignTest {
 
   private static final Map<Integer, Long> READS_AT = Map.of(11, 9_000L, 12, 11_000L);
 
-  /**
-   * These names come back after the retention, which stops such a reader. See {@link PurgeTest}.
-   */
+  /** Their time has no bound, so a parcel that comes back after the retention may stop them. */
   private static final List<Integer> READING_LATE = List.of(1, 34);
+
+  /** {@link PurgeTest} has that as a known bug. */
+  private static final int HOLDS_THE_PURGE = 34;
 
   /** Their answers show customers who have no booking. */
   private static final List<Integer> LISTING = List.of(10, 11, 32, 33);
@@ -110,12 +113,31 @@ class PurgeCampaignTest {
             .allMatch(node -> mayKeepRows && !node.startsWith(OFFICE));
       }
       sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
-      readers.forEach(this::judge);
+      readers.forEach(this::judgeUnlessStopped);
+    }
+
+    /** One that has met a purged time says so, and has given no false row. */
+    private void judgeUnlessStopped(Reader reader) {
+      fleet.nodes.world.run(60_000);
+      Optional<String> reason = fleet.nodes.tally("t0").node().suspended(reader.program());
+      if (reason.isEmpty()) {
+        judge(reader);
+        return;
+      }
+      assertThat(SHAPES.indexOf(reader.source())).as(reason.get()).isIn(READING_LATE);
+      assertThat(reason.get()).contains("a time that the retention has purged");
+      for (String node : List.of("t0", "t2")) {
+        assertThat(fleet.answers(node, reader.program()))
+            .map(answer -> Values.decode(answer.values()))
+            .as(reader.source())
+            .doesNotHaveDuplicates()
+            .isSubsetOf(modelOf(reader));
+      }
     }
 
     private void deployOrBeRefused() {
       int shape = random.nextInt(SHAPES.size());
-      if (READING_LATE.contains(shape) || (!mayKeepRows && LISTING.contains(shape))) {
+      if (!mayKeepRows && (shape == HOLDS_THE_PURGE || LISTING.contains(shape))) {
         shape = 0;
       }
       long purged = fleet.purgedThrough();

@@ -288,6 +288,34 @@ class PurgeTest {
   }
 
   @Test
+  void soDoesOneThatLooksAScanUpByValue() {
+    expectErasureBesideALateLookUp(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  @KnownBug("the nodes that have the deleted key")
+  void soDoesOneThatLooksAScanUpByValueOnTheShards() {
+    expectErasureBesideALateLookUp(LocalWork.ON_SHARDS);
+  }
+
+  private static void expectErasureBesideALateLookUp(LocalWork where) {
+    var three = new OfficeFleet(1, 2, 3, 3).withOffice();
+    three.retain(RETENTION);
+    three.change("account", false, "one who leaves", Reference.BEGINNING, "gold", 2L);
+    three.deploy("value", ReferenceCampaignTest.SHAPES.get(34), StartPoint.BEGINNING, where);
+    three.change("account", true, "one who leaves", 10_000L, "", 0L);
+    three.close(4_000, "d000", "d001", OFFICE);
+    three.nodes.world.run(90_000);
+    three.close(100_000, "d000", "d001", OFFICE);
+    three.nodes.world.run(300_000);
+
+    assertThat(three.purgedThrough()).isGreaterThanOrEqualTo(10_000);
+    assertThat(three.nodesWith("one who leaves"))
+        .as("the nodes that have the deleted key")
+        .isEmpty();
+  }
+
+  @Test
   void itIsSuspendedBeforeItReadsAsOfAPurgedTime() {
     Deployment alert = fleet.deploy("alert", ALERT);
     deleteTheLeaver();

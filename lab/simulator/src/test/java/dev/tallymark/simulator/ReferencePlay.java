@@ -210,12 +210,15 @@ class ReferencePlay {
     }
   }
 
+  Set<List<Object>> modelOf(Reader reader) {
+    return requireNonNull(
+        new Oracle(SCHEMA_TEXT, Map.of(), reader.source, reader.since)
+            .model(fleet.facts, horizon)
+            .get("o"));
+  }
+
   void judge(Reader reader) {
-    Set<List<Object>> model =
-        requireNonNull(
-            new Oracle(SCHEMA_TEXT, Map.of(), reader.source, reader.since)
-                .model(fleet.facts, horizon)
-                .get("o"));
+    Set<List<Object>> model = modelOf(reader);
     for (String node : List.of("t0", "t2")) {
       for (int wait = 0;
           wait < 60 && fleet.nodes.progressOf(node, reader.program) != Time.FOR_EVER;
