@@ -59,3 +59,9 @@ The kernel's share includes all sending. The machines' tunnels are processes, wh
 - **Our layout made that worse.** The same three machines shared all of their sites. So when one stalled, its two partners took over 33 sites at once, were starved by that, and were replaced in turn. We first took the machines that were often last for the stalled ones. They were their partners.
 - **`status` showed no depot as backfilling after 283 s,** though they sent rows for 200 s more. So the table has when the bytes arrived.
 - **Memory** peaked at 82% of 32 GiB, counting mapped files: 9 GB of heap and native memory, and 14 of rows.
+
+## The second question for more machines
+
+Since then a backfill's rows are appended in large sorted batches, candidates are refuted by a sketch, and a close costs a twin far less for each depot and program. Each was measured on at most a tenth of one node's rows.
+**What do they gain at 500 million rows a node, what is the bottleneck now, does the complete alert fit beside the rest, and how long does an emptied node need?**
+The fleet stays the same, but each machine now shares its sites with most others of its zone, so that a stall does not starve two partners.
