@@ -419,3 +419,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A lane without programs called every depot each second](an-idle-lane-called-every-depot.md)
 - [A row of an overridden version came from a peer](a-row-of-an-overridden-version-came-from-a-peer.md)
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
+- [A `_held` table came only with the first look](a-held-table-came-only-with-the-first-look.md)

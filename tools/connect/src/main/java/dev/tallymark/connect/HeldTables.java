@@ -32,11 +32,18 @@ final class HeldTables {
     this.program = program;
   }
 
+  /** The first look can take long, and a dashboard must find its tables meanwhile. */
+  void open(JsonNode outputs) throws SQLException {
+    for (Map.Entry<String, JsonNode> output : outputs.properties()) {
+      createIfMissing(tableOf(output.getKey()), output.getValue().valueStream().toList());
+    }
+    database.commit();
+  }
+
   /** {@code outputs} are those of a page, and {@code held} is the reply of that call. */
   void replace(JsonNode outputs, JsonNode held) throws SQLException {
     for (Map.Entry<String, JsonNode> output : outputs.properties()) {
-      String table =
-          schema + "." + quoted(PostgresTables.tableName(program, output.getKey()) + "_held");
+      String table = tableOf(output.getKey());
       List<JsonNode> columns = output.getValue().valueStream().toList();
       createIfMissing(table, columns);
       // Readers go on meanwhile, but a second sink must not add its rows to these.
@@ -50,6 +57,10 @@ final class HeldTables {
       insert(table, columns, rows, held.path("incomplete").asBoolean(false));
     }
     database.commit();
+  }
+
+  private String tableOf(String output) {
+    return schema + "." + quoted(PostgresTables.tableName(program, output) + "_held");
   }
 
   private void createIfMissing(String table, List<JsonNode> columns) throws SQLException {

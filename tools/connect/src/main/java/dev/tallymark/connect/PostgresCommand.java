@@ -138,6 +138,15 @@ final class PostgresCommand implements Callable<Integer> {
     }
     var pager = new Pager(tallies, program, cursor, QUIET);
     var heldTables = new HeldTables(database, schema, program);
+    if (held) {
+      var _ =
+          shared.inTurn(
+              database,
+              () -> {
+                heldTables.open(first.json().required("outputs"));
+                return true;
+              });
+    }
     var heldRows = new HeldWatch(tallies, program, heldEvery);
     for (Optional<String> suspended = Optional.empty(); ; ) {
       AnswerQuery.Page page = pager.next(ANSWERS_A_TRANSACTION);
