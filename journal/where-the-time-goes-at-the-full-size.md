@@ -65,3 +65,56 @@ The kernel's share includes all sending. The machines' tunnels are processes, wh
 Since then a backfill's rows are appended in large sorted batches, candidates are refuted by a sketch, and a close costs a twin far less for each depot and program. Each was measured on at most a tenth of one node's rows.
 **What do they gain at 500 million rows a node, what is the bottleneck now, does the complete alert fit beside the rest, and how long does an emptied node need?**
 The fleet stays the same, but each machine now shares its sites with most others of its zone, so that a stall does not starve two partners.
+
+## The second run, at 84b5d6652
+
+It had `--programs all,alert`, and so 2.17 billion facts, and ran once, for 237 core-hours. **None of the 15,945 sampled answers was wrong. None of them was the complete alert's,** which was never live.
+**It does not compare cleanly with the first.** It had 12% more facts and the complete alert, and its tally nodes had an older processor. The hub's load of nearly the same facts took 500 s for 301. But its depots' hosts took less, 4% while it was calm, and the layout was better.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores, up to the 90% | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| loading the history | 500 s | not counted | 161, 223, 500 s | | the hub |
+| deploying | 117 s, and 43 for the analysts' | 1 s | | depots 65, 14, 7, 0.4, 15; tally nodes 28, 20, 20, 0.4, 32 | probably the complete alert's plan of 460 kB. `missing` was deployed after it |
+| rows reach the tally nodes | 664 s | 68 s | 432, 664, 664 s | tally nodes 43, 21, 11, 0.7, 24; depots 27, 10, 5, 0.6, 58; hub 16, 3, 0.4, 0.5, 80 | a slower machine: its host took 29%. Its twin answered for it |
+| `missing` is live, from its deploy | 171 s | 10 s | | as above | |
+| **all but the complete alert are live** | **687 s** | **68 s** | 452, 474, 687 s | as above; in the tail, tally nodes 41, 15, 7, 0.9, 37 | more work: `losses_by_period`, then `throughput` |
+| the complete alert | over 690 s | | | | more work. It was 20 hours behind, with 9.6 GB of state in all |
+
+| a calm close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
+| --- | ---: | --- | ---: |
+| the owner begins it | 0 | 2, 7, 30 | 424 |
+| its own sync has ended | 1 | 6, 11, 39 | 425 |
+| it is committed and sealed | 4 | 10, 20, 59 | 609 |
+| **the subscriber of `missing` has it** | **48** | **72** | **577** |
+| the analysts' subscribers have it | 48 | 175 | 792 |
+
+The limits are counted as before, with 22 GB into a node. The twins' steps were read too late for most calm closes. In the last nine, the critical twins decided 3 to 10 ms after their seals, and the normal ones 60 to 130.
+While it was calm, the tally nodes' shares were 14, 12, 7, 0.6 and 67%, and the depots' 5, 5, 4, 0.8 and 85%. That is about 10 cores and 18, where the first run had 11 and 27, on other processors.
+At five times the rate `missing` waited 72 ms at the median and 399 at p99, and the analysts' programs 259 and 2,503. The closes after the two kills of tally nodes waited 1,071 and 398 ms, and that after the hub's owner's under 300. 723 of 26 million facts were sent on time and refused as late.
+
+- **The backfill gained little that this run can show.** Once all were deployed, nine in ten were live after 357 s, where they took 450. The tally nodes now use 4.6 cores where they used 3.8, and idle for 22%.
+- **Keys are still the largest part.** Joining batches with the index was 30% of a node's samples, and writing and merging runs 23%. Merges made a node write 139 MB/s while it took in 49. The sorted join still confirms each key by a random read.
+- **Sites changed their pair 31 times in 220 s,** and not 340. We changed only the layout, and the hosts were quieter.
+- **The emptied node copied 17 GB in 113 s,** at five times the rate. It served after 97 s, and was a full copy after 238. The killed node served after 29 s, and was no full copy 170 s after its start. Its machine was lost soon after, for a cause that we do not know.
+- **Memory** peaked at 83% with the complete alert, where nodes took up to 117,000 major faults. It was 69% once that was removed.
+- **Programs that were live fell over 2 s behind** several times while others backfilled. The benchmark never listed `missing` among them.
+
+**Our mistake.** The complete alert had shown no progress for ten minutes, and its description gave 16 minutes more. So we removed it, to measure the waits. The same call showed that it had just begun to move, with three minutes to go. Its time to be live is therefore not known.
+
+## What stands in the way
+
+| target | obstacle | the measurement |
+| --- | --- | --- |
+| all live in 300 s | CPU for each row, above all for keys, and then single programs on one core | about 5 µs a fact at a node, which is over 300 s of all eight cores. The tail after the 90% is 213 s |
+| a p99 of 100 ms | One of 1,200 members stalls at more than one close in a hundred. A stall costs its length, or a change of the pair, which takes 285 ms at least | the slowest owner has not even begun the close after 424 ms at p99 |
+| half of the calm cores | The depots are two thirds of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
+
+Three cures for the wait were weighed against these figures, and none was built.
+
+| cure | could gain | why not |
+| --- | --- | --- |
+| [Commit on any two disks](a-commit-keeps-needing-both-members.md) | about 20 ms at the median close, and 3 to 22 at p99, since the owner's own sync is nearly as late | It leaves the p99 |
+| Commit the intent to close beforehand, and announce it without a sync | 30 to 70 ms at the median close. It leaves a p99 of over 420 | It breaks I2, and a successor would have to refuse punctual scans |
+| Wait longer for a silent partner when the spare is slow | up to 0.8 s for a short stall, at one site in seven | It costs as much for a long one |
+
+Only a close that the other two machines can make without the owner, and without the catalog, would hide a stalled owner. That is a new protocol for sites.
