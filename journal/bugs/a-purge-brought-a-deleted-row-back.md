@@ -8,6 +8,7 @@ For a key with over 96 changes, `SlidingFold` remembers the maxima of blocks of 
 The two tables move to a purged copy one after the other, so for a moment the second still had that row.
 
 The fleet's files were gone by then, so this cause was found by reading. `PurgedCopyTest` moves just the first table, and got four rows of the deleted customer.
+Two trials on real processes then agreed. With 3 changes before each deletion, all 11,186 rows were right. With 150, four of 17,042 were false, also for a reader by key, and one program was suspended for an answer that came after its progress. They were not run again with the fix.
 
 **Fix.** A reference's table counts its moves, and a `SlidingFold` that searches it forgets its blocks when that count changes. It costs one reading of each busy key for each purge.
 Not using the blocks for references would have made each read of a busy key take all its changes.
