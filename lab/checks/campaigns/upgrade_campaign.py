@@ -4,7 +4,7 @@
 Founds a fleet with the older build, and gives it Northgate's programs, new tables, a replacement and expired facts.
 The fleet then goes on twice from the same disks, with the same further facts: under the older build, and upgraded as the changelog says.
 Both must have the same facts, versions, tables, evidence and answers, also from the cursors that the older build gave.
-Last, the commands under "By hand" in the older README are run with the newer build.
+Last, the older manual's example of the HTTP interface is run with the newer build.
 """
 import json
 import random
@@ -124,8 +124,10 @@ def go_on(served):
     return shown
 
 
-def readme_works():
-    script = re.search(r"## By hand.*?```sh\n(.*?)```", (OLDER / "README.md").read_text(), re.DOTALL)[1]
+def example_works():
+    """The example has moved from the README to the page of the interface."""
+    manual = (OLDER / "README.md").read_text() + (OLDER / "docs/api.md").read_text()
+    script = re.search(r"(?:## By hand|# The HTTP interface).*?```sh\n(.*?)```", manual, re.DOTALL)[1]
     printed = subprocess.run(["bash", "-c", script + 'rm -r "$fleet"\n'], cwd=NEWER, capture_output=True, text=True).stdout
     before, waiting, after = printed.partition('"depot":"d001"')
     return bool(waiting) and '"P1"' not in before and '"parcel":"P1"' in after
@@ -152,6 +154,6 @@ for what, rows in expected.items():
         harness.say("differs:", what, "lost", sorted(rows - upgraded.get(what, set()))[:2], "new", sorted(upgraded.get(what, set()) - rows)[:2])
 harness.say("compared:", dict(compared))
 harness.setup(all(expected.values()), f"nothing to compare: {[what for what, rows in expected.items() if not rows]}")
-if not readme_works():
-    harness.verdict(True, "the older README's commands do not give its alert")
+if not example_works():
+    harness.verdict(True, "the older manual's commands do not give its alert")
 harness.verdict(expected != upgraded, "an upgraded fleet goes on as it would have under the older build")
