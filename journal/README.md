@@ -336,6 +336,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Trials from outside of waits, pairs, answers, states and joins](trials-from-outside-of-waits-pairs-answers-and-joins.md)
 - [The promise check and the changed tests after resharding](the-promise-check-and-the-changed-tests-after-resharding.md)
 - [Trials from outside of resharding, deadlines and erasing](trials-from-outside-of-resharding-deadlines-and-erasing.md)
+- [Trials from outside of batches, sketches and copies](trials-from-outside-of-batches-sketches-and-copies.md)
 
 ## Measuring
 - [The calm wait did not fall, and a storm of alerts is 3.5 times quicker](the-calm-wait-did-not-fall.md)
