@@ -339,6 +339,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Trials from outside of batches, sketches and copies](trials-from-outside-of-batches-sketches-and-copies.md)
 
 ## Measuring
+- [Quiet figures after the second speed work](quiet-figures-after-the-second-speed-work.md): real alerts, faults, a slow machine and the peak.
 - [The calm wait did not fall, and a storm of alerts is 3.5 times quicker](the-calm-wait-did-not-fall.md)
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
 - [Two billion facts](two-billion-facts.md): what only the full size showed.
