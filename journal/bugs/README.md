@@ -403,6 +403,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Checks and tests
 
+- [A browser test raced the console's redirect](a-browser-test-raced-the-consoles-redirect.md)
 - [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)

@@ -31,10 +31,16 @@ describe.runIf(process.env.FAULTS)("the console does not mislead", () => {
     page.getByRole(role, { name, exact: true }).click();
   const main = () => page.locator("main").innerText();
   const fleet = async (): Promise<Fleet> => JSON.parse(await call("GET", `${url}/v1/fleet`));
-  async function watchNew(name: string) {
-    await call("PUT", `${url}/v1/programs/${name}`, SOUND);
+  /** The console opens its first program by itself, which could undo an earlier move. */
+  async function watch(name: string) {
+    await page.waitForURL(({ hash }) => !/^#(token=.*|\/watch)$/.test(hash));
     await page.goto(`${url}/#/watch/${name}`);
     await page.reload();
+    expect(new URL(page.url()).hash).toBe(`#/watch/${name}`);
+  }
+  async function watchNew(name: string) {
+    await call("PUT", `${url}/v1/programs/${name}`, SOUND);
+    await watch(name);
     await rows(page, "Answers").getByText("P1").waitFor();
   }
   async function openAsk(source = SOUND) {
@@ -219,8 +225,7 @@ quiet(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2
     await call("PUT", `${url}/v1/programs/open`, source);
     const progress = async () => JSON.parse(await call("GET", `${url}/v1/programs/open/rows`));
     await expect.poll(progress, PATIENTLY).toMatchObject({ through: Date.UTC(2026, 2, 2, 13) });
-    await page.goto(`${url}/#/watch/open`);
-    await page.reload();
+    await watch("open");
     await rows(page, "Answers").getByText("delete").waitFor();
     await click("tab", "Holding now");
     await see("1 tuple as of 2026-03-02 13:00:00");
