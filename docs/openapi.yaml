@@ -1337,6 +1337,7 @@ components:
         purged_through: {$ref: '#/components/schemas/Time'}
         cause: {type: string, description: 'Why a site will not serve without an operator.'}
         warning: {type: string, description: 'As in a health of 200.'}
+        awaits: {type: array, items: {type: string}, description: 'As in a health of 200.'}
         replayable: {type: boolean, description: 'As in a health of 200.'}
         catalog_version: {type: integer, format: int64, description: 'As in a health of 200.'}
         diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
@@ -1835,6 +1836,7 @@ components:
         name: {type: string}
         checked: {type: boolean}
         whole: {type: boolean}
+        awaits: {type: array, items: {type: string}, description: 'At a tally node that is not whole: what each of its parts is waiting for. The wording may change.'}
         replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and every site serves and has not closed ahead.'}
         catalog_version: {type: integer, format: int64, description: 'At a tally node: the version of its copy of the catalog, by which it judges `whole` and `replayable`.'}
         warning: {type: string}

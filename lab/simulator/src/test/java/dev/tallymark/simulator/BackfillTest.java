@@ -5,6 +5,8 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.tally.view.View;
+import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
@@ -96,6 +98,30 @@ class BackfillTest {
     Deployment late = add("late", MISSING_BY_ROUTE);
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
+  }
+
+  @Test
+  void aDepotIsShownAsBackfillingUntilItHasSentTheRowsOfANewArrangement() {
+    Runnable mend = fleet.world.network().lose(BackfillTest::isBackfill);
+    Deployment late = add("late", MISSING_BY_ROUTE);
+    fleet.world.run(10_000);
+    assertThat(fleet.answers("t0", late)).isEmpty();
+    TwinView.Depot behind = firstDepot();
+    assertThat(behind.backfilling()).isEqualTo(1);
+    assertThat(behind.entries()).isLessThan(behind.entriesKnown());
+
+    mend.run();
+    fleet.world.run(20_000);
+    TwinView.Depot level = firstDepot();
+    assertThat(level.backfilling()).isZero();
+    assertThat(level.entries()).isEqualTo(level.entriesKnown());
+  }
+
+  private TwinView.Depot firstDepot() {
+    var views = new ArrayList<View>();
+    fleet.tally("t0").node().look(views::add);
+    fleet.world.run(2_000);
+    return requireNonNull(views.getFirst().shards().getFirst().get("t0")).depots().getFirst();
   }
 
   @Test

@@ -132,7 +132,10 @@ class TwinFilesTest {
     files("t0").setMillis(1, 1);
 
     assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 55_000)).isFalse();
+    assertThat(fleet.tally("t0").node().awaited())
+        .containsExactly("shard 0 (normal): checking its files");
     assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 10_000)).isTrue();
+    assertThat(fleet.tally("t0").node().awaited()).isEmpty();
   }
 
   @Test

@@ -64,6 +64,17 @@ final class AnswerMender {
     return Optional.ofNullable(fetch).map(Fetch::lender);
   }
 
+  /** For people: why this node's answers of the lane do not count as a copy, if they do not. */
+  Optional<String> awaited() {
+    Optional<String> step =
+        answers.isWhole()
+            ? peers.awaited()
+            : lender()
+                .map(node -> "copying from " + node)
+                .or(() -> Optional.of("catching up with the shards"));
+    return step.map(text -> place + ": " + text);
+  }
+
   PeerAnswers peers() {
     return peers;
   }

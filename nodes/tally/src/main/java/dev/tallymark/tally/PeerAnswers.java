@@ -93,6 +93,20 @@ final class PeerAnswers {
             .allMatch(peer -> lacking(peer).isEmpty() && peer.unreached.isEmpty());
   }
 
+  /** For people. Empty if all are here. */
+  Optional<String> awaited() {
+    if (areAllHere()) {
+      return Optional.empty();
+    }
+    for (Map.Entry<String, Peer> peer : peers.entrySet()) {
+      int programs = lacking(peer.getValue()).size();
+      if (programs > 0) {
+        return Optional.of("%s has more of %d programs".formatted(peer.getKey(), programs));
+      }
+    }
+    return Optional.of("asking the other tally nodes what they have");
+  }
+
   boolean haveMoreOf(long origin) {
     return peers.values().stream().anyMatch(peer -> lacking(peer).containsKey(origin));
   }

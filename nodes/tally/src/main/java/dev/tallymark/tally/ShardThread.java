@@ -202,6 +202,11 @@ final class ShardThread {
     return slot instanceof TwinSlot place && place.wasGood();
   }
 
+  /** For people, while it is not good. */
+  String awaited() {
+    return slot instanceof TwinSlot place ? place.awaited() : AwaitedStep.STARTING;
+  }
+
   /** Whether its twin, if it has one, goes by that version of the catalog or a later one. */
   boolean hasFollowed(long version) {
     return followedVersion >= version;

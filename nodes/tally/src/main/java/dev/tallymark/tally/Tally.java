@@ -401,6 +401,11 @@ public interface Tally {
    */
   boolean isWhole();
 
+  /** For people: what each part that keeps it from being whole is waiting for. */
+  default List<String> awaited() {
+    return List.of();
+  }
+
   /** Whether this node and the depots could now give again all that other tally nodes store. */
   default boolean isReplayable() {
     return false;

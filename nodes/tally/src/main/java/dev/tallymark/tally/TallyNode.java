@@ -2,6 +2,9 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.PlacedShard;
+import dev.tallymark.node.fleet.Lane;
+import java.util.ArrayList;
 import dev.tallymark.engine.HeapSize;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
@@ -442,6 +445,24 @@ public final class TallyNode implements Tally {
         && catalog.current().everyShard().stream()
             .filter(shard -> shard.twins().contains(host.name()))
             .allMatch(shard -> isGood(shard.generation(), shard.number()));
+  }
+
+  @Override
+  public List<String> awaited() {
+    var steps = new ArrayList<String>();
+    for (PlacedShard shard : catalog.current().everyShard()) {
+      for (Lane lane : shard.generation().lanes()) {
+        var place = new LaneShard(lane, shard.number());
+        if (shard.twins().contains(host.name())) {
+          hosted
+              .slot(place)
+              .filter(slot -> !slot.isGood())
+              .ifPresent(slot -> steps.add(place + ": " + slot.awaited()));
+        }
+      }
+    }
+    hosted.menders().forEach(mender -> mender.awaited().ifPresent(steps::add));
+    return steps;
   }
 
   private boolean isGood(Generation generation, int shard) {

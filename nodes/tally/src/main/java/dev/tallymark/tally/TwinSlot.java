@@ -93,6 +93,7 @@ final class TwinSlot {
 
   private volatile boolean wasGood;
   private volatile boolean wasOutOfRoom;
+  private final AwaitedStep awaited;
   private volatile Optional<String> awaitedCopy = Optional.empty();
 
   /** {@code maySettle} is told of a placement whose first two twins are good in this lane. */
@@ -121,6 +122,7 @@ final class TwinSlot {
     election = new TwinElection(host, shard, propose);
     repair = new TwinRepair(copying, this::startFromStaged);
     look = new Alarm(host.clock(), this::look);
+    awaited = new AwaitedStep(host.clock(), shard);
     lastUndamagedAt = host.clock().steadyMillis();
     store.dropUnusable();
   }
@@ -132,6 +134,11 @@ final class TwinSlot {
   /** As of a second ago at most. Any thread may ask. */
   boolean wasGood() {
     return wasGood;
+  }
+
+  /** Likewise: what it waited for, if it was not good. */
+  String awaited() {
+    return awaited.text();
   }
 
   /** Likewise. */
@@ -256,6 +263,11 @@ final class TwinSlot {
       mend(running);
     }
     wasGood = isGood();
+    if (wasGood || !isPlaced()) {
+      awaited.end();
+    } else {
+      awaited.is(describeState());
+    }
     if (!holdsUselessCheckpoint()) {
       awaitedCopy = Optional.empty();
     }
@@ -265,6 +277,17 @@ final class TwinSlot {
       long usual = twins().size() > 2 ? MOVING_MILLIS : LOOK_MILLIS;
       look.within(lacksItsTwin() || isUnsettled() ? EAGER_MILLIS : usual);
     }
+  }
+
+  private String describeState() {
+    return switch (state) {
+      case Running running -> running.twin.awaited();
+      case Copying(TwinFetch fetch) ->
+          "copying from %s, %d MiB so far".formatted(fetch.lender(), fetch.bytes() >> 20);
+      case Damaged _ -> "a file is damaged";
+      case Unreadable _ -> "this build cannot read its checkpoint";
+      case Searching _, Unplaced _ -> "asking the other tally nodes for a copy";
+    };
   }
 
   private void tendFiles() {

@@ -319,7 +319,7 @@ public final class Api {
       ObjectNode more = session.ask(it -> details.apply(it.role()));
       if (session.ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
         Problem problem = Problem.unavailable(reason);
-        more.retain("warning", "replayable", "catalog_version").forEachEntry(problem::with);
+        more.retain("warning", "awaits", "replayable", "catalog_version").forEachEntry(problem::with);
         throw problem;
       }
       if (supervisor.catalog().fleet().isEmpty()) {
@@ -354,6 +354,7 @@ public final class Api {
 
   private static ObjectNode tallyHealth(Tally tally, CatalogWatch catalog) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
+    tally.awaited().forEach(step -> json.withArrayProperty("awaits").add(step));
     json.put("replayable", tally.isReplayable());
     catalog.fleet().ifPresent(fleet -> json.put("catalog_version", fleet.version()));
     tally.warning().ifPresent(warning -> json.put("warning", warning));

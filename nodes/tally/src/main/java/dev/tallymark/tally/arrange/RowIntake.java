@@ -438,8 +438,18 @@ public final class RowIntake {
 
   /** The programs that read an arrangement with which some depot is far behind. */
   public ProgramSet readersOfBackfills() {
+    return readersOf(frontier.backfilling());
+  }
+
+  /** The same for each depot. Most have the same arrangements, whose readers it gathers once. */
+  public Function<String, ProgramSet> readersOfBackfillsByDepot() {
+    var known = new HashMap<Set<Long>, ProgramSet>();
+    return depot -> known.computeIfAbsent(frontier.backfillingAt(depot), this::readersOf);
+  }
+
+  private ProgramSet readersOf(Set<Long> arrangements) {
     return ProgramSet.of(
-        frontier.backfilling().stream()
+        arrangements.stream()
             .map(store::get)
             .filter(Objects::nonNull)
             .flatMap(one -> one.readers.stream())

@@ -243,6 +243,19 @@ final class Checkpoints {
     return saving != null;
   }
 
+  /** For people. */
+  String describe() {
+    if (places.isLent()) {
+      return "saves nothing while another node copies it";
+    } else if (saving == null) {
+      return now() < dueAt ? "waits for its turn to save" : "has put off its checkpoint";
+    }
+    long seconds = (now() - saving.since) / 1_000;
+    return rows == null
+        ? "has %d programs left to save after %d s".formatted(saving.programs.left().size(), seconds)
+        : "syncs the files of its checkpoint after %d s".formatted(seconds);
+  }
+
   /** Whether the checkpoint has waited for a good while for the program to come to rest. */
   boolean isHeldUpBy(long program) {
     return saving instanceof Saving current

@@ -41,7 +41,7 @@ final class CloseAges {
   }
 
   TwinView.Depot describe(
-      String depot, Coverage coverage, int programs, int backfilling, long silentMillis, long now) {
+      String depot, Coverage coverage, long entries, int backfilling, long silentMillis, long now) {
     followSchema(now);
     Reach newest = coverage.usual();
     for (Reach reach : coverage.places()) {
@@ -52,6 +52,6 @@ final class CloseAges {
       closes.add(new TwinView.Close(newest.mark(stream), now - movedAt[stream]));
     }
     return new TwinView.Depot(
-        depot, silentMillis, coverage.least(programs), newest.position(), backfilling, closes);
+        depot, silentMillis, entries, newest.position(), backfilling, closes);
   }
 }

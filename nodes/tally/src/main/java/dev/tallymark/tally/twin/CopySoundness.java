@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import java.util.function.Supplier;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.tally.copy.TwinStore;
@@ -117,6 +118,31 @@ final class CopySoundness {
   /** Whether it counts as one of its shard's two copies. */
   boolean isGood() {
     return twin.savings.isGood() && !twin.store.files().isChecking() && isBeyondDoubt();
+  }
+
+  /**
+   * For people: the first step that it has yet to take to be good.
+   *
+   * @param checkpoint what the checkpoints are doing
+   */
+  String awaited(Supplier<String> checkpoint) {
+    if (twin.lacks.any()) {
+      return "a sender refuses it, so it needs a copy";
+    } else if (!suspendedAlone().isEmpty()) {
+      return "it alone has suspended %d programs".formatted(suspendedAlone().size());
+    } else if (!isBeyondDoubt()) {
+      return "it waits for a write-off, or may go back to an earlier checkpoint";
+    } else if (twin.savings.isGood()) {
+      return "checking its files";
+    } else if (twin.savings.hasBeenWhole() || isWhole()) {
+      return "it has caught up, and " + checkpoint.get();
+    } else if (!twin.frontier.status().hasHeardEveryDepot()) {
+      return "waiting for the first seal of some depots";
+    } else if (!twin.inbox.hasHeardEveryShard()) {
+      return "waiting for the first seal of some shards";
+    }
+    return "catching up: %s, and %d tuples wait for its programs"
+        .formatted(twin.frontier.status().describeLag(), twin.evaluations.backlog());
   }
 
   private boolean isBeyondDoubt() {

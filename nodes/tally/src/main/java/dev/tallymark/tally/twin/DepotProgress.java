@@ -156,11 +156,6 @@ final class DepotProgress {
     return late != null;
   }
 
-  /** How many of so many programs are far behind. */
-  int countBehind(int programs) {
-    return behind.size() + (isLate() ? programs - coverage.listed().size() : 0);
-  }
-
   /** Whether some programs are far behind, and all of those are excused. */
   boolean isExcused(ProgramSet programs, LongPredicate excused) {
     ProgramSet all = farBehind(programs);

@@ -268,10 +268,18 @@ final class DepotSource implements Inlink.Receiver {
         .toList();
   }
 
-  TwinView.Depot view() {
-    int programs = context.owner.ordered().size();
-    return closeAges.describe(
-        depot, coverage(), programs, progress.countBehind(programs), silentMillis(), now());
+  /** {@code lackingRows} are the programs that read rows with which the depot is far behind. */
+  TwinView.Depot view(ProgramSet lackingRows) {
+    ProgramSet behind =
+        progress
+            .farBehind(context.owner.programs())
+            .union(lackingRows)
+            .intersection(context.owner.programs());
+    long entries = coverage().least(context.owner.ordered().size());
+    if (!lackingRows.isEmpty()) {
+      entries = Math.min(entries, context.rows.coverage(depot).least(Integer.MAX_VALUE));
+    }
+    return closeAges.describe(depot, coverage(), entries, behind.size(), silentMillis(), now());
   }
 
   Coverage coverage() {

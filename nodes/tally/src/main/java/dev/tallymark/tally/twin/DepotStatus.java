@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import java.util.function.Function;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.copy.Holdings;
@@ -55,6 +56,16 @@ final class DepotStatus {
     return Optional.of(behind);
   }
 
+  /** For people. */
+  String describeLag() {
+    return "%d depots have more of their logs to send, %d programs are far behind"
+        .formatted(
+            sources.stream()
+                .filter(source -> !source.isCurrent() || context.rows().isBehind(source.depot()))
+                .count(),
+            farBehind().orElse(programs).size());
+  }
+
   /**
    * Whether every depot has sealed since the twin started, but for those that have left or may be
    * off.
@@ -98,6 +109,9 @@ final class DepotStatus {
   }
 
   List<TwinView.Depot> view() {
-    return dormant ? List.of() : sources.stream().map(DepotSource::view).toList();
+    Function<String, ProgramSet> readers = context.rows().readersOfBackfillsByDepot();
+    return dormant
+        ? List.of()
+        : sources.stream().map(source -> source.view(readers.apply(source.depot()))).toList();
   }
 }
