@@ -5,8 +5,6 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.tally.view.View;
-import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
@@ -18,6 +16,8 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

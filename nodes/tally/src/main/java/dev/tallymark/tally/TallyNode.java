@@ -2,9 +2,6 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.fleet.PlacedShard;
-import dev.tallymark.node.fleet.Lane;
-import java.util.ArrayList;
 import dev.tallymark.engine.HeapSize;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
@@ -20,6 +17,8 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -57,6 +56,7 @@ import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.EnumSet;

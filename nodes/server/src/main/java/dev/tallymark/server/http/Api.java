@@ -319,7 +319,8 @@ public final class Api {
       ObjectNode more = session.ask(it -> details.apply(it.role()));
       if (session.ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
         Problem problem = Problem.unavailable(reason);
-        more.retain("warning", "awaits", "replayable", "catalog_version").forEachEntry(problem::with);
+        more.retain("warning", "awaits", "replayable", "catalog_version")
+            .forEachEntry(problem::with);
         throw problem;
       }
       if (supervisor.catalog().fleet().isEmpty()) {

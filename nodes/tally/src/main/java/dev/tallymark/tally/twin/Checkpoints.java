@@ -252,7 +252,8 @@ final class Checkpoints {
     }
     long seconds = (now() - saving.since) / 1_000;
     return rows == null
-        ? "has %d programs left to save after %d s".formatted(saving.programs.left().size(), seconds)
+        ? "has %d programs left to save after %d s"
+            .formatted(saving.programs.left().size(), seconds)
         : "syncs the files of its checkpoint after %d s".formatted(seconds);
   }
 

@@ -51,7 +51,6 @@ final class CloseAges {
     for (int stream = 0; stream < through.length; stream++) {
       closes.add(new TwinView.Close(newest.mark(stream), now - movedAt[stream]));
     }
-    return new TwinView.Depot(
-        depot, silentMillis, entries, newest.position(), backfilling, closes);
+    return new TwinView.Depot(depot, silentMillis, entries, newest.position(), backfilling, closes);
   }
 }

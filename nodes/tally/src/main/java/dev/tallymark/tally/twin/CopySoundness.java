@@ -1,12 +1,12 @@
 package dev.tallymark.tally.twin;
 
-import java.util.function.Supplier;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Says how far a twin can be relied on as a copy of its shard (I8).

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import java.util.function.Function;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.copy.Holdings;
@@ -8,6 +7,7 @@ import dev.tallymark.tally.view.TwinView;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /**
