@@ -40,8 +40,9 @@
     <antlr.version>4.13.2</antlr.version>
     <slf4j.version>2.0.20</slf4j.version>
     <vertx.version>5.2.3</vertx.version>
-    <!-- The optimizing compiler of JDK 25.0.3 can crash after escape analysis (JDK-8376104). -->
-    <test.jvm>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -XX:-DoEscapeAnalysis</test.jvm>
+    <!-- The optimizing compiler of JDK 25.0.3 can crash after escape analysis (JDK-8376104).
+         It also took over half of a test JVM's CPU, so it inlines less. -->
+    <test.jvm>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -XX:-DoEscapeAnalysis -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</test.jvm>
     <!-- bin/test sets these, to run the slowest modules' tests beside the others and not before them. -->
     <skipTests>false</skipTests>
     <skip.units>${skipTests}</skip.units>

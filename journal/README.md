@@ -325,6 +325,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Everyday use found mixed units of time, and a gap behind ticks](everyday-use-found-mixed-units-and-a-gap-behind-ticks.md)
 - [Cliffs are measured on two sets of programs that were written blind](two-sets-of-programs-written-blind.md)
 - [A merge runs the changed mutants and grouped squeezes, and real clocks go first](a-merge-runs-changed-mutants-and-grouped-squeezes.md)
+- [Maven runs without the optimizing compiler, and the tests' JVMs inline less](the-builds-and-tests-compile-less-for-their-own-jvms.md)
 - [Two mutants survived, and their tests grew with the heap and the program](two-mutants-survived-and-their-tests-grew.md)
 - [The checks after the first changes of formats 10](the-checks-after-the-first-changes-of-formats-10.md)
 - [Checks that changed with the fixes of formats 8](checks-that-changed-with-formats-8.md)
