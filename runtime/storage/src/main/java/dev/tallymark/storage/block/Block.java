@@ -16,6 +16,9 @@ import java.nio.ByteBuffer;
 public record Block(StoredFile file, long offset, ByteBuffer memory, long salt, byte[] header) {
   public static final int MOST_EXTRA_BYTES = 2 * Lines.BYTES;
 
+  /** So many bytes lie in two lines at most. */
+  public static final int LONGEST_SHORT_READ = Lines.PAYLOAD_BYTES;
+
   /** The same block, to be written to another file. Damage is found here, and not passed on. */
   public BlockImage copy() {
     byte[] lines = new byte[memory.limit()];
@@ -53,11 +56,44 @@ public record Block(StoredFile file, long offset, ByteBuffer memory, long salt, 
     int line = lineOf(firstLine, from);
     int skipped = from % Lines.PAYLOAD_BYTES;
     for (int at = 0; at < skipped + length; at += Lines.PAYLOAD_BYTES, line += Lines.BYTES) {
-      if (!Lines.copy(memory, line, salt, into, at)) {
-        throw damage();
-      }
+      copyLine(line, into, at);
     }
     return skipped;
+  }
+
+  /**
+   * As {@link #readLines} for several short reads of one length, whose misses overlap. None goes
+   * beyond {@code end}. The result means nothing, but must be kept.
+   *
+   * @param starts where each begins in the payload, and afterwards in the array
+   * @param lines scratch memory, with room for two for each read
+   * @param into has {@link #MOST_EXTRA_BYTES} for each read
+   */
+  public long readEach(
+      int firstLine, int[] starts, int count, int length, int end, int[] lines, byte[] into) {
+    int listed = 0;
+    for (int i = 0; i < count; i++) {
+      int skipped = starts[i] % Lines.PAYLOAD_BYTES;
+      int reach = skipped + Math.min(length, end - starts[i]);
+      lines[listed] = lineOf(firstLine, starts[i]);
+      lines[listed + 1] = lines[listed] + Lines.BYTES;
+      starts[i] = listed * Lines.PAYLOAD_BYTES + skipped;
+      listed += 1 + ((Lines.PAYLOAD_BYTES - reach) >>> 31);
+    }
+    long sum = 0;
+    for (int i = 0; i < listed; i++) {
+      sum += memory.get(lines[i]);
+    }
+    for (int i = 0; i < listed; i++) {
+      copyLine(lines[i], into, i * Lines.PAYLOAD_BYTES);
+    }
+    return sum;
+  }
+
+  private void copyLine(int line, byte[] into, int at) {
+    if (!Lines.copy(memory, line, salt, into, at)) {
+      throw damage();
+    }
   }
 
   /** Where in the file a byte of the payload of some lines lies. */

@@ -193,6 +193,29 @@ public final class PackedLongs {
     }
   }
 
+  /**
+   * The same, but quicker where a line has only a few of them, since it never branches on that.
+   *
+   * @param lines scratch memory, as long as the indexes
+   */
+  public void gatherSparse(long[] indexes, int count, int[] lines) {
+    if (bits == 0) {
+      gather(indexes, count);
+      return;
+    }
+    int listed = 0;
+    for (int i = 0, last = -1; i < count; i++) {
+      int number = lineNumberOf((int) indexes[i]);
+      indexes[i] = extract(offsetOf(number), (int) indexes[i] - number * perLine);
+      lines[listed] = number;
+      listed += (last - number) >>> 31;
+      last = number;
+    }
+    for (int i = 0; i < listed; i++) {
+      block.check(offsetOf(lines[i]));
+    }
+  }
+
   /** The first index in a range whose number lies from one value through another, or {@code to}. */
   public int find(int from, int to, long low, long high) {
     if (bits == 0) {

@@ -35,6 +35,14 @@ public final class Spans {
         && word(a, start(inA) + last) == word(b, start(inB) + last);
   }
 
+  /** Whether two texts of one length are equal, in arrays that have {@link #SLACK} after them. */
+  public static boolean equalWithSlack(byte[] a, int inA, byte[] b, int inB, int length) {
+    if (length >= Long.BYTES) {
+      return equal(a, of(inA, length), b, of(inB, length));
+    }
+    return ((word(a, inA) ^ word(b, inB)) & ((1L << (Byte.SIZE * length)) - 1)) == 0;
+  }
+
   public static void setWord(byte[] bytes, int at, long word) {
     Lines.ARRAY_WORD.set(bytes, at, word);
   }

@@ -30,7 +30,16 @@ final class Directory {
 
   /** The id's bit in its word. */
   static long bitOf(long id, int rangeBits, int size) {
-    return 1L << ((scaled(id, rangeBits, size) & 0xFFFF_FFFFL) * mapBits(size) >>> Integer.SIZE);
+    return 1L << bitNumberOf(id, rangeBits, size);
+  }
+
+  /** One if the id's word has its bit, and else zero. */
+  static int passes(long word, long id, int rangeBits, int size) {
+    return (int) (word >>> bitNumberOf(id, rangeBits, size)) & 1;
+  }
+
+  private static long bitNumberOf(long id, int rangeBits, int size) {
+    return (scaled(id, rangeBits, size) & 0xFFFF_FFFFL) * mapBits(size) >>> Integer.SIZE;
   }
 
   /** So many bits of a word lie below the place of its first key. */

@@ -25,14 +25,6 @@ sealed interface KeyBlock permits RecordBlock, ColumnBlock {
   /** Where a search for the keys with this id's hash begins, or {@link #ABSENT} if it has none. */
   int locate(long id);
 
-  /** The same for the ids in a stretch of some slots, which ascend. */
-  default void locateAscending(
-      long[] ids, int[] slots, int from, int to, long[] scratch, int[] places) {
-    for (int i = from; i < to; i++) {
-      places[i] = locate(ids[slots[i]]);
-    }
-  }
-
   /**
    * Reads the id and the state at a place, in a search for the hash of an id. False if neither this
    * key nor a later one has that hash.

@@ -5,6 +5,7 @@ import dev.tallymark.storage.block.BlockImage;
 import dev.tallymark.storage.block.Spans;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the keys of some new rows with an index, for one range of ids at a time. It sorts them
@@ -26,9 +27,13 @@ final class KeyJoin {
    */
   private final KeyOrder order = packer.order;
 
-  /** By place among the keys. */
-  private long[] earlierStates = {};
+  /** In the end it has the state that each row's key had before it. */
+  private final JoinResults results = new JoinResults(keys);
 
+  /** Those of the order's entries that are the first with their hash. */
+  private long[] firsts = {};
+
+  private @Nullable KeySweep sweep;
   private int distinct;
 
   /** Where the keys with the present hash begin, among the distinct ones. */
@@ -62,35 +67,51 @@ final class KeyJoin {
     for (PieceKeys piece : pieces) {
       piece.copyRange(firstId, endId, keys);
     }
-    earlierStates = LongArrays.grow(earlierStates, keys.size, 0);
+    results.clear();
     order.sort(keys, firstId, rangeBits);
-    distinct = 0;
-    sameHashFrom = 0;
-    for (int first = 0; first < keys.size; first += PROBED_KEYS) {
-      int count = Math.min(PROBED_KEYS, keys.size - first);
-      probe.findInOrder(index, keys, order, first, count, areDense);
+    firsts = LongArrays.grow(firsts, order.size, 0);
+    int hashes = order.listFirstOfEachId(firsts);
+    if (areDense) {
+      sweep = sweep == null ? new KeySweep(index, keys, probe, results) : sweep;
+      sweep.find(firsts, hashes);
+    } else {
+      findScattered(hashes);
+    }
+    enterAll();
+    int place = 0;
+    for (PieceKeys piece : pieces) {
+      place = piece.takeRange(firstId, endId, keys.ids, results.states, place);
+    }
+  }
+
+  private void findScattered(int hashes) {
+    for (int first = 0; first < hashes; first += PROBED_KEYS) {
+      int count = Math.min(PROBED_KEYS, hashes - first);
+      probe.findEntries(index, keys, firsts, first, count);
       for (int slot = 0; slot < count; slot++) {
-        enter(order.placeAt(first + slot), slot);
+        var _ = results.take(KeyOrder.placeOf(firsts[first + slot]), probe, slot);
+      }
+    }
+  }
+
+  private void enterAll() {
+    distinct = 0;
+    long lastHash = KeyIds.NONE;
+    for (int i = 0; i < order.size; i++) {
+      int place = order.placeAt(i);
+      if (order.idAt(i) == lastHash) {
+        enterAmongOthers(place);
+      } else {
+        lastHash = order.idAt(i);
+        sameHashFrom = distinct;
+        follow(place, idOf(place, 0), results.states[place], distinct++);
       }
     }
     order.size = distinct;
-    int place = 0;
-    for (PieceKeys piece : pieces) {
-      place = piece.takeRange(firstId, endId, keys.ids, earlierStates, place);
-    }
-  }
-
-  private void enter(int place, int slot) {
-    if (distinct > 0 && KeyIds.firstOf(order.idAt(distinct - 1)) == keys.ids[place]) {
-      enterAmongOthers(place, slot);
-    } else {
-      sameHashFrom = distinct;
-      follow(place, idOf(slot, 0), probe.stateAt(slot), distinct++);
-    }
   }
 
   /** An earlier one of the new rows has the same hash, and nearly always the same key. */
-  private void enterAmongOthers(int place, int slot) {
+  private void enterAmongOthers(int place) {
     int takenOrdinals = 0;
     for (int i = sameHashFrom; i < distinct; i++) {
       int other = order.placeAt(i);
@@ -100,23 +121,25 @@ final class KeyJoin {
       }
       takenOrdinals |= 1 << (keys.ids[other] & KeyIds.LAST_ORDINAL);
     }
-    follow(place, idOf(slot, takenOrdinals), probe.stateAt(slot), distinct++);
+    var _ = probe.find(index, keys.ids[place], keys.stems, keys.spans[place]);
+    var _ = results.take(place, probe, 0);
+    follow(place, idOf(place, takenOrdinals), results.states[place], distinct++);
     order.sort(sameHashFrom, distinct);
   }
 
   /** A key that the index lacks gets the first ordinal that is free, there and among the new. */
-  private long idOf(int slot, int ordinalsOfNewKeys) {
-    int isAbsent = (int) (probe.stateAt(slot) >> (Long.SIZE - 1));
-    int taken = (probe.takenOrdinalsAt(slot) | ordinalsOfNewKeys) & isAbsent;
+  private long idOf(int place, int ordinalsOfNewKeys) {
+    int isAbsent = (int) (results.states[place] >> (Long.SIZE - 1));
+    int taken = (results.takenOrdinals[place] | ordinalsOfNewKeys) & isAbsent;
     int ordinal = Integer.numberOfTrailingZeros(~taken);
     Invariant.check(ordinal <= KeyIds.LAST_ORDINAL, "few keys have one hash");
-    return probe.idAt(slot) + ordinal;
+    return keys.ids[place] + ordinal;
   }
 
   private void follow(int place, long id, long earlierState, int among) {
     keys.ids[place] = id;
     keys.states[place] |= Math.min(index.hotKeyRows(), KeyIds.count(earlierState) + 1);
-    earlierStates[place] = earlierState;
+    results.states[place] = earlierState;
     order.set(among, id, place);
   }
 }

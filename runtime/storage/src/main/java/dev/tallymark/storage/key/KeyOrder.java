@@ -25,12 +25,37 @@ final class KeyOrder {
   private int[] counts = {};
   int size;
 
+  static long idOf(long entry) {
+    return entry >>> PLACE_BITS;
+  }
+
+  static int placeOf(long entry) {
+    return (int) entry & ((1 << PLACE_BITS) - 1);
+  }
+
+  /** It lies above all entries with this id, and below those with the next. */
+  static long lastEntryOf(long id) {
+    return ((id + 1) << PLACE_BITS) - 1;
+  }
+
   long idAt(int index) {
-    return entries[index] >>> PLACE_BITS;
+    return idOf(entries[index]);
   }
 
   int placeAt(int index) {
-    return (int) entries[index] & ((1 << PLACE_BITS) - 1);
+    return placeOf(entries[index]);
+  }
+
+  /** Returns how many entries it has listed. */
+  int listFirstOfEachId(long[] into) {
+    int count = 0;
+    long lastId = KeyIds.NONE;
+    for (int i = 0; i < size; i++) {
+      into[count] = entries[i];
+      count += (int) ((lastId - idAt(i)) >>> 63);
+      lastId = idAt(i);
+    }
+    return count;
   }
 
   void set(int index, long id, int place) {

@@ -75,7 +75,7 @@ public final class KeyProbe {
     return find(index, index.hash().firstIdOf(text, 0, text.length), stem, span);
   }
 
-  private long find(KeyIndex index, long id, byte[] stems, long span) {
+  long find(KeyIndex index, long id, byte[] stems, long span) {
     ids[0] = id;
     spans[0] = span;
     search(index, 1, BY_HASH, stems);
@@ -159,55 +159,35 @@ public final class KeyProbe {
     }
   }
 
-  /**
-   * Finds some consecutive keys of an order by their stems, one in each slot.
-   *
-   * @param areDense whether they lie so close that the processor reads ahead in each directory by
-   *     itself. The buffers must then be empty.
-   */
-  void findInOrder(
-      KeyIndex index, KeyEntries keys, KeyOrder order, int first, int count, boolean areDense) {
+  /** Finds the keys of some entries of a {@link KeyOrder} by their stems, one in each slot. */
+  void findEntries(KeyIndex index, KeyEntries keys, long[] entries, int first, int count) {
     for (int slot = 0; slot < count; slot++) {
-      ids[slot] = order.idAt(first + slot);
-      spans[slot] = keys.spans[order.placeAt(first + slot)];
+      ids[slot] = KeyOrder.idOf(entries[first + slot]);
+      spans[slot] = keys.spans[KeyOrder.placeOf(entries[first + slot])];
     }
-    if (areDense) {
-      sweep(index, count, keys.stems);
-    } else {
-      search(index, count, BY_HASH, keys.stems);
-    }
+    search(index, count, BY_HASH, keys.stems);
+  }
+
+  /** Searches only one block for a key, from a place on, in the first slot. */
+  void findFrom(KeyIndex index, KeyBlock block, int firstPlace, long id, byte[] stems, long span) {
+    spread = BY_HASH;
+    tail = index.tail();
+    wantedStems = stems;
+    ids[0] = id;
+    spans[0] = span;
+    states[0] = KeyIds.NO_ROWS;
+    takenOrdinals[0] = 0;
+    confirm(0, block, firstPlace);
+    wantedStems = null;
   }
 
   long idAt(int slot) {
     return ids[slot];
   }
 
-  long stateAt(int slot) {
-    return states[slot];
-  }
-
   /** It is whole only if the key was not found. */
   int takenOrdinalsAt(int slot) {
     return takenOrdinals[slot];
-  }
-
-  /** As {@link #search}, for hashes in ascending order . */
-  private void sweep(KeyIndex index, int count, byte[] stems) {
-    spread = BY_HASH;
-    tail = index.tail();
-    wantedStems = stems;
-    for (int slot = 0; slot < count; slot++) {
-      pending[slot] = slot;
-      states[slot] = KeyIds.NO_ROWS;
-      takenOrdinals[slot] = 0;
-    }
-    pendingCount = count;
-    for (int number = index.runCount() - 1; number >= 0 && pendingCount > 0; number--) {
-      KeyRun run = index.run(number);
-      run.locateAscending(ids, pending, pendingCount, scratch, places);
-      confirmLocated(run);
-    }
-    wantedStems = null;
   }
 
   /** Searches, and copies the stem of each key that it finds. */
@@ -281,11 +261,6 @@ public final class KeyProbe {
     for (int i = 0; i < pendingCount; i++) {
       places[i] = run.locate(ids[pending[i]]);
     }
-    confirmLocated(run);
-  }
-
-  /** Each pending slot has a place in the run, or none. Those that are found there leave. */
-  private void confirmLocated(KeyRun run) {
     int count = keepLocated();
     prefetched += run.touchKeys(ids, tried, places, count, scratch);
     for (int i = 0; i < count; i++) {

@@ -93,25 +93,29 @@ final class KeyRun {
     return Directory.locate(directory[wordOf(id)], id, rangeBits, size);
   }
 
-  /** Does {@link #locate} for the ids in some slots, which ascend, and lists the places. */
-  void locateAscending(long[] ids, int[] slots, int count, long[] scratch, int[] places) {
-    for (int first = 0, end; first < count; first = end) {
-      int block = (int) (ids[slots[first]] >>> rangeBits);
-      end = ids[slots[count - 1]] >>> rangeBits == block ? count : first + 1;
-      while (end < count && ids[slots[end]] >>> rangeBits == block) {
-        end++;
+  long lastIdOfBlock(long id) {
+    return id | ((1L << rangeBits) - 1);
+  }
+
+  /**
+   * Reads the directory's word for each of some ascending entries of a {@link KeyOrder}, which all
+   * belong to one {@link RecordBlock}.
+   */
+  void readWords(long[] entries, int from, int to, long[] words, int[] scratch) {
+    int number = (int) (KeyOrder.idOf(entries[from]) >>> rangeBits);
+    var block = (RecordBlock) blocks[number];
+    int size = block.size();
+    if (directory.length == 0) {
+      for (int i = from; i < to; i++) {
+        words[i - from] = Directory.wordOf(KeyOrder.idOf(entries[i]), rangeBits, size);
       }
-      if (directory.length == 0) {
-        blocks[block].locateAscending(ids, slots, first, end, scratch, places);
-        continue;
-      }
-      int size = Spans.length(shapes[block]);
-      int firstWord = Spans.start(shapes[block]);
-      for (int i = first; i < end; i++) {
-        long id = ids[slots[i]];
-        long word = directory[firstWord + Directory.wordOf(id, rangeBits, size)];
-        places[i] = Directory.locate(word, id, rangeBits, size);
-      }
+      block.gatherWords(words, to - from, scratch);
+      return;
+    }
+    int firstWord = Spans.start(shapes[number]);
+    for (int i = from; i < to; i++) {
+      words[i - from] =
+          directory[firstWord + Directory.wordOf(KeyOrder.idOf(entries[i]), rangeBits, size)];
     }
   }
 

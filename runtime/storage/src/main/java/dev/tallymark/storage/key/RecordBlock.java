@@ -45,18 +45,42 @@ final class RecordBlock implements KeyBlock {
     return Directory.locate(directory.get(wordOf(id)), id, layout.rangeBits(), size());
   }
 
-  @Override
-  public void locateAscending(
-      long[] ids, int[] slots, int from, int to, long[] scratch, int[] places) {
-    int rangeBits = layout.rangeBits();
-    int size = size();
-    for (int i = from; i < to; i++) {
-      scratch[i - from] = Directory.wordOf(ids[slots[i]], rangeBits, size);
+  RecordLayout layout() {
+    return layout;
+  }
+
+  /** Replaces the ascending numbers of some words of the directory by those words. */
+  void gatherWords(long[] words, int count, int[] scratch) {
+    directory.gatherSparse(words, count, scratch);
+  }
+
+  /** Whether {@link #copyEach} can be used. */
+  boolean hasShortRecords() {
+    return layout.recordBytes() + layout.fieldBytes() <= Block.LONGEST_SHORT_READ;
+  }
+
+  /**
+   * Copies the record at each place, with the fields of the next if there is one. See {@link
+   * Block#readEach}.
+   */
+  long copyEach(int[] places, int count, int[] scratch, byte[] into, int[] starts) {
+    int width = layout.recordBytes();
+    for (int i = 0; i < count; i++) {
+      starts[i] = places[i] * width;
     }
-    directory.gather(scratch, to - from);
-    for (int i = from; i < to; i++) {
-      places[i] = Directory.locate(scratch[i - from], ids[slots[i]], rangeBits, size);
-    }
+    int length = width + layout.fieldBytes();
+    return block.readEach(firstLine, starts, count, length, size() * width, scratch, into);
+  }
+
+  /** Whether the copy of a record holds the stem at a span. Both arrays need slack. */
+  boolean hasInlineStem(byte[] records, int at, byte[] stems, long span) {
+    int shared = layout.prefixLength();
+    int rest = Spans.length(span) - shared;
+    return Spans.length(span) == layout.stemLength(records, at)
+        && rest <= layout.inlineBytes()
+        && Spans.equalWithSlack(prefix, 0, stems, Spans.start(span), shared)
+        && Spans.equalWithSlack(
+            records, at + layout.fieldBytes(), stems, Spans.start(span) + shared, rest);
   }
 
   @Override

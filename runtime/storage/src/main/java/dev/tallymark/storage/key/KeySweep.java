@@ -1,0 +1,175 @@
+package dev.tallymark.storage.key;
+
+import dev.tallymark.storage.block.Block;
+import java.util.Arrays;
+
+/**
+ * Searches the runs of an index for keys that lie close together, a block at a time. It is the
+ * scratch memory of one thread.
+ *
+ * <p>Each step is a short loop over all the keys of a block, with no branch that depends on a key,
+ * since such branches cost more than the cache misses. It leaves the few keys that are not at the
+ * first place that it tries to a {@link KeyProbe}.
+ */
+final class KeySweep {
+  /** What is copied for so many keys stays in the first cache. */
+  private static final int MOST_AT_ONCE = 512;
+
+  private static final long FOUND = -1;
+
+  private final KeyIndex index;
+  private final KeyEntries keys;
+  private final KeyProbe probe;
+  private final JoinResults results;
+
+  /** Entries of a {@link KeyOrder}, which ascend. Those that have been found soon leave. */
+  private long[] pending = {};
+
+  private final long[] words = new long[MOST_AT_ONCE];
+
+  // The candidates of one block: each one's index among the pending, its place in the block, and
+  // where the copy of that record begins.
+  private final int[] tried = new int[MOST_AT_ONCE];
+  private final int[] places = new int[MOST_AT_ONCE];
+  private final int[] starts = new int[MOST_AT_ONCE];
+
+  /** The candidates whose records have their hash, and those that need a longer search. */
+  private final int[] likely = new int[MOST_AT_ONCE];
+
+  private final int[] doubtful = new int[MOST_AT_ONCE];
+  private int doubtfulCount;
+
+  private final int[] lines = new int[2 * MOST_AT_ONCE];
+  private final byte[] records = new byte[(MOST_AT_ONCE + 1) * Block.MOST_EXTRA_BYTES];
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
+  private long prefetched;
+
+  KeySweep(KeyIndex index, KeyEntries keys, KeyProbe probe, JoinResults results) {
+    this.index = index;
+    this.keys = keys;
+    this.probe = probe;
+    this.results = results;
+  }
+
+  /** It overwrites the entries. The index's buffers must be empty. */
+  void find(long[] entries, int count) {
+    pending = entries;
+    for (int run = index.runCount() - 1, left = count; run >= 0 && left > 0; run--) {
+      searchRun(index.run(run), left);
+      left = dropFound(left);
+    }
+  }
+
+  private void searchRun(KeyRun run, int count) {
+    for (int from = 0, to; from < count; from = to) {
+      long id = KeyOrder.idOf(pending[from]);
+      long last = KeyOrder.lastEntryOf(run.lastIdOfBlock(id));
+      to = ~Arrays.binarySearch(pending, from, Math.min(count, from + MOST_AT_ONCE), last);
+      if (run.blockOf(id) instanceof RecordBlock block) {
+        run.readWords(pending, from, to, words, lines);
+        searchRecords(block, keepCandidates(block.layout(), from, to));
+      } else {
+        searchOneByOne(run.blockOf(id), from, to);
+      }
+    }
+  }
+
+  private void searchOneByOne(KeyBlock block, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int place = block.locate(KeyOrder.idOf(pending[i]));
+      if (place != KeyBlock.ABSENT) {
+        searchFrom(block, place, i);
+      }
+    }
+  }
+
+  /** Lists the keys that pass the directory, given their words, and returns how many. */
+  private int keepCandidates(RecordLayout layout, int from, int to) {
+    int rangeBits = layout.rangeBits();
+    int size = layout.size();
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      tried[count] = i;
+      count += Directory.passes(words[i - from], KeyOrder.idOf(pending[i]), rangeBits, size);
+    }
+    for (int i = 0; i < count; i++) {
+      long id = KeyOrder.idOf(pending[tried[i]]);
+      places[i] = Directory.locate(words[tried[i] - from], id, rangeBits, size);
+    }
+    return count;
+  }
+
+  private void searchRecords(RecordBlock block, int count) {
+    if (block.hasShortRecords()) {
+      prefetched += block.copyEach(places, count, lines, records, starts);
+      compareStems(block, compareIds(block.layout(), count));
+    } else {
+      for (doubtfulCount = 0; doubtfulCount < count; doubtfulCount++) {
+        doubtful[doubtfulCount] = doubtfulCount;
+      }
+    }
+    for (int i = 0; i < doubtfulCount; i++) {
+      searchFrom(block, places[doubtful[i]], tried[doubtful[i]]);
+    }
+  }
+
+  /**
+   * Sorts the candidates out by the ids at their place and the next, and returns how many are
+   * likely. After a block's last record the next id is arbitrary, and at worst causes a doubt.
+   */
+  private int compareIds(RecordLayout layout, int count) {
+    int width = layout.recordBytes();
+    int likelyCount = 0;
+    int doubts = 0;
+    for (int i = 0; i < count; i++) {
+      long wanted = KeyOrder.idOf(pending[tried[i]]);
+      long first = layout.id(records, starts[i], layout.floorOf(wanted));
+      long next = layout.id(records, starts[i] + width, first);
+      likely[likelyCount] = i;
+      likelyCount += (int) (((KeyIds.firstOf(first) ^ wanted) - 1) >>> 63);
+      doubtful[doubts] = i;
+      doubts += (int) (((first - wanted) & ~(wanted - KeyIds.firstOf(next))) >>> 63);
+    }
+    doubtfulCount = doubts;
+    return likelyCount;
+  }
+
+  private void compareStems(RecordBlock block, int count) {
+    RecordLayout layout = block.layout();
+    long tail = index.tail();
+    for (int i = 0; i < count; i++) {
+      int candidate = likely[i];
+      int at = starts[candidate];
+      long entry = pending[tried[candidate]];
+      int place = KeyOrder.placeOf(entry);
+      long state = layout.state(records, at);
+      if (KeyIds.lastRow(state) >= tail
+          && block.hasInlineStem(records, at, keys.stems, keys.spans[place])) {
+        results.found(place, layout.id(records, at, KeyOrder.idOf(entry)), state);
+        pending[tried[candidate]] = FOUND;
+      } else {
+        doubtful[doubtfulCount++] = candidate;
+      }
+    }
+  }
+
+  private void searchFrom(KeyBlock block, int firstPlace, int among) {
+    int place = KeyOrder.placeOf(pending[among]);
+    probe.findFrom(index, block, firstPlace, keys.ids[place], keys.stems, keys.spans[place]);
+    if (results.take(place, probe, 0)) {
+      pending[among] = FOUND;
+    }
+  }
+
+  private int dropFound(int count) {
+    long[] entries = pending;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      long entry = entries[i];
+      entries[left] = entry;
+      left += (int) (~entry >>> 63);
+    }
+    return left;
+  }
+}
