@@ -105,16 +105,40 @@ final class RecordBlock implements KeyBlock {
     int first = firstPlaceOf(wordOf(from));
     int count = firstPlaceOf(wordOf(to - 1) + 1) - first;
     copyRecords(first, count, scratch);
-    into.reserve(count, count * layout.leastLength());
-    byte[] records = scratch.records;
+    into.reserve(count, 0);
+    int stemsEnd = decodeFields(scratch.records, scratch.recordAt, count, from, into);
+    into.reserve(count, stemsEnd - into.stemBytes);
+    decodeStems(scratch.records, scratch.recordAt, count, into);
+    into.size += count;
+    into.stemBytes = stemsEnd;
+  }
+
+  /** Fills the entries after the list's last, and returns where their stems will end. */
+  private int decodeFields(byte[] records, int firstAt, int count, long fromId, KeyEntries into) {
+    RecordLayout layout = this.layout;
+    long[] ids = into.ids;
+    long[] states = into.states;
+    long[] spans = into.spans;
     int width = layout.recordBytes();
-    long id = layout.floorOf(from);
-    for (int i = 0; i < count; i++) {
-      int at = scratch.recordAt + i * width;
+    long id = layout.floorOf(fromId);
+    int stemAt = into.stemBytes;
+    for (int i = into.size, end = i + count, at = firstAt; i < end; i++, at += width) {
       id = layout.id(records, at, id);
+      ids[i] = id;
+      states[i] = layout.state(records, at);
       int length = layout.stemLength(records, at);
-      int stemAt = into.add(id, layout.state(records, at), length);
-      copyStem(records, at, length, into.stems, stemAt);
+      spans[i] = Spans.of(stemAt, length);
+      stemAt += length;
+    }
+    return stemAt;
+  }
+
+  private void decodeStems(byte[] records, int firstAt, int count, KeyEntries into) {
+    long[] spans = into.spans;
+    byte[] stems = into.stems;
+    int width = layout.recordBytes();
+    for (int i = into.size, end = i + count, at = firstAt; i < end; i++, at += width) {
+      copyStem(records, at, Spans.length(spans[i]), stems, Spans.start(spans[i]));
     }
   }
 
