@@ -2,8 +2,10 @@ package dev.tallymark.storage.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.seal.In;
+import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.MemoryFiles;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,6 +37,9 @@ class PackedArraysTest {
         long[] gathered = LongStream.range(from, size).toArray();
         packed.gather(gathered, gathered.length);
         assertThat(read).isEqualTo(gathered).isEqualTo(Arrays.copyOfRange(values, from, size));
+        long[] sparse = LongStream.range(from, size).toArray();
+        packed.gatherSparse(sparse, sparse.length, new int[size]);
+        assertThat(sparse).isEqualTo(read);
         long last = values[size - 1];
         assertThat(IntStream.range(from, size).filter(i -> values[i] == last).findFirst())
             .hasValue(packed.find(from, size, last, last));
@@ -86,6 +91,22 @@ class PackedArraysTest {
     assertThat(Lines.isIntact(memory, 0, 5)).isTrue();
     assertThat(Lines.isIntact(memory, 0, 6)).as("in another block").isFalse();
     assertThat(Lines.isIntact(memory, Lines.BYTES, 5)).as("moved").isFalse();
+  }
+
+  @Test
+  void aSparseGatherChecksEachLineThatItReads() {
+    long[] values = random.longs(90, 0, 1L << 53).toArray();
+    Block block = stored(builder -> PackedLongs.write(builder, values, 0, values.length));
+    for (int line : new int[] {0, 4, 9}) {
+      byte[] lines = block.copy().lines();
+      lines[line * Lines.BYTES] ^= 1;
+      ByteBuffer memory = ByteBuffer.wrap(lines).order(ByteOrder.LITTLE_ENDIAN);
+      var damaged = new Block(block.file(), 0, memory, block.salt(), block.header());
+      var packed = new PackedLongs(damaged, new In(block.header()));
+
+      assertThatThrownBy(() -> packed.gatherSparse(new long[] {0, 1, 36, 81}, 4, new int[4]))
+          .isInstanceOf(DamagedFile.class);
+    }
   }
 
   private static Block stored(Consumer<BlockBuilder> contents) {
