@@ -234,9 +234,18 @@ class ArrangementTest {
     assertThat(search(rows, twins.getLast())).containsExactly(second);
   }
 
-  /** The fixture has the first thousand of these rows, as store format 6 wrote them. */
   @Test
   void filesOfFormatSixAreSearchedJoinedAndMerged() throws IOException {
+    appendToFormatSix(250);
+  }
+
+  @Test
+  void aLargeBatchFindsItsKeysInFilesOfFormatSix() throws IOException {
+    appendToFormatSix(1_000);
+  }
+
+  /** The fixture has the first thousand of these rows, as store format 6 wrote them. */
+  private void appendToFormatSix(int batchRows) throws IOException {
     // The mutants run this from another module, which lacks this one's resources.
     Path fixture =
         Path.of(
@@ -263,12 +272,12 @@ class ArrangementTest {
     rows.findLastRows(later, joined, 1, new KeyProbe(1));
     assertThat(joined).containsExactly(801);
 
-    for (int size = 1_000; size < model.size(); size += 250) {
+    for (int size = 1_000; size < model.size(); size += batchRows) {
       var byKey = model.stream().limit(size).collect(Collectors.groupingBy(List::getFirst));
       for (String key : keys) {
         assertThat(search(rows, key)).containsExactlyInAnyOrderElementsOf(byKey.get(key));
       }
-      rows.append(model.subList(size, size + 250).stream().map(Values::encode).toList());
+      rows.append(model.subList(size, size + batchRows).stream().map(Values::encode).toList());
       rows = open(rows.flush());
       while (rows.compactSome()) {}
     }
