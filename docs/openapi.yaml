@@ -1092,7 +1092,7 @@ paths:
           description: 'As it now is.'
           headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
-        '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node, or the `programs` in the reply would keep purged rows for longer.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blinding:
@@ -1317,7 +1317,7 @@ components:
       type: object
       required: [type, title, status, detail]
       properties:
-        programs: {type: array, items: {type: string}, description: 'Those that keep a new version or table from being made.'}
+        programs: {type: array, items: {type: string}, description: 'Those that keep a new version, table or retention from being made.'}
         reasons: {type: object, additionalProperties: {type: string}, description: 'Why each of them cannot start.'}
         written_off: {type: array, items: {type: string}, description: 'The lost depots whose facts the program would read.'}
         earliest: {$ref: '#/components/schemas/Time', description: 'The time that an answer or a progress has reached.'}

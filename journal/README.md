@@ -286,6 +286,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [The office purges by writing its live rows again, and each twin by copying its arrangement](the-office-purges-by-writing-its-live-rows-again.md)
 - [Every read of a reference searches an arrangement, and a read with no bound is checked](every-read-of-a-reference-is-arranged.md)
+- [The plan bounds a late read of a reference by the retention](the-plan-bounds-a-late-read-by-the-retention.md)
 - [The room's alert joins forward, and its deadlines keep the scan's time of day](the-rooms-alert-joins-forward.md)
 - [A snapshot is sent while it is read](a-snapshot-is-sent-while-it-is-read.md)
 

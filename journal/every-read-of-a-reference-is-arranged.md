@@ -21,6 +21,8 @@ If its time has no bound either, it keeps the rows. That is still a known issue.
 
 ## A time with no bound
 
+This check has since [given way to a bound in the plan](the-plan-bounds-a-late-read-by-the-retention.md).
+
 In `missing(p, t), booked{parcel: p, customer: c}, account{customer: c} @ t`, a booking may come at any time, and then asks for any customer as of an old `t`. So its model needs every row for ever, and the purge waited for ever.
 
 | option | why not, or why |

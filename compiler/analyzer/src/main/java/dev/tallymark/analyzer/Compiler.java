@@ -13,8 +13,10 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.place.PurgeWaits;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.LateReads;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -55,10 +57,19 @@ public final class Compiler {
    * @param own the version's rules as they were written
    * @param analysis those rules, with the guards of a catch-up or of expired facts
    * @param isProbe whether even its own were put together from the rules of an accepted program
+   * @param readsLate whether both have the bounds of {@link LateReads}
    */
-  record Run(Analysis own, Analysis analysis, boolean isProbe) {
+  record Run(Analysis own, Analysis analysis, boolean isProbe, boolean readsLate) {
+    Run(Analysis own, Analysis analysis, boolean isProbe) {
+      this(own, analysis, isProbe, false);
+    }
+
     Run asProbe() {
-      return new Run(own, analysis, true);
+      return new Run(own, analysis, true, readsLate);
+    }
+
+    Run readingLate() {
+      return new Run(own, analysis, isProbe, true);
     }
   }
 
@@ -128,19 +139,55 @@ public final class Compiler {
     return plan(run, layout, startPoint)
         .then(
             made ->
-                Result.of(
-                    new Compiled(
-                        made.analysis,
-                        layout.awaitsBounds() ? made.plan.awaitingBounds() : made.plan,
-                        made.lookBack,
-                        made.mayWaitLonger),
-                    List.of()));
+                withLateReads(made, run, layout.keptMillis())
+                    .then(
+                        lookBack ->
+                            Result.of(
+                                new Compiled(
+                                    made.analysis,
+                                    layout.awaitsBounds() ? made.plan.awaitingBounds() : made.plan,
+                                    lookBack,
+                                    made.mayWaitLonger),
+                                List.of())));
+  }
+
+  /** Under a retention, no run that goes on may hold the purge back for ever (I8). */
+  private static Result<LookBack> withLateReads(Compiled made, Run run, long keptMillis) {
+    boolean goesOn = made.lookBack.startPoint().scope().until() == Time.FOR_EVER;
+    Optional<Span> unbounded = PurgeWaits.unboundedRead(made.plan).filter(_ -> goesOn);
+    if (unbounded.isPresent() && keptMillis != Time.FOR_EVER) {
+      return Result.refused(List.of(LateReads.unbounded(unbounded.get())));
+    }
+    return Result.of(
+        unbounded.isPresent() || run.readsLate
+            ? made.lookBack.readingLateBy(keptMillis)
+            : made.lookBack,
+        List.of());
   }
 
   /** The rules of one run. */
   static Result<Run> analyze(Program program, Layout layout, StartPoint startPoint) {
     return Analyzer.analyze(ScopedProgram.of(program, startPoint), layout)
-        .then(own -> scoped(own, startPoint));
+        .then(own -> withinRetention(own, layout, startPoint));
+  }
+
+  private static Result<Run> withinRetention(Analysis own, Layout layout, StartPoint startPoint) {
+    if (layout.keptMillis() == Time.FOR_EVER) {
+      return scoped(own, startPoint);
+    }
+    return LateReads.bound(own.withBoundsAwaited().orElse(own), layout.keptMillis())
+        .then(
+            bounded ->
+                bounded.isEmpty()
+                    ? scoped(own, startPoint)
+                    : withoutWarnings(Analyzer.analyze(bounded.get(), layout))
+                        .then(analysis -> scoped(analysis, startPoint))
+                        .then(run -> Result.of(run.readingLate(), List.of())));
+  }
+
+  /** The written rules have had them. */
+  private static Result<Analysis> withoutWarnings(Result<Analysis> again) {
+    return again.value().isPresent() ? new Result<>(again.value(), List.of()) : again;
   }
 
   static Result<Run> scoped(Analysis own, StartPoint startPoint) {
@@ -187,7 +234,7 @@ public final class Compiler {
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
-            .then(analysis -> scoped(analysis, startPoint))
+            .then(analysis -> withinRetention(analysis, layout, startPoint))
             .then(run -> planToStore(run, layout, startPoint));
     return new Result<>(
         result

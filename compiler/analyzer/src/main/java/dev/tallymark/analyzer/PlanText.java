@@ -59,16 +59,8 @@ public final class PlanText {
           "supersede " + relation + " by " + by + " after " + of(after);
       case Compaction.Recomputed(var relation, var tables) ->
           "recompute " + String.join(", ", tables) + " from " + relation;
-      case Compaction.Purged(var relation, _, var after, var lateReads) ->
-          "purge "
-              + relation
-              + " after "
-              + of(after)
-              + lateReads.stream()
-                  .map(
-                      read ->
-                          ", checking %s at %s".formatted(read.relation(), terms(read.notBefore())))
-                  .collect(Collectors.joining());
+      case Compaction.Purged(var relation, _, var after) ->
+          "purge " + relation + " after " + of(after);
       case Compaction.Summarized(var relation, var group, long enough, var least, var greatest) ->
           "summarize %s by (%s): %d, least (%s), greatest (%s)"
               .formatted(relation, terms(group), enough, terms(least), terms(greatest));

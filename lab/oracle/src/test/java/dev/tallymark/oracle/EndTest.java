@@ -153,7 +153,7 @@ class EndTest {
           }
         };
     Runner runner =
-        layout instanceof Layout.Fleet(int shards, _, _, _)
+        layout instanceof Layout.Fleet(int shards, _, _, _, _)
             ? new Fleet(subject, plan, shards, random, keep)
             : new OneProcess(subject, plan, random, keep);
     runner.announce();

@@ -86,7 +86,7 @@ final class Judge {
     judge.play(
         switch (layout) {
           case Layout.OneProcess _ -> new OneProcess(subject, plan, judge.random, judge::answer);
-          case Layout.Fleet(int shards, _, _, _) ->
+          case Layout.Fleet(int shards, _, _, _, _) ->
               new Fleet(subject, plan, shards, judge.random, judge::answer);
         });
     judge.checkModel();

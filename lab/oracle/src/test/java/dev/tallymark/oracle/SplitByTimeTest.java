@@ -212,7 +212,7 @@ class SplitByTimeTest {
               .add(answer.row());
         };
     Runner runner =
-        layout instanceof Layout.Fleet(int shards, _, _, _)
+        layout instanceof Layout.Fleet(int shards, _, _, _, _)
             ? new Fleet(subject, plan, shards, random, keep)
             : new OneProcess(subject, plan, random, keep);
     runner.announce();

@@ -204,7 +204,7 @@ class StartTest {
   private static Set<Row> play(Case subject, Plan plan, Layout layout, SplittableRandom random) {
     var rows = new LinkedHashSet<Row>();
     Runner runner =
-        layout instanceof Layout.Fleet(int shards, _, _, _)
+        layout instanceof Layout.Fleet(int shards, _, _, _, _)
             ? new Fleet(subject, plan, shards, random, answer -> rows.add(answer.row()))
             : new OneProcess(subject, plan, random, answer -> rows.add(answer.row()));
     runner.announce();

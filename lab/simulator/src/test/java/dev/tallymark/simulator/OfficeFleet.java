@@ -95,7 +95,11 @@ final class OfficeFleet {
   Catalog.Outcome offer(String name, String source, StartPoint start, LocalWork work) {
     CompiledProgram compiled =
         CompiledProgram.compile(
-                schema, new Layout.Fleet(shards, work), new Source(name, source), start)
+                schema,
+                new Layout.Fleet(shards, work)
+                    .keeping(nodes.catalog.fleet().retention().keptMillis()),
+                new Source(name, source),
+                start)
             .orElseThrow();
     return nodes.catalog.apply(
         new Change.AddProgram(name, source, 0, true)

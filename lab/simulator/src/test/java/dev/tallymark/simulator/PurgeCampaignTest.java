@@ -7,17 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,14 +36,53 @@ class PurgeCampaignTest {
 
   private static final Map<Integer, Long> READS_AT = Map.of(11, 9_000L, 12, 11_000L);
 
-  /** Their time has no bound, so a parcel that comes back after the retention may stop them. */
-  private static final List<Integer> READING_LATE = List.of(1, 34);
-
-  /** {@link PurgeTest} has that as a known bug. */
-  private static final int HOLDS_THE_PURGE = 34;
+  /**
+   * Readers whose time has no bound, and what the manual says that they mean under the retention.
+   * The first two are among the shapes.
+   */
+  private static final List<Late> LATE =
+      List.of(
+          new Late(
+              SHAPES.get(1),
+              late(
+                  "missing(p, t), booked{parcel: p, customer: c, at: b}, account{customer: c, tier: k, at: a} @ max(t, b - 4s), a < t")),
+          new Late(
+              SHAPES.get(34),
+              late("missing(p, t), scan{parcel: p, status: s, at: b}, account{tier: s, zone: k, at: a} @ max(t, b - 4s), a < t")
+                  .replace("k: symbol", "k: number")),
+          new Late(
+              late("missing(p, t), booked{parcel: p, customer: k}, !account{customer: k} @ t"),
+              late(
+                  "missing(p, t), booked{parcel: p, customer: k, at: b}, b <= t + 4s, !account{customer: k} @ t")),
+          new Late(
+              late("missing(p, t), booked{parcel: p, customer: k}, cancelled{parcel: \"p1\"} @ t"),
+              late(
+                  "missing(p, t), booked{parcel: p, customer: k, at: b}, cancelled{parcel: \"p1\", at: a} @ max(t, b - 4s), a < t")),
+          new Late(
+              late("missing(p, t), of(p, c), account{customer: c, tier: k} @ t")
+                  + ".decl of(p: symbol, c: symbol) of(p, c) :- booked{parcel: p, customer: c}.",
+              late(
+                  "missing(p, t), booked{parcel: p, customer: c, at: b}, account{customer: c, tier: k, at: a} @ max(t, b - 4s), a < t")),
+          new Late(
+              late(
+                  "missing(p, t), booked{parcel: p, customer: c}, k = cat(c, to_string(n)), n = count : { account{tier: \"gold\"} @ t }"),
+              late(
+                  "missing(p, t), booked{parcel: p, customer: c, at: b}, b <= t + 4s, k = cat(c, to_string(n)), n = count : { account{tier: \"gold\"} @ t }")),
+          new Late(
+              late(
+                  "scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s, account{customer: c, zone: z} @ b, rate{zone: z, cents: x} @ b, k = to_string(x)"),
+              late(
+                  "scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s, m = max(b, s - 4s), account{customer: c, zone: z, at: a} @ m, a < b, rate{zone: z, cents: x, at: e} @ m, e < b, k = to_string(x)")));
 
   /** Their answers show customers who have no booking. */
   private static final List<Integer> LISTING = List.of(10, 11, 32, 33);
+
+  private record Late(String source, String meaning) {}
+
+  private static String late(String body) {
+    return ReferenceCampaignTest.program(
+        "p: symbol, k: symbol", ReferenceCampaignTest.MISSING + "o(p, k) :- " + body + ".");
+  }
 
   static LongStream seeds() {
     long first = Long.getLong("references.firstSeed", 0);
@@ -70,13 +108,28 @@ class PurgeCampaignTest {
     assertThat(play.fleet.purgedThrough()).isPositive();
   }
 
+  static IntStream lateShapes() {
+    return IntStream.range(0, LATE.size());
+  }
+
+  /** No fact is a retention late, so the versions together give the whole model. */
+  @ParameterizedTest
+  @MethodSource("lateShapes")
+  void aLateReaderIsReplacedBeforeAnythingExpires(int shape) {
+    var play = new ReferencePlay(shape);
+    play.fleet.retain(1_000 * RETENTION);
+    play.replacing(LATE.get(shape).source, OptionalLong.empty(), StartPoint.hidingBefore(0));
+  }
+
   private static final class Purging extends ReferencePlay {
     private final Map<String, FakeDisk.Copy> oldDisks = new HashMap<>();
     private final boolean mayKeepRows;
+    private final int firstLateShape;
 
     Purging(long seed) {
       super(seed);
       mayKeepRows = seed % 3 == 0;
+      firstLateShape = (int) (seed % 2);
     }
 
     void play() {
@@ -86,6 +139,18 @@ class PurgeCampaignTest {
       fleet.change("account", false, "customer who left", Reference.BEGINNING, "first secret", 1L);
       fleet.change("account", false, "customer who left", 2 * STEP, "second secret", 1L);
       fleet.change("account", true, "customer who left", 5 * STEP, "", 0L);
+      fleet.change("account", false, "gold one who left", Reference.BEGINNING, "gold", 1L);
+      fleet.change("account", true, "gold one who left", 5 * STEP, "", 0L);
+      for (int shape = firstLateShape; shape < LATE.size(); shape += 2) {
+        Late late = LATE.get(shape);
+        Deployment program =
+            fleet.deploy(
+                "p" + readers.size(),
+                late.source,
+                StartPoint.BEGINNING,
+                pick(List.of(LocalWork.values())));
+        readers.add(new Reader(program, late.source, 0));
+      }
       fleet.nodes.world.network().setWeather(random.nextInt(3) == 0 ? Weather.STORM : Weather.CALM);
       for (int step = 0; step < STEPS; step++) {
         if (step < 2 || random.nextInt(3) == 0) {
@@ -113,31 +178,25 @@ class PurgeCampaignTest {
             .allMatch(node -> mayKeepRows && !node.startsWith(OFFICE));
       }
       sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
-      readers.forEach(this::judgeUnlessStopped);
+      readers.forEach(this::judgeByItsMeaning);
     }
 
-    /** One that has met a purged time says so, and has given no false row. */
-    private void judgeUnlessStopped(Reader reader) {
-      fleet.nodes.world.run(60_000);
-      Optional<String> reason = fleet.nodes.tally("t0").node().suspended(reader.program());
-      if (reason.isEmpty()) {
-        judge(reader);
-        return;
-      }
-      assertThat(SHAPES.indexOf(reader.source())).as(reason.get()).isIn(READING_LATE);
-      assertThat(reason.get()).contains("a time that the retention has purged");
-      for (String node : List.of("t0", "t2")) {
-        assertThat(fleet.answers(node, reader.program()))
-            .map(answer -> Values.decode(answer.values()))
-            .as(reader.source())
-            .doesNotHaveDuplicates()
-            .isSubsetOf(modelOf(reader));
-      }
+    /** A late reader may lack rows of its model, but no others than the manual says. */
+    private void judgeByItsMeaning(Reader reader) {
+      String meaning =
+          LATE.stream()
+              .filter(late -> late.source.equals(reader.source()))
+              .map(Late::meaning)
+              .findFirst()
+              .orElse(reader.source());
+      var meant = new Reader(reader.program(), meaning, reader.since());
+      assertThat(modelOf(meant)).as(meaning).isSubsetOf(modelOf(reader));
+      judge(meant);
     }
 
     private void deployOrBeRefused() {
       int shape = random.nextInt(SHAPES.size());
-      if (!mayKeepRows && (shape == HOLDS_THE_PURGE || LISTING.contains(shape))) {
+      if (!mayKeepRows && LISTING.contains(shape)) {
         shape = 0;
       }
       long purged = fleet.purgedThrough();

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.OfficeFleet.OFFICE;
 import static dev.tallymark.simulator.OfficeFleet.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -10,8 +11,11 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -293,7 +297,6 @@ class PurgeTest {
   }
 
   @Test
-  @KnownBug("the nodes that have the deleted key")
   void soDoesOneThatLooksAScanUpByValueOnTheShards() {
     expectErasureBesideALateLookUp(LocalWork.ON_SHARDS);
   }
@@ -302,13 +305,16 @@ class PurgeTest {
     var three = new OfficeFleet(1, 2, 3, 3).withOffice();
     three.retain(RETENTION);
     three.change("account", false, "one who leaves", Reference.BEGINNING, "gold", 2L);
-    three.deploy("value", ReferenceCampaignTest.SHAPES.get(34), StartPoint.BEGINNING, where);
+    Deployment reader =
+        three.deploy("value", ReferenceCampaignTest.SHAPES.get(34), StartPoint.BEGINNING, where);
     three.change("account", true, "one who leaves", 10_000L, "", 0L);
+    three.send("scan", "p", "d000", 1_000L, "gold");
     three.close(4_000, "d000", "d001", OFFICE);
     three.nodes.world.run(90_000);
     three.close(100_000, "d000", "d001", OFFICE);
     three.nodes.world.run(300_000);
 
+    assertThat(three.rows(reader)).containsExactly(List.of("p", 2L));
     assertThat(three.purgedThrough()).isGreaterThanOrEqualTo(10_000);
     assertThat(three.nodesWith("one who leaves"))
         .as("the nodes that have the deleted key")
@@ -316,20 +322,108 @@ class PurgeTest {
   }
 
   @Test
-  void itIsSuspendedBeforeItReadsAsOfAPurgedTime() {
-    Deployment alert = fleet.deploy("alert", ALERT);
-    deleteTheLeaver();
+  void soDoesOneThatTestsABlindedColumn() {
+    fleet.change("person", false, "ann", Reference.BEGINNING, "a secret name", "ann@old");
+    Deployment reader =
+        fleet.deploy(
+            "blinded",
+            ".decl o(p: symbol, n: number) .output o o(p, strlen(k)) :- scan{parcel: p, at: t},"
+                + " booked{parcel: p}, person{id: \"ann\", name: k} @ t.");
     fleet.send("scan", "p", "d000", 2_000L, "arrive");
+    fleet.send("booked", "p", "d000", 12_000L, "ann");
+    fleet.change("person", true, "ann", 10_000L, "", "");
+    closeAll(12_000);
+    rest();
+    assertThat(fleet.nodesWith("a secret name")).contains("t0");
     closeAll(100_000);
     rest();
 
-    fleet.send("booked", "p", "d000", 110_000L, "one who leaves");
-    closeAll(110_000);
+    assertThat(fleet.rows(reader)).containsExactly(List.of("p", 13L));
+    assertThat(fleet.nodesWith("a secret name")).isEmpty();
+  }
+
+  @Test
+  void aSecondBookingOfAnOldParcelFindsOnlyARowThatHasHeldSince() {
+    fleet.change("account", false, "bob", Reference.BEGINNING, "gold", 1L);
+    fleet.change("account", false, "bob", 10_000L, "basic", 1L);
+    Deployment alert = fleet.deploy("alert", ALERT);
+    deleteTheLeaver();
+    List<String> customers = List.of("ann", "bob", "one who leaves");
+    customers.forEach(name -> fleet.send("scan", "of " + name.charAt(0), "d000", 2_000L, "arrive"));
+    closeAll(100_000);
     rest();
 
-    assertThat(fleet.rows(alert)).as("the customer was not unknown then").isEmpty();
-    assertThat(fleet.nodes.tally("t0").node().suspended(alert).orElseThrow())
-        .contains("a time that the retention has purged");
+    customers.forEach(name -> fleet.send("booked", "of " + name.charAt(0), "d000", 110_000L, name));
+    fleet.send("scan", "new", "d001", 111_000L, "arrive");
+    fleet.send("booked", "new", "d001", 111_000L, "nobody");
+    closeAll(120_000);
+    rest();
+
+    assertThat(fleet.rows(alert))
+        .as("bob was not basic then, and nobody of the three was unknown")
+        .containsExactlyInAnyOrder(List.of("of a", "gold and more"), List.of("new", "unknown"));
+    assertThat(fleet.nodes.tally("t0").node().suspended(alert)).isEmpty();
+  }
+
+  @Test
+  void eachReadFromBeforeTheRetentionIsCounted() {
+    Deployment alert = fleet.deploy("alert", ReferenceCampaignTest.SHAPES.get(1));
+    deleteTheLeaver();
+    fleet.send("scan", "p", "d000", 2_000L, "arrive");
+    fleet.send("booked", "p", "d000", 2_000 + RETENTION, "one who leaves");
+    closeAll(2_000 + RETENTION);
+    assertThat(fleet.rows(alert)).containsExactly(List.of("p", "a secret tier"));
+    assertThat(undefinedResults(alert)).isZero();
+
+    fleet.send("booked", "p", "d000", 110_000L, "one who leaves");
+    closeAll(110_000);
+
+    assertThat(undefinedResults(alert)).isPositive();
+  }
+
+  @Test
+  void aTotalThatCouldLackSuchARowIsRefused() {
+    String total =
+        """
+        .decl gold(p: symbol, s: time)
+        gold(p, s) :- scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s,
+                      account{customer: c, tier: "gold"} @ b.
+        .decl o(w: time, n: number)
+        .output o
+        o(w, n) :- tick(2s, w), n = count : { gold(_p, s), w <= s, s < w + 2s }.
+        """;
+
+    assertThatThrownBy(() -> fleet.deploy("total", total)).hasMessageContaining("late-read");
+    fleet.deploy("bounded", total.replace("b <= s,", "b <= s, s <= b + 9s,"));
+  }
+
+  @Test
+  void soIsAReadThatNothingCanBound() {
+    String start = ".decl o(s: symbol) .output o o(s) :- scan{status: s}, ";
+    for (String read : List.of("!account{customer: s}", "!person{id: \"ann\", name: s}")) {
+      assertThatThrownBy(() -> fleet.deploy("past", start + read + " @ 9000."))
+          .hasMessageContaining("late-read");
+    }
+  }
+
+  @Test
+  void noRetentionIsShorterThanALateReaderWasPlannedFor() {
+    Deployment alert = fleet.deploy("alert", ALERT);
+    var shorter = new Change.Retain(OptionalLong.of(RETENTION - 1), OptionalLong.empty());
+    assertThat(fleet.nodes.catalog.apply(shorter)).isEqualTo(Catalog.Outcome.REFUSED);
+
+    fleet.nodes.catalog.apply(new Change.RemoveProgram(alert.origin()));
+    assertThat(fleet.nodes.catalog.apply(shorter)).isEqualTo(Catalog.Outcome.CHANGED);
+
+    var plannedBefore = new Change.AddProgram("alert", ALERT, 0, true).with(alert.options());
+    assertThat(fleet.nodes.catalog.apply(plannedBefore)).isEqualTo(Catalog.Outcome.REFUSED);
+  }
+
+  private long undefinedResults(Deployment program) {
+    var counts = new ArrayList<OptionalLong>();
+    fleet.nodes.tally("t0").call(node -> node.undefinedResults(program, counts::add));
+    fleet.nodes.settle();
+    return counts.getFirst().orElseThrow();
   }
 
   private Deployment deploy(String name, long since) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * are never withdrawn, so one that came too soon is still there when later rows have refuted it.
  */
 class ReferenceCampaignTest {
-  private static final String MISSING =
+  static final String MISSING =
       """
       .decl missing(p: symbol, t: time)
       missing(p, t) :- scan{parcel: p, at: t, status: s}, s != "delivered",
@@ -130,7 +130,7 @@ class ReferenceCampaignTest {
               "o(p, w, a) :- tick(2s, w), cancelled(p, a) @ w + 1, !contains(\"1\", p)."),
           program("t: time", "o(t) :- scan{at: t}, !cancelled{parcel: \"p1\"} @ t."));
 
-  private static String program(String columns, String rules) {
+  static String program(String columns, String rules) {
     return ".decl o(" + columns + ")\n.output o\n" + rules + "\n";
   }
 

@@ -91,10 +91,14 @@ class ReferencePlay {
 
   /** Facts expire between its two replacements, if it is given a retention. */
   void replacing(String source, OptionalLong retention) {
+    replacing(source, retention, StartPoint.BEGINNING);
+  }
+
+  void replacing(String source, OptionalLong retention, StartPoint start) {
     fleet.withOffice();
     sites.add(OFFICE);
     IntStream.range(0, 12).forEach(_ -> change(Reference.BEGINNING));
-    var reader = new Reader(fleet.deploy("p", source), source, 0);
+    var reader = new Reader(fleet.deploy("p", source, start, LocalWork.AT_DEPOTS), source, 0);
     for (int step = 0; step < STEPS; step++) {
       for (String site : sites) {
         play(site, step * STEP);

@@ -35,8 +35,10 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
 import java.util.EnumMap;
 import java.util.List;
@@ -78,6 +80,9 @@ public final class CompilingExaminer implements Examiner {
   private static final int DRAFT_PERCENT = 100;
   private static final int STARTED_PERCENT = 300;
 
+  /** What a new program is planned for. */
+  private record Target(Generation generation, long keptMillis) {}
+
   private final Genesis genesis;
 
   /** The runs of one program may see different revisions of the schema. */
@@ -93,7 +98,7 @@ public final class CompilingExaminer implements Examiner {
    */
   private final boolean deployed;
 
-  private final Generation generation;
+  private final Target target;
   private final FairExecutor threads;
   private final Reservations reservations;
   private final StoredRows storedRows;
@@ -104,7 +109,7 @@ public final class CompilingExaminer implements Examiner {
         genesis,
         Optional.empty(),
         false,
-        Generation.FOUNDING,
+        new Target(Generation.FOUNDING, Time.FOR_EVER),
         new FairExecutor("compile", THREADS, MAX_WAITING),
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000),
         new StoredRows());
@@ -115,7 +120,7 @@ public final class CompilingExaminer implements Examiner {
       Genesis allRevisions,
       Optional<Deployment> earlierRun,
       boolean deployed,
-      Generation generation,
+      Target target,
       FairExecutor threads,
       Reservations reservations,
       StoredRows storedRows) {
@@ -124,7 +129,7 @@ public final class CompilingExaminer implements Examiner {
     revisions = revisionsOf(allRevisions);
     this.earlierRun = earlierRun;
     this.deployed = deployed;
-    this.generation = generation;
+    this.target = target;
     this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
@@ -137,7 +142,7 @@ public final class CompilingExaminer implements Examiner {
         allRevisions,
         earlierRun,
         true,
-        generation,
+        target,
         threads,
         reservations,
         storedRows);
@@ -150,7 +155,7 @@ public final class CompilingExaminer implements Examiner {
         allRevisions,
         Optional.of(run),
         true,
-        generation,
+        target,
         threads,
         reservations,
         storedRows);
@@ -158,6 +163,15 @@ public final class CompilingExaminer implements Examiner {
 
   @Override
   public CompilingExaminer in(Generation other) {
+    return planningFor(new Target(other, target.keptMillis));
+  }
+
+  @Override
+  public CompilingExaminer under(Retention retention) {
+    return planningFor(new Target(target.generation, retention.keptMillis()));
+  }
+
+  private CompilingExaminer planningFor(Target other) {
     return new CompilingExaminer(
         genesis, allRevisions, earlierRun, deployed, other, threads, reservations, storedRows);
   }
@@ -183,7 +197,7 @@ public final class CompilingExaminer implements Examiner {
     Genesis now = genesis.atRevision(genesis.schema().revision());
     var steady =
         new CompilingExaminer(
-            now, allRevisions, earlierRun, deployed, generation, threads, reservations, storedRows);
+            now, allRevisions, earlierRun, deployed, target, threads, reservations, storedRows);
     try {
       threads.execute(
           caller,
@@ -290,8 +304,11 @@ public final class CompilingExaminer implements Examiner {
       Runnable poll) {
     Layout.Fleet layout =
         earlierRun
-            .map(run -> RunLayouts.of(run, allRevisions, run.schemaRevision(), localWork))
-            .orElseGet(() -> new Layout.Fleet(generation.shards(genesis), localWork));
+            .map(run -> RunLayouts.again(run, allRevisions, localWork))
+            .orElseGet(
+                () ->
+                    new Layout.Fleet(target.generation.shards(genesis), localWork)
+                        .keeping(target.keptMillis));
     Verdict verdict = verdict(compile(genesis, source, startPoint, layout, poll));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());

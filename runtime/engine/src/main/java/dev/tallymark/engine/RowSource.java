@@ -33,9 +33,6 @@ public interface RowSource {
   /** Whether a plan may read it with no key, as one that lists a reference does. */
   boolean mayBeListed();
 
-  /** A read of its reference as of an earlier time may miss rows, which have been purged. */
-  long firstRead();
-
   /** Rises whenever rows of its reference may have been purged. */
   long purges();
 

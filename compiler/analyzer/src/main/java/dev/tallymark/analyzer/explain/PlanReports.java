@@ -2,7 +2,6 @@ package dev.tallymark.analyzer.explain;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
-import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.explain.Explanation.Export;
@@ -11,6 +10,7 @@ import dev.tallymark.analyzer.explain.Explanation.Offsite;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.offsite.OffsiteStay;
+import dev.tallymark.analyzer.place.PurgeWaits;
 import dev.tallymark.analyzer.place.Whereabouts;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
@@ -208,18 +208,13 @@ final class PlanReports {
   private static Kept keptOfReference(Table table, String where, Stage stage) {
     String name = table.relation().name();
     for (Compaction one : stage.compactions()) {
-      if (one instanceof Compaction.Purged(var relation, var time, var after, var lateReads)
-          && relation.equals(name)) {
-        if (RetentionLag.of(after, time).stream()
-            .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED)) {
-          String ever = "for ever, replaced and deleted rows too, since a later fact may read them";
-          return new Kept(name, columns(table), where, ever, true);
-        } else if (!lateReads.isEmpty()) {
-          String risk =
-              "as long as the reference has the row. The time of this read has no bound, so the"
-                  + " program is suspended if a fact makes it read from before the retention";
-          return new Kept(name, columns(table), where, risk, false);
-        }
+      if (one instanceof Compaction.Purged purged
+          && purged.relation().equals(name)
+          && PurgeWaits.isUnbounded(purged)) {
+        String ever =
+            "replaced and deleted rows too, since a later fact may read them: for ever, or as long"
+                + " as a fleet's retention";
+        return new Kept(name, columns(table), where, ever, true);
       }
     }
     return new Kept(name, columns(table), where, "as long as the reference has the row", false);

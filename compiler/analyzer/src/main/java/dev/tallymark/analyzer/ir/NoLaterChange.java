@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The negation that the checker makes of each read of a reference: {@code !{ later, changed <
@@ -37,6 +38,17 @@ public record NoLaterChange(Negation negation, Term changed, Atom later, Compari
   /** As of which it reads. */
   public Term time() {
     return isEarlier.right();
+  }
+
+  /** The same read as of another time. */
+  public Negation asOf(Variable other) {
+    var moved = new Comparison(Operator.LESS, isEarlier.left(), other, isEarlier.span());
+    List<Literal> body = List.of(later, negation.body().get(1), moved);
+    var used = Variables.of(body);
+    return new Negation(
+        Stream.concat(negation.outer().stream().filter(used::contains), Stream.of(other)).toList(),
+        body,
+        negation.span());
   }
 
   /** The variables of its key and its time. */

@@ -6,6 +6,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -15,13 +16,29 @@ import java.util.TreeMap;
  * @param readsFrom for each stream that it reads, the least clock of a fact that it uses
  * @param firstRead it reads no reference as of an earlier time. {@link Time#FOR_EVER} if it reads
  *     none.
+ * @param lateReadMillis present if its rules leave open how late they read a reference: the
+ *     retention that the plan was made for, or {@link Time#FOR_EVER} if there was none
  */
-public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom, long firstRead) {
-  /** It is stored among the streams, under a name that none can have. */
+public record LookBack(
+    StartPoint startPoint,
+    SortedMap<String, Long> readsFrom,
+    long firstRead,
+    OptionalLong lateReadMillis) {
+  /** These are stored among the streams, under names that none can have. */
   private static final String FIRST_READ = "@";
+
+  private static final String LATE_READ = "@late";
 
   public LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom) {
     this(startPoint, readsFrom, Time.FOR_EVER);
+  }
+
+  public LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom, long firstRead) {
+    this(startPoint, readsFrom, firstRead, OptionalLong.empty());
+  }
+
+  public LookBack readingLateBy(long millis) {
+    return new LookBack(startPoint, readsFrom, firstRead, OptionalLong.of(millis));
   }
 
   /** No fact has a later clock. */
@@ -38,6 +55,7 @@ public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom,
     if (firstRead != Time.FOR_EVER) {
       stored.put(FIRST_READ, firstRead);
     }
+    lateReadMillis.ifPresent(millis -> stored.put(LATE_READ, millis));
     out.list(stored.entrySet(), (from, o) -> o.text(from.getKey()).signed(from.getValue()));
   }
 
@@ -48,6 +66,10 @@ public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom,
       readsFrom.put(in.text(), in.signed());
     }
     long firstRead = requireNonNullElse(readsFrom.remove(FIRST_READ), Time.FOR_EVER);
-    return new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom), firstRead);
+    OptionalLong late =
+        readsFrom.remove(LATE_READ) instanceof Long millis
+            ? OptionalLong.of(millis)
+            : OptionalLong.empty();
+    return new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom), firstRead, late);
   }
 }

@@ -123,9 +123,14 @@ final class FetchLinks {
         && Steps.inputs(step).stream().anyMatch(one -> sparse.contains(one) && !isGathered(one));
   }
 
-  /** A tick can pass without a cut, and a copy of a link might outstay an {@code offsite} limit. */
+  /**
+   * A tick can pass without a cut. A copy of a link might outstay an {@code offsite} limit, and no
+   * purge would reach a copy of a reference's row.
+   */
   private boolean isPossible() {
-    return all.stream()
+    return specs.values().stream()
+            .noneMatch(spec -> spec.home().isPresent() && names.schema().isReference(spec.stream()))
+        && all.stream()
             .flatMap(step -> Steps.inputs(step).stream())
             .map(input -> names.relation(input).kind())
             .noneMatch(

@@ -101,6 +101,7 @@ final class OwnReferenceRows {
     var time = names.row(changes.relation()).get(columns.indexOf(clock));
     List<Wait> after = lifetimes.doneWith(send.relation(), clock, time, outlines.get(stage).steps);
     if (after.stream().anyMatch(wait -> wait.through().isEmpty())) {
+      outlines.get(stage).compactions.add(new Compaction.Purged(send.relation(), time, after));
       return;
     }
     office.steps.add(new Step.Join(changes, List.copyOf(body)));

@@ -47,7 +47,7 @@ public final class Placement {
     return switch (layout) {
       case Layout.OneProcess _ ->
           new Placement(outputs, LocalWork.AT_DEPOTS, names).inOneProcess(steps);
-      case Layout.Fleet(int shards, LocalWork asked, _, _) -> {
+      case Layout.Fleet(int shards, LocalWork asked, _, _, _) -> {
         boolean forbidden = asked.offloads() && OffloadedSteps.keepPrivateValues(steps, names);
         yield new Placement(outputs, forbidden ? LocalWork.AT_DEPOTS : asked, names)
             .bestInFleet(steps, shards);

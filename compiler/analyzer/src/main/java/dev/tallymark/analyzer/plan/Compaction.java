@@ -59,19 +59,11 @@ public sealed interface Compaction {
       implements Compaction {}
 
   /**
-   * The arranged rows of a reference may be purged through any time that is past.
+   * The arranged rows of a reference may be purged through any time that is past. An engine's own
+   * rows of one have this only if the waits have no end, and else are {@link Superseded}.
    *
    * @param after over {@code time}: once met, no step reads the reference as of that time or an
-   *     earlier one, but for the late reads
+   *     earlier one
    */
-  record Purged(String relation, Variable time, List<Wait> after, List<LateRead> lateReads)
-      implements Compaction {}
-
-  /**
-   * A tuple of this relation may read the reference at any time, however old its own is. No purge
-   * waits for that, so the engine must stop at a tuple that could read as of a purged time (I8).
-   *
-   * @param notBefore over the {@linkplain Table#row row}: it reads no earlier than each of these
-   */
-  record LateRead(String relation, List<Term> notBefore) {}
+  record Purged(String relation, Variable time, List<Wait> after) implements Compaction {}
 }

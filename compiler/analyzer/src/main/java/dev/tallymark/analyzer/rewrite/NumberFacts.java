@@ -55,7 +55,7 @@ public final class NumberFacts {
   }
 
   public static Draft apply(Draft draft, Layout layout, Namespace names) {
-    if (!(layout instanceof Layout.Fleet(_, LocalWork localWork, _, boolean mayNumber)
+    if (!(layout instanceof Layout.Fleet(_, LocalWork localWork, _, boolean mayNumber, _)
         && mayNumber
         && localWork.offloads())) {
       return draft;

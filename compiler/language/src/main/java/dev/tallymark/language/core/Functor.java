@@ -96,7 +96,12 @@ public enum Functor {
    * One of the four calls that read the calendar, in a zone that is no constant. See {@link
    * PinnedZones#call}. No program can spell it.
    */
-  IN_ZONE;
+  IN_ZONE,
+  /**
+   * 1 if a read of a reference as of its first argument finds all rows, since they are kept from
+   * its second on. Otherwise it is 0, and counts as an undefined result. No program can spell it.
+   */
+  IS_KEPT;
 
   /** The comparison that this makes into a number, if it is one of those. */
   public Optional<Literal.Operator> comparison() {

@@ -168,7 +168,7 @@ final class Typing {
           LOGICAL_OR,
           LOGICAL_XOR ->
           uniform(call, Slot.INTEGRAL);
-      case BUCKET, WRAPPING, SHARD_OF, WAIT_TIME -> uniform(call, Set.of(Type.NUMBER));
+      case BUCKET, WRAPPING, SHARD_OF, WAIT_TIME, IS_KEPT -> uniform(call, Set.of(Type.NUMBER));
       case CAT, REVEAL, IN_ZONE -> uniform(call, Set.of(Type.SYMBOL));
       case IS_EQUAL, IS_LESS, IS_AT_MOST -> condition(call, Slot.ANY);
       case IS_MATCH, IS_CONTAINED -> condition(call, Set.of(Type.SYMBOL));

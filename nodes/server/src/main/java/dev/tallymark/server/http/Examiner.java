@@ -12,6 +12,7 @@ import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Generation;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.server.Json;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,11 @@ public interface Examiner {
 
   /** One that plans new programs for that generation of shards. */
   default Examiner in(Generation generation) {
+    return this;
+  }
+
+  /** One that plans new programs and versions for that retention. */
+  default Examiner under(Retention retention) {
     return this;
   }
 

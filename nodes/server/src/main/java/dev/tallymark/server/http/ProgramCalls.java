@@ -684,22 +684,24 @@ final class ProgramCalls {
       Consumer<Examiner.Refused> otherwise) {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
-    chosen.examine(
-        exchange.bearer().name(),
-        source,
-        startPoint,
-        localWork,
-        fleet,
-        abandoned::get,
-        verdict ->
-            exchange.later(
-                () -> {
-                  switch (verdict) {
-                    case Examiner.Accepted accepted -> then.accept(accepted);
-                    case Examiner.Busy _ -> throw Problem.overloaded();
-                    case Examiner.Refused refused -> otherwise.accept(refused);
-                  }
-                }));
+    chosen
+        .under(RetentionCalls.retention(new Session<>(exchange, supervisor)))
+        .examine(
+            exchange.bearer().name(),
+            source,
+            startPoint,
+            localWork,
+            fleet,
+            abandoned::get,
+            verdict ->
+                exchange.later(
+                    () -> {
+                      switch (verdict) {
+                        case Examiner.Accepted accepted -> then.accept(accepted);
+                        case Examiner.Busy _ -> throw Problem.overloaded();
+                        case Examiner.Refused refused -> otherwise.accept(refused);
+                      }
+                    }));
   }
 
   PlanRoom planRoom() {

@@ -103,12 +103,24 @@ final class RetentionCalls {
           switch (outcome) {
             case CHANGED, ALREADY_SO -> reply(session);
             case UNKNOWN -> throw Problem.noQuorum();
-            case REFUSED ->
-                throw new Problem(
-                    409,
-                    "Facts may expire only once their effects are on two tally nodes, and this fleet has one.");
+            case REFUSED -> throw refusalOf(change, session);
           }
         });
+  }
+
+  private static Problem refusalOf(Change.Retain change, Session<Tally> session) {
+    Fleet fleet = session.ask(machines -> machines.catalog().current());
+    List<String> readers =
+        fleet.retention().keeping(change.factsMillis(), change.answersMillis()).outlastedBy(fleet);
+    return readers.isEmpty()
+        ? new Problem(
+            409,
+            "Facts may expire only once their effects are on two tally nodes, and this fleet has one.")
+        : new Problem(
+                409,
+                "These programs read a reference as of a time with no bound, and would keep its deleted rows for longer than that: %s. Replace each by rules that bound the time, or remove it and add it again afterwards."
+                    .formatted(String.join(", ", readers)))
+            .with("programs", readers);
   }
 
   private static void reply(Session<Tally> session) {
@@ -125,7 +137,7 @@ final class RetentionCalls {
     session.exchange().reply(200, body);
   }
 
-  private static Retention retention(Session<Tally> session) {
+  static Retention retention(Session<Tally> session) {
     return session.ask(machines -> machines.catalog().current().retention());
   }
 

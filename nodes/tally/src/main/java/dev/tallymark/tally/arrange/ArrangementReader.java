@@ -74,7 +74,6 @@ final class ArrangementReader {
     windowClass = WindowClass.of(windowMillis);
     bytesBefore = -current.bytesReceived;
     current.readers.add(this);
-    input.setFirstRead(() -> this.current.firstRead);
   }
 
   /** A reader whose floor never rises can never move to one that begins later. */

@@ -453,7 +453,8 @@ record NewRuns(
 
   private Layout layoutOf(ProgramVersion version) {
     return RunLayouts.of(
-        program, fleet.generation(), genesis, version.schemaRevision(), version.localWork());
+            program, fleet.generation(), genesis, version.schemaRevision(), version.localWork())
+        .keeping(fleet.retention().keptMillis());
   }
 
   private static String timeText(long time) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,10 +242,6 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   }
 
   /** Tells it the earliest time as of which its arrangement still has a reference's rows. */
-  public final void setFirstRead(LongSupplier time) {
-    table.setFirstRead(time);
-  }
-
   private int streamOf(RetentionLag lag) {
     return lag.stream().map(schema::streamNumber).orElse(TICKS);
   }

@@ -12,7 +12,6 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import dev.tallymark.storage.key.ClockIndex;
 import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
@@ -26,7 +25,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +52,6 @@ final class ArrangedTable implements RowSource {
   private long skippedBefore = Long.MAX_VALUE;
   private long lastSkip = Long.MAX_VALUE;
   private boolean leavesKeysOut;
-  private LongSupplier firstRead = () -> Time.NEVER;
 
   // Of all its searches: how many there were, the links that they followed, and the rows they gave.
   private long searches = 1;
@@ -306,17 +303,8 @@ final class ArrangedTable implements RowSource {
   }
 
   @Override
-  public long firstRead() {
-    return firstRead.getAsLong();
-  }
-
-  @Override
   public long purges() {
     return purges;
-  }
-
-  void setFirstRead(LongSupplier time) {
-    firstRead = time;
   }
 
   @Override

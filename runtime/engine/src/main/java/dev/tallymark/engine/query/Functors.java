@@ -79,6 +79,7 @@ final class Functors {
                   : binary(unsigned ? Long::remainderUnsigned : (x, y) -> x % y));
       case POWER -> real ? floats(StrictMath::pow) : r -> wholePower(r, unsigned);
       case WRAPPING, AT_PERCENTILE, WAIT_TIME -> unary(x -> x);
+      case IS_KEPT -> binary((time, kept) -> kept <= time || machine.noValue() ? 1 : 0);
       case REVEAL -> throw new IllegalArgumentException("only a depot knows a token's value");
       case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
       case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();

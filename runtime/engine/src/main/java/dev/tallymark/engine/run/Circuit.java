@@ -106,10 +106,8 @@ final class Circuit implements QueryBuilder.Sources {
 
   private final Map<String, Store> runningTotals = new HashMap<>();
 
-  /** The tables whose rows a running aggregate or a check must see once only. */
+  /** The tables whose rows a running aggregate must see once only. */
   private final Set<String> counted = new HashSet<>();
-
-  private final List<PurgedReadCheck> purgedReadChecks = new ArrayList<>();
 
   /** The candidates of joins that have {@linkplain EarlierWitness refuted} most of their pairs. */
   private final Set<String> sifted = new HashSet<>();
@@ -128,12 +126,6 @@ final class Circuit implements QueryBuilder.Sources {
       var live = new LiveTable(table, machine, agenda);
       tables.put(table.relation().name(), live);
       hold(table.relation().name(), live);
-    }
-    for (Compaction compaction : stage.compactions()) {
-      if (compaction instanceof Compaction.Purged purged) {
-        inPlace(purged.relation())
-            .ifPresent(rows -> purged.lateReads().forEach(read -> wire(read, rows)));
-      }
     }
     for (Step step : shape.steps()) {
       switch (step) {
@@ -360,14 +352,6 @@ final class Circuit implements QueryBuilder.Sources {
                     level ->
                         new TurnOrder(level, time -> delta(List.of(candidate), 0, List.of(time))))
                 .orElse(null));
-    for (PurgedReadCheck check : purgedReadChecks) {
-      if (check.read().relation().equals(step.candidate().relation())) {
-        var row =
-            new Atom(
-                PENDING, List.copyOf(table(check.read().relation()).table().row()), Span.NOWHERE);
-        decision.checkFirst(new Trigger(delta(List.of(row), 0, check.read().notBefore()), check));
-      }
-    }
     decisions.add(decision);
     decisionsBySteps.put(step, decision);
     if (shape.tier(head) == Tier.DECIDED) {
@@ -407,16 +391,6 @@ final class Circuit implements QueryBuilder.Sources {
     } else {
       react(head, List.of(step.candidate()), columns, decision::arrive);
     }
-  }
-
-  /** Its check comes before the table's other triggers. A repeat has been read already. */
-  private void wire(Compaction.LateRead read, RowSource rows) {
-    LiveTable askers = table(read.relation());
-    var whole = new Atom(read.relation(), List.copyOf(askers.table().row()), Span.NOWHERE);
-    var check = new PurgedReadCheck(read, rows);
-    askers.onNew(new Trigger(delta(List.of(whole), 0, read.notBefore()), check));
-    purgedReadChecks.add(check);
-    counted.add(read.relation());
   }
 
   private void wire(Compaction.Superseded compaction) {

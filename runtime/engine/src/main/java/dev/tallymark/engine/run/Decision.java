@@ -14,8 +14,6 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +40,6 @@ final class Decision implements Holder {
   /** For so many of the next ready candidates. */
   private int fetched;
 
-  private final List<Trigger> checks = new ArrayList<>(0);
-
-  /** How many of those the open candidate has passed. */
-  private int checked;
-
   /** The queries start from a row of {@code pending}. */
   Decision(
       Machine machine,
@@ -68,11 +61,6 @@ final class Decision implements Holder {
 
   void onReady(Runnable listener) {
     onReady = listener;
-  }
-
-  /** Each candidate fires it before its verdict. */
-  void checkFirst(Trigger check) {
-    checks.add(check);
   }
 
   /** The query finds a binding for a pending row as long as no witness refutes it. */
@@ -165,7 +153,6 @@ final class Decision implements Holder {
         fetchAhead();
         open = waiting.takeReady(cut);
         verdict.start(open.row());
-        checked = 0;
         machine.spend(1);
       }
       if (!decide(open)) {
@@ -187,11 +174,6 @@ final class Decision implements Holder {
   }
 
   private boolean decide(Covered candidate) {
-    for (; checked < checks.size(); checked++) {
-      if (!checks.get(checked).fire(candidate.row())) {
-        return false;
-      }
-    }
     Outcome outcome;
     while ((outcome = verdict.next()) == Outcome.FOUND) {
       head.add(

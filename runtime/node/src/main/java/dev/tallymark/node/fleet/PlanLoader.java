@@ -107,8 +107,7 @@ final class PlanLoader {
   }
 
   private Layout.Fleet layout() {
-    return RunLayouts.of(
-        program, allRevisions, program.schemaRevision(), program.options().localWork());
+    return RunLayouts.again(program, allRevisions, program.options().localWork());
   }
 
   private Result<CompiledProgram> compile(StartPoint startPoint, Layout.Fleet layout) {

@@ -11,6 +11,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import dev.tallymark.seal.Time;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -71,6 +72,11 @@ public record ProgramOptions(
   /** See {@link LookBack#firstRead}. */
   public long firstRead() {
     return lookBack().map(LookBack::firstRead).orElse(Time.FOR_EVER);
+  }
+
+  /** See {@link LookBack#lateReadMillis}. */
+  public OptionalLong lateReadMillis() {
+    return lookBack().map(LookBack::lateReadMillis).orElse(OptionalLong.empty());
   }
 
   public ProgramOptions withCompiled(CompiledProgram compiled) {

@@ -3,6 +3,7 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -24,6 +25,25 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
   /** Whether a close is so far ahead of the time of day that it is no time at all. */
   public static boolean isFarAhead(long close, long now) {
     return close > now + FAR_AHEAD_MILLIS;
+  }
+
+  /** How long a reference's ended rows stay, which plans are made for. */
+  public long keptMillis() {
+    return factsMillis.orElse(Time.FOR_EVER);
+  }
+
+  /** Whether the run would keep such rows for longer (I8). */
+  boolean isOutlastedBy(Deployment run) {
+    return !QuestionName.isQuestion(run.name())
+        && run.options().lateReadMillis().orElse(0) > keptMillis();
+  }
+
+  /** The names of the programs that would. Their earlier runs end by themselves. */
+  public List<String> outlastedBy(Fleet fleet) {
+    return fleet.programs().values().stream()
+        .filter(this::isOutlastedBy)
+        .map(Deployment::name)
+        .toList();
   }
 
   /** Those of the two that are set. */

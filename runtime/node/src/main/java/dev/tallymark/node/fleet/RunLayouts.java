@@ -3,11 +3,18 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.rewrite.NumberFacts;
+import dev.tallymark.seal.Time;
 import java.util.List;
 
 /** What the next plans of a deployed program are made for. */
 public final class RunLayouts {
   private RunLayouts() {}
+
+  /** For the same run again, which must give the same rows, whatever the retention is now. */
+  public static Layout.Fleet again(Deployment run, Genesis genesis, LocalWork localWork) {
+    return of(run, genesis, run.schemaRevision(), localWork)
+        .keeping(run.options().lateReadMillis().orElse(Time.FOR_EVER));
+  }
 
   public static Layout.Fleet of(
       Deployment program, Genesis genesis, int schemaRevision, LocalWork localWork) {

@@ -382,6 +382,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(fleet, false);
     }
     Retention next = fleet.retention().keeping(retain.factsMillis(), retain.answersMillis());
+    if (!next.outlastedBy(fleet).isEmpty()) {
+      return unchanged(fleet, false);
+    }
     return next.equals(fleet.retention())
         ? unchanged(fleet, true)
         : changed(fleet.with(fleet.version() + 1, next));

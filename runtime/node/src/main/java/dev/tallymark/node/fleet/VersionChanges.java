@@ -130,6 +130,7 @@ final class VersionChanges {
               ? Optional.of(run)
                   .filter(_ -> fleet.generations().has(run.generation()))
                   .filter(_ -> MissingFacts.ofRun(fleet, run).isEmpty())
+                  .filter(_ -> !fleet.retention().isOutlastedBy(run))
                   .filter(
                       _ -> !fleet.revisions().hasDroppedAny(run.startPoint().scope().allTables()))
                   .map(_ -> run.withId(ids.incrementAndGet(), reign))
