@@ -68,7 +68,8 @@ class SizeCommandTest {
   @CsvSource({
     "parcels=5, 7d, the streams are scan",
     "-5, 7d, --rate takes",
-    "5, soon, --retain takes a time"
+    "5, soon, --retain takes a time",
+    "5, 7, --retain takes a time with its unit"
   })
   void aWrongOptionIsRefusedWithItsCause(String rate, String retain, String cause) {
     var outcome = run("--rate=" + rate, "--retain", retain, MISSING);

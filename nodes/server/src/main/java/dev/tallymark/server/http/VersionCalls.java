@@ -271,15 +271,26 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                 409, "The program was replaced, but somebody has already removed it.");
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
-          body.set("divided_at", dividedAt(now, done.at()));
+          long start = beginningOf(request.source(), now, done.at());
+          body.set("divided_at", dividedAt(now, start));
           done.warnings().forEach(body.withArrayProperty("warnings")::add);
-          body.put("start", StartJson.orNull(done.at()));
+          body.put("start", StartJson.orNull(start));
           RetentionCalls.addRetentionForChanges(
               session,
               now,
               body,
               () -> programs.replyWithPlans(session.exchange(), 200, now, body));
         });
+  }
+
+  /** That is before the time of the change if its rules were in force, so that it made no version. */
+  private static long beginningOf(String source, Deployment program, long at) {
+    return program.history().reversed().stream()
+        .filter(one -> one.cause().isReplacement() && one.from() <= at)
+        .filter(one -> one.source().equals(source))
+        .findFirst()
+        .map(ProgramVersion::from)
+        .orElse(Math.min(at, program.requestedStart().start()));
   }
 
   /** For each output, when the version began that is in force after this time. */

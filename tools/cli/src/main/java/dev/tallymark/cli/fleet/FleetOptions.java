@@ -46,7 +46,7 @@ final class FleetOptions {
 
   private static final int DEFAULT_TALLIES = 3;
   private static final long DEFAULT_ALLOWANCE_MILLIS = 5_000;
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)?");
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)");
 
   @Option(names = "--schema", paramLabel = "FILE", description = "The fleet's schema.")
   private @Nullable Path schema;
@@ -306,10 +306,10 @@ final class FleetOptions {
   private static long millis(String option, String time) {
     Matcher parts = DURATION.matcher(time);
     if (!parts.matches()) {
-      throw new BadConfig(option + " takes a time such as 500ms, 30s, 5m or 7d.");
+      throw new BadConfig(option + " takes a time with its unit, such as 500ms, 30s, 5m or 7d.");
     }
     TimeUnit unit =
-        switch (Objects.requireNonNullElse(parts.group(2), "ms")) {
+        switch (parts.group(2)) {
           case "s" -> TimeUnit.SECONDS;
           case "m" -> TimeUnit.MINUTES;
           case "h" -> TimeUnit.HOURS;

@@ -51,6 +51,10 @@ class ReplaceIT {
                     .get("version")
                     .intValue())
             .isEqualTo(2);
+        JsonNode again =
+            tally.insist("POST", MISSING + "/versions/2/restore?start=" + 27 * HOUR, "").is(200).json();
+        assertThat(again.get("version").intValue()).isEqualTo(2);
+        assertThat(again.get("start").longValue()).isEqualTo(26 * HOUR);
         tally.insist("PUT", "/v1/statics/region?from=5", "d000\tsouth\n").is(409);
         tally.insist("PUT", "/v1/statics/region", "d000\n").is(400);
         tally.insist("PUT", "/v1/statics/region", "").is(400);
