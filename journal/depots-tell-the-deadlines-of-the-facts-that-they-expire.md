@@ -38,8 +38,7 @@ We built none of these.
 In 400 fresh chains of each of the two kinds with expiry, no row was lost or false, but 8 had a refusal that it no longer excuses. Two had a lateness and a computed deadline, so the candidate lacked `due`, which is mended.
 
 ## What is left
-- The other six, which the long check `changes` will meet. Two edit `due` into a fixed wait under a lateness, which the planner splits into two negations (seeds 100206 and 100214 of the far deadlines).
-  Four are catch-ups of listed deadlines that read expired facts (seeds 100050, 100121, 100203 and 100214 while facts expire).
+- The other six were [fixed later](bugs/edits-were-refused-for-facts-that-they-did-not-need.md).
 - The deadlines are of all facts of a stream. One pickup that is due next year, even a finished one, bars a reader that cannot be handed over, until `--no-handover` gives it up. So does a feed that writes 9999 for no deadline.
 - A `.state` reads all history, and no deadline bounds that. Its tuples would have to be handed over as the waits are, and new rules could not be applied to their past.
 - A reader of references could be handed over, if the reads that follow its wait are as of its deadline.

@@ -149,6 +149,11 @@ public final class Changes {
     return LateUnions.latenessIn(version.rules()).values().stream().reduce(0L, Math::max);
   }
 
+  /** See {@link KeptGuards#waitsForListedRows}. */
+  public static boolean waitsForListedRows(VersionRules version) {
+    return analyze(version, OptionalLong.empty()).value().filter(KeptGuards::waitsForListedRows).isPresent();
+  }
+
   /** See {@link KeptGuards#forTakingOver}. */
   public static Optional<TakenWaits> forTakingOver(
       VersionRules version, long at, long kept, TableReader tables) {

@@ -97,7 +97,10 @@ public final class Compiler {
                     || (!made.program().equals(written.program()) && isAccepted()));
             return isRewrittenFurther.get();
           };
-      return Planner.plan(made, layout, mayRewriteFurther)
+      // A catch-up is short, and may take waits over with rules that wait only a fixed time.
+      RunScope scope = lookBack.startPoint().scope();
+      boolean keepsWaitsWhole = scope.catchUp().isPresent() && scope.taken().isPresent();
+      return Planner.plan(made, layout, mayRewriteFurther, keepsWaitsWhole)
           .then(
               plan ->
                   Result.of(

@@ -55,30 +55,32 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
-    return plan(analysis, layout, () -> SeededStates.areIn(analysis));
+    return plan(analysis, layout, () -> SeededStates.areIn(analysis), false);
   }
 
   /**
    * For rules that were made from a program, of which {@code isAccepted} says whether it has a
    * plan.
+   *
+   * @param keepsWaitsWhole see {@link SplitLateUnions#apply}
    */
-  static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
+  static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(_ -> Order.remembering(() -> planWithLateFacts(analysis, layout, isAccepted)))
+            .then(_ -> Order.remembering(() -> planWithLateFacts(analysis, layout, isAccepted, keepsWaitsWhole)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
             && layout instanceof Layout.Fleet fleet
             && fleet.localWork().offloads()
-        ? plan(analysis, fleet.with(LocalWork.AT_DEPOTS), isAccepted)
+        ? plan(analysis, fleet.with(LocalWork.AT_DEPOTS), isAccepted, keepsWaitsWhole)
         : plan;
   }
 
   private static Result<Plan> planWithLateFacts(
-      Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
+      Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
     Result<Plan> plan =
-        Blinding.plan(withLateUnionsSplit(analysis), layout, Planner::planOnValues, isAccepted);
+        Blinding.plan(withLateUnionsSplit(analysis, keepsWaitsWhole), layout, Planner::planOnValues, isAccepted);
     if (plan.value().isPresent() || !LateUnions.areIn(analysis.program())) {
       return plan;
     }
@@ -89,10 +91,10 @@ public final class Planner {
     return written.value().isEmpty() ? written : plan;
   }
 
-  private static Analysis withLateUnionsSplit(Analysis analysis) {
+  private static Analysis withLateUnionsSplit(Analysis analysis, boolean keepsWaitsWhole) {
     return LateUnions.areIn(analysis.program())
         ? Analyzer.analyzeRewritten(
-                analysis, rules -> SplitLateUnions.apply(rules, analysis.needs()))
+                analysis, rules -> SplitLateUnions.apply(rules, analysis.needs(), keepsWaitsWhole))
             .value()
             .orElse(analysis)
         : analysis;

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Order;
@@ -60,11 +61,15 @@ final class OrderedRows {
 
   /** What the flows that are still in use ask for, and no program has read since the calm. */
   Stream<String> unneeded() {
+    // A salvaged catalog has only the digest of a catch-up's plan.
+    var bodies = new PlanBodies();
+    cluster.fleets().values().forEach(fleet -> fleet.programs().values().forEach(bodies::add));
     List<ArrangementSpec> tables =
         cluster.fleets().tailMap(calmVersion).values().stream()
             .flatMap(fleet -> fleet.programs().values().stream())
             .flatMap(Deployment::runs)
             .distinct()
+            .map(run -> run.withBodiesFrom(bodies))
             .flatMap(program -> Planned.of(program, cluster.genesis()).plan().stages().stream())
             .flatMap(stage -> stage.tables().stream())
             .flatMap(table -> table.arranged().stream())

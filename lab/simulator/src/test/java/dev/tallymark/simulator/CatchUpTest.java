@@ -190,6 +190,19 @@ class CatchUpTest {
   }
 
   @Test
+  void norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads() {
+    String packed = "o(p, t) :- packed{item: p, at: t}.";
+    Deployment program = ann.deploy("p", MISSING.formatted(2) + packed);
+    ann.replace(program, MISSING.formatted(3) + packed, 5 * HOUR);
+
+    fleet.scan("A", "d000", 6 * HOUR, "arrive");
+    List.of("d000", "d001").forEach(depot -> fleet.closeOneStream("scan", 20 * HOUR, depot));
+    fleet.world.run(10_000);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v2");
+  }
+
+  @Test
   void norDoesANewTotalOnceTheOldVersionHasEnded() {
     Deployment program = ann.deploy("p", EVERYWHERE);
     ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);

@@ -43,6 +43,7 @@ class WaitsOnExpiredFactsTest {
       .static holiday(day: time)
       .static grace(hours: number)
       .static sla(route: symbol, hours: number)
+      .static promise(parcel: symbol, ordered: time, by: time)
       """;
   private static final String PICKUP =
       "scan{parcel: p, depot: d, at: t, route: r, due: e, status: \"pickup\"}";
@@ -554,6 +555,47 @@ class WaitsOnExpiredFactsTest {
 
     assertThat(admin.now("o").quotas()).isEqualTo(4);
     assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
+  void theyCatchUpIfAReaderWithALatenessIsGivenAFixedWait() {
+    String late = "\n.late scan 2h";
+    Deployment reader = deploy(LATE + late, LocalWork.AT_DEPOTS);
+    pickUp(40, 200, "open", "done");
+    done(45, "done");
+    fleet.close(100 * HOUR, "d000", "d001");
+    closeAndExpire(100);
+
+    expectQuietly(edit(LATE.replace("u <= e", "u <= t + 30h") + late, LocalWork.AT_DEPOTS));
+    fleet.close(101 * HOUR, "d000", "d001");
+    fleet.world.run(5_000);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
+  void aListWithRowsFromBeforeTheFactsThatAreKeptIsEdited() {
+    admin.putTable(
+        "promise",
+        List.of(
+            List.of("longDone", HOUR, 30 * HOUR),
+            List.of("broughtForward", 80 * HOUR, 95 * HOUR),
+            List.of("open", 80 * HOUR, 130 * HOUR)));
+    String listed =
+        ".decl o(parcel: symbol) .output o o(p) :- promise(p, t, x), "
+            + UNDONE.replace("<= e", "<= x + %dh")
+            + ".";
+    Deployment reader = deploy(listed.formatted(10), LocalWork.AT_DEPOTS);
+    done(10, "longDone");
+    closeAndExpire(100);
+
+    assertThat(edit(listed.formatted(1), LocalWork.AT_DEPOTS))
+        .isInstanceOf(ReplaceOutcome.Done.class)
+        .asString()
+        .contains("catches up only on rows that need no fact from before");
+    close(140);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("broughtForward v2", "open v2");
   }
 
   @Test

@@ -15,9 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 
 /**
  * Rewrites a program so that it needs no fact that has expired. It then gives no row that rests on
@@ -29,9 +29,9 @@ import java.util.function.Predicate;
 public final class KeptGuards {
   /**
    * @param first no row rests on an earlier fact
-   * @param ofWindows says which points' windows get a guard of their own
+   * @param ofWindows says which points of a body have windows that get a guard of their own
    */
-  private record Guard(String suffix, long first, Predicate<Literal.Point> ofWindows) {}
+  private record Guard(String suffix, long first, BiPredicate<Literal.Point, List<Literal>> ofWindows) {}
 
   private record Copy(String relation, Guard guard) {}
 
@@ -62,9 +62,11 @@ public final class KeptGuards {
     }
     // A catch-up's tests may reach further back than any open wait does.
     boolean isCatchUp = scope.catchUp().isPresent();
-    // No wait of an aggregate is handed over, so its guard can drop none.
-    Predicate<Literal.Point> ofCounts = point -> isCatchUp && point instanceof Literal.Aggregate;
-    Optional<Guard> single = scope.taken().map(waits -> new Guard(TAKEN, waits.first(), ofCounts));
+    // No wait of an aggregate or of a listed row is handed over, so their guards can drop none.
+    BiPredicate<Literal.Point, List<Literal>> ofUntaken =
+        (point, body) ->
+            isCatchUp && (point instanceof Literal.Aggregate || isListed(body, whole));
+    Optional<Guard> single = scope.taken().map(waits -> new Guard(TAKEN, waits.first(), ofUntaken));
     boolean isForAll = scope.taken().filter(TakenWaits::ofAllRules).isPresent();
     boolean guardsOthers = single.isEmpty() || isCatchUp;
     return raised(
@@ -72,7 +74,7 @@ public final class KeptGuards {
             start,
             first -> {
               Optional<Guard> other =
-                  Optional.of(new Guard("/kept", first, _ -> true)).filter(_ -> guardsOthers);
+                  Optional.of(new Guard("/kept", first, (_, _) -> true)).filter(_ -> guardsOthers);
               return new KeptGuards(whole, kept)
                   .rewritten(single.or(() -> other), isForAll ? single : other);
             })
@@ -92,10 +94,25 @@ public final class KeptGuards {
             kept,
             start,
             first -> {
-              Optional<Guard> guard = Optional.of(new Guard(TAKEN, first, _ -> false));
+              Optional<Guard> guard = Optional.of(new Guard(TAKEN, first, (_, _) -> false));
               return new KeptGuards(whole, kept).rewritten(guard, guard.filter(_ -> ofAllRules));
             })
         .map(fitted -> new TakenWaits(fitted.first, ofAllRules, 0));
+  }
+
+  /** Whether a catch-up may leave out a row that rests on no fact, which nothing hands over. */
+  public static boolean waitsForListedRows(Analysis analysis) {
+    return analysis.points().stream()
+        .anyMatch(
+            point ->
+                point instanceof Analysis.Waits waits
+                    && !waits.need().isEmpty()
+                    && isListed(waits.rule().body(), analysis));
+  }
+
+  /** Whether tables alone give the rows for which it waits. */
+  private static boolean isListed(List<Literal> body, Analysis analysis) {
+    return body.stream().filter(Literal.Atom.class::isInstance).allMatch(analysis.needs()::timeless);
   }
 
   private record Fitted(Analysis analysis, long first) {}
@@ -188,7 +205,7 @@ public final class KeptGuards {
         version
             .expiringClockOf(literal)
             .ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, guard.first)));
-        if (literal instanceof Literal.Point point && guard.ofWindows.test(point)) {
+        if (literal instanceof Literal.Point point && guard.ofWindows.test(point, body)) {
           guarded.addAll(windowsAreKept(point));
         }
       }

@@ -47,6 +47,7 @@ public final class SplitLateUnions {
   private final Needs needs;
   private final Feeds feeds;
   private final Namespace names;
+  private final boolean keepsWaitsWhole;
   private final NarrowLateUnions narrowing;
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, Parts> parts = new HashMap<>();
@@ -56,15 +57,20 @@ public final class SplitLateUnions {
 
   private final Set<String> lateSelections = new HashSet<>();
 
-  private SplitLateUnions(Needs needs, Feeds feeds, Namespace names) {
+  private SplitLateUnions(Needs needs, Feeds feeds, Namespace names, boolean keepsWaitsWhole) {
+    this.keepsWaitsWhole = keepsWaitsWhole;
     this.feeds = feeds;
     this.needs = needs;
     this.names = names;
     narrowing = new NarrowLateUnions(needs.dependencies(), names, rules::add);
   }
 
-  /** Of the negations that one becomes, the last keeps its span, and so its whole need. */
-  public static Program apply(Program program, Needs needs) {
+  /**
+   * Of the negations that one becomes, the last keeps its span, and so its whole need.
+   *
+   * @param keepsWaitsWhole leaves each rule's own negation one step, which can take a wait over
+   */
+  public static Program apply(Program program, Needs needs, boolean keepsWaitsWhole) {
     var names = new Namespace(program);
     // These two would no longer find their patterns afterwards.
     List<Clause> clauses =
@@ -72,7 +78,7 @@ public final class SplitLateUnions {
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
     Feeds feeds = Feeds.of(NegateZeroCounts.apply(aligned).program(names));
     Dependencies dependencies = feeds.dependencies();
-    var pass = new SplitLateUnions(needs, feeds, names);
+    var pass = new SplitLateUnions(needs, feeds, names, keepsWaitsWhole);
     for (List<String> component : dependencies.components()) {
       component.forEach(relation -> pass.add(relation, dependencies.rules(relation)));
     }
@@ -107,7 +113,7 @@ public final class SplitLateUnions {
     for (Literal literal : rule.body()) {
       if (!(literal instanceof Point point) || needs.timeless(point)) {
         body.add(literal);
-      } else if (point instanceof Negation negation && waitsABoundedTime(negation, rule.body())) {
+      } else if (point instanceof Negation negation && !keepsWaitsWhole && waitsABoundedTime(negation, rule.body())) {
         List<Literal> chain = chainOf(withJoinUnfolded(negation, rule.body()));
         body.add(chain.getFirst());
         lateLinks.addAll(chain.subList(1, chain.size()));

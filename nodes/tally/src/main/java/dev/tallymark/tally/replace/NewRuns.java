@@ -148,10 +148,12 @@ record NewRuns(
                 .formatted(version.number(), timeText(stop)),
             HOW_TO_GIVE_UP);
     if (run.filter(NewRuns::leavesOut).isPresent()) {
-      if (waitsOnMissingFacts(old, stop)) {
+      boolean takesWaits = waitsOnMissingFacts(old, stop);
+      if (takesWaits) {
         boolean isLastResort = !waitsOnMissingFacts(version, version.from());
         run = run.map(one -> withOpenWaits(one, version, stop, isLastResort));
-      } else if (!analyses.haveSameRules(old, version)) {
+      }
+      if (takesWaits ? analyses.waitsForListedRows(version) : !analyses.haveSameRules(old, version)) {
         warnings.add(
             "`%s` catches up only on rows that need no fact from before %d, since those are gone"
                 .formatted(program.name(), firstKept()));

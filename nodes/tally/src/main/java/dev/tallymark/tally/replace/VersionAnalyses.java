@@ -116,6 +116,10 @@ public final class VersionAnalyses {
         .flatMap(found -> found);
   }
 
+  boolean waitsForListedRows(ProgramVersion version) {
+    return ask(version, Changes::waitsForListedRows).orElse(false);
+  }
+
   long lateness(ProgramVersion version) {
     return ask(version, Changes::lateness).orElse(0L);
   }

@@ -1,0 +1,22 @@
+# A row waited at the gate for another rule's stream
+
+**Found by** seed 105 of the simulator with `-Dtallymark.replacing=100`, at 4d90356b6.
+
+**How it showed.** After an edit, a row whose need was met did not come until the program's other stream was closed past the change, against I5.
+
+**Cause.** `VersionGate` holds a row for the old version if that needs no further close. It took every depot's close of one stream for that, but the progress needs all of the program's streams.
+
+**Fix.** The row's need must cover each stream that a running version reads.
+
+**Test.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads`, with a mutant.
+
+**Cost.** If two versions give such a row, nodes may differ in its `version`, as for [a streamed row](m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row). The same proof holds, with a stream in place of a depot: the old version may yet give the row by a fact of the other stream.
+A progress for each output would keep the agreement where the streams belong to different outputs. We did not build that.
+
+## Beside it
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Seed 27000049 reported that unread values left a depot | The checker `OrderedRows` read a catch-up's plan from a salvaged catalog, which has only its digest, and so found no reader | It takes the plan of that digest from an earlier version of the catalog. It excuses nothing |
+| A restore of the rules in force replied with the `start` that was asked for (V4) | It makes no version, but the reply gave the time of the change | It gives the time at which those rules began, as the same request again always had (`ReplaceIT`) |
+| `--retain 7` meant 7 ms, in `size` and in `up`. So did `--retain-answers` and `--allowance` | Their unit was optional. All other options of spans required one | It is required (`SizeCommandTest`) |
