@@ -151,7 +151,10 @@ public final class Changes {
 
   /** See {@link KeptGuards#waitsForListedRows}. */
   public static boolean waitsForListedRows(VersionRules version) {
-    return analyze(version, OptionalLong.empty()).value().filter(KeptGuards::waitsForListedRows).isPresent();
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .filter(KeptGuards::waitsForListedRows)
+        .isPresent();
   }
 
   /** See {@link KeptGuards#forTakingOver}. */

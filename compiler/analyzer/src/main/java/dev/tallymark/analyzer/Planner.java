@@ -64,10 +64,14 @@ public final class Planner {
    *
    * @param keepsWaitsWhole see {@link SplitLateUnions#apply}
    */
-  static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
+  static Result<Plan> plan(
+      Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(_ -> Order.remembering(() -> planWithLateFacts(analysis, layout, isAccepted, keepsWaitsWhole)))
+            .then(
+                _ ->
+                    Order.remembering(
+                        () -> planWithLateFacts(analysis, layout, isAccepted, keepsWaitsWhole)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
@@ -80,7 +84,11 @@ public final class Planner {
   private static Result<Plan> planWithLateFacts(
       Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
     Result<Plan> plan =
-        Blinding.plan(withLateUnionsSplit(analysis, keepsWaitsWhole), layout, Planner::planOnValues, isAccepted);
+        Blinding.plan(
+            withLateUnionsSplit(analysis, keepsWaitsWhole),
+            layout,
+            Planner::planOnValues,
+            isAccepted);
     if (plan.value().isPresent() || !LateUnions.areIn(analysis.program())) {
       return plan;
     }

@@ -563,12 +563,12 @@ class WaitsOnExpiredFactsTest {
     Deployment reader = deploy(LATE + late, LocalWork.AT_DEPOTS);
     pickUp(40, 200, "open", "done");
     done(45, "done");
-    fleet.close(100 * HOUR, "d000", "d001");
+    closeLateFacts(100);
     closeAndExpire(100);
 
     expectQuietly(edit(LATE.replace("u <= e", "u <= t + 30h") + late, LocalWork.AT_DEPOTS));
-    fleet.close(101 * HOUR, "d000", "d001");
-    fleet.world.run(5_000);
+    closeLateFacts(101);
+    close(101);
 
     assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
   }
@@ -732,6 +732,11 @@ class WaitsOnExpiredFactsTest {
     fleet.closeOneStream("scan", hour * HOUR, "d000");
     fleet.closeOneStream("scan", hour * HOUR, "d001");
     fleet.world.run(5_000);
+  }
+
+  private void closeLateFacts(long hour) {
+    fleet.closeOneStream("scan_late", hour * HOUR, "d000");
+    fleet.closeOneStream("scan_late", hour * HOUR, "d001");
   }
 
   private void closeAndExpire(long hour) {

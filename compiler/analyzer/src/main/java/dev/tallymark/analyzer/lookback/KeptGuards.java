@@ -31,7 +31,8 @@ public final class KeptGuards {
    * @param first no row rests on an earlier fact
    * @param ofWindows says which points of a body have windows that get a guard of their own
    */
-  private record Guard(String suffix, long first, BiPredicate<Literal.Point, List<Literal>> ofWindows) {}
+  private record Guard(
+      String suffix, long first, BiPredicate<Literal.Point, List<Literal>> ofWindows) {}
 
   private record Copy(String relation, Guard guard) {}
 
@@ -64,8 +65,7 @@ public final class KeptGuards {
     boolean isCatchUp = scope.catchUp().isPresent();
     // No wait of an aggregate or of a listed row is handed over, so their guards can drop none.
     BiPredicate<Literal.Point, List<Literal>> ofUntaken =
-        (point, body) ->
-            isCatchUp && (point instanceof Literal.Aggregate || isListed(body, whole));
+        (point, body) -> isCatchUp && (point instanceof Literal.Aggregate || isListed(body, whole));
     Optional<Guard> single = scope.taken().map(waits -> new Guard(TAKEN, waits.first(), ofUntaken));
     boolean isForAll = scope.taken().filter(TakenWaits::ofAllRules).isPresent();
     boolean guardsOthers = single.isEmpty() || isCatchUp;
@@ -112,7 +112,9 @@ public final class KeptGuards {
 
   /** Whether tables alone give the rows for which it waits. */
   private static boolean isListed(List<Literal> body, Analysis analysis) {
-    return body.stream().filter(Literal.Atom.class::isInstance).allMatch(analysis.needs()::timeless);
+    return body.stream()
+        .filter(Literal.Atom.class::isInstance)
+        .allMatch(analysis.needs()::timeless);
   }
 
   private record Fitted(Analysis analysis, long first) {}

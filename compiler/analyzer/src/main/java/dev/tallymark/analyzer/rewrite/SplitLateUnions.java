@@ -113,7 +113,9 @@ public final class SplitLateUnions {
     for (Literal literal : rule.body()) {
       if (!(literal instanceof Point point) || needs.timeless(point)) {
         body.add(literal);
-      } else if (point instanceof Negation negation && !keepsWaitsWhole && waitsABoundedTime(negation, rule.body())) {
+      } else if (point instanceof Negation negation
+          && !keepsWaitsWhole
+          && waitsABoundedTime(negation, rule.body())) {
         List<Literal> chain = chainOf(withJoinUnfolded(negation, rule.body()));
         body.add(chain.getFirst());
         lateLinks.addAll(chain.subList(1, chain.size()));

@@ -283,7 +283,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         });
   }
 
-  /** That is before the time of the change if its rules were in force, so that it made no version. */
+  /**
+   * That is before the time of the change if its rules were in force, so that it made no version.
+   */
   private static long beginningOf(String source, Deployment program, long at) {
     return program.history().reversed().stream()
         .filter(one -> one.cause().isReplacement() && one.from() <= at)

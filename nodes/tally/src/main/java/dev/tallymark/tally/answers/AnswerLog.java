@@ -246,7 +246,10 @@ final class AnswerLog {
       return List.of();
     }
     return lostSites.apply(
-        Need.of(streamsOf(planned()).map(stream -> new Need.Part(stream, through, Depots.ALL)).toList()));
+        Need.of(
+            streamsOf(planned())
+                .map(stream -> new Need.Part(stream, through, Depots.ALL))
+                .toList()));
   }
 
   /** The numbers of the streams whose closes its progress waits for, in any version that runs. */

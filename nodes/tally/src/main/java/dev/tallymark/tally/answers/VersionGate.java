@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * theirs. So the order of messages picks neither a key's total, nor the version that a row bears.
  *
  * <p>Totals wait, and so do rows that catch up, and a state's first. So does a row that has waited
- * for every depot to close all of the program's streams past the change, since the earlier versions then need no further close.
- * All others pass at once: they must not wait for a silent depot (I5).
+ * for every depot to close all of the program's streams past the change, since the earlier versions
+ * then need no further close. All others pass at once: they must not wait for a silent depot (I5).
  */
 final class VersionGate {
   private static final int WAITING = 17;

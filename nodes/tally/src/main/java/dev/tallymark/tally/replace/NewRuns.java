@@ -153,7 +153,9 @@ record NewRuns(
         boolean isLastResort = !waitsOnMissingFacts(version, version.from());
         run = run.map(one -> withOpenWaits(one, version, stop, isLastResort));
       }
-      if (takesWaits ? analyses.waitsForListedRows(version) : !analyses.haveSameRules(old, version)) {
+      if (takesWaits
+          ? analyses.waitsForListedRows(version)
+          : !analyses.haveSameRules(old, version)) {
         warnings.add(
             "`%s` catches up only on rows that need no fact from before %d, since those are gone"
                 .formatted(program.name(), firstKept()));

@@ -52,7 +52,10 @@ class ReplaceIT {
                     .intValue())
             .isEqualTo(2);
         JsonNode again =
-            tally.insist("POST", MISSING + "/versions/2/restore?start=" + 27 * HOUR, "").is(200).json();
+            tally
+                .insist("POST", MISSING + "/versions/2/restore?start=" + 27 * HOUR, "")
+                .is(200)
+                .json();
         assertThat(again.get("version").intValue()).isEqualTo(2);
         assertThat(again.get("start").longValue()).isEqualTo(26 * HOUR);
         tally.insist("PUT", "/v1/statics/region?from=5", "d000\tsouth\n").is(409);
