@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  * does not depend on the depots, and many engines can be sorted by it.
  */
 public final class Due {
-  private static final int TICKS = 0;
+  public static final int TICKS = 0;
 
   private long[] times;
   // No time can stand for "nothing", since a need may be for ever.
@@ -46,7 +46,12 @@ public final class Due {
   }
 
   public void awaitClose(int stream, Depots depots, long time) {
-    await(depots instanceof Depots.All ? 1 + 2 * stream : 2 + 2 * stream, time);
+    await(dialOf(stream, depots), time);
+  }
+
+  /** The dial that these depots' closes of the stream are never beyond. */
+  public static int dialOf(int stream, Depots depots) {
+    return depots instanceof Depots.All ? 1 + 2 * stream : 2 + 2 * stream;
   }
 
   public void awaitAll(Due other) {
@@ -81,7 +86,7 @@ public final class Due {
     return false;
   }
 
-  private void await(int dial, long time) {
+  public void await(int dial, long time) {
     if (dial >= times.length) {
       // It was sized by a cut from before this stream was added to the schema.
       times = Arrays.copyOf(times, dial + 1);

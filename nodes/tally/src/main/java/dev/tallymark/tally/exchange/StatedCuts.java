@@ -5,6 +5,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,25 @@ import java.util.stream.Stream;
  * moves. It is then the same object as before, and takes no time to decode or compare.
  */
 public final class StatedCuts {
+  /** A statement may have hundreds of kilobytes, which are hashed once, and many at a time. */
+  private record Encoded(ByteBuffer bytes, int hash) {
+    Encoded(byte[] bytes) {
+      this(ByteBuffer.wrap(bytes), Arrays.hashCode(bytes));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Encoded encoded && bytes.equals(encoded.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
   private final Roster founders;
-  private Map<ByteBuffer, Cut> last = Map.of();
+  private Map<Encoded, Cut> last = Map.of();
 
   public StatedCuts(Roster founders) {
     this.founders = founders;
@@ -29,14 +47,14 @@ public final class StatedCuts {
   }
 
   List<Cut> readList(In in) {
-    var read = new HashMap<ByteBuffer, Cut>();
-    List<Cut> cuts = in.list(_ -> read.computeIfAbsent(ByteBuffer.wrap(in.bytes()), this::decode));
+    var read = new HashMap<Encoded, Cut>();
+    List<Cut> cuts = in.list(_ -> read.computeIfAbsent(new Encoded(in.bytes()), this::decode));
     last = read;
     return cuts;
   }
 
-  private Cut decode(ByteBuffer bytes) {
-    return last.get(bytes) instanceof Cut known ? known : readCut(new In(bytes.array()), founders);
+  private Cut decode(Encoded cut) {
+    return last.get(cut) instanceof Cut known ? known : readCut(new In(cut.bytes.array()), founders);
   }
 
   private static void write(Cut cut, Roster founders, Out out) {

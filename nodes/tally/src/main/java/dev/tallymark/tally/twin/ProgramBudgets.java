@@ -209,9 +209,8 @@ final class ProgramBudgets {
 
   /** The programs that have no memory for what a depot has after this part of its log. */
   Stream<Long> stoppedAt(Reach reach) {
-    return pace.stops().keySet().stream()
-        .filter(
-            program -> !isHeld(program) && !pace.allows(program, reach.horizon(), reach.marks()));
+    return pace.byStream().keySet().stream()
+        .filter(program -> !pace.allows(program, reach.horizon(), reach.marks()));
   }
 
   boolean waitsForMemory(long program) {

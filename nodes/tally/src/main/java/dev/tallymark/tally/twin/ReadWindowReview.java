@@ -4,7 +4,9 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.StageCuts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the base of each program whose {@link ReadWindow} is limited. Such a program waits for its
@@ -15,6 +17,11 @@ import java.util.List;
 final class ReadWindowReview {
   /** Listing the depots that are behind visits all of them. */
   private static final long LISTING_MILLIS = 250;
+
+  private record Closes(Cut given, int stream) {}
+
+  /** During a review, the senders that have further closes. Most programs are given one cut. */
+  private final Map<Closes, List<String>> ahead = new HashMap<>();
 
   private final Evaluations evaluations;
   private final Frontier frontier;
@@ -33,6 +40,7 @@ final class ReadWindowReview {
       one.readWindow().follow(baseOf(one, isFull && one.guard().isLarge()), one.weighedBytes());
       evaluations.followReadWindow(one);
     }
+    ahead.clear();
   }
 
   private long baseOf(Evaluation evaluation, boolean waitsForAll) {
@@ -80,11 +88,19 @@ final class ReadWindowReview {
 
   private long slowestSender(Cut finished, Cut given, int stream) {
     long slowest = Time.FOR_EVER;
-    for (PastSender sender : sendingTheirPast()) {
-      if (slowest > finished.through(stream) && sender.hasClosesFor(given, stream)) {
-        slowest = Math.min(slowest, finished.through(stream, sender.depot()));
+    for (String depot : ahead.computeIfAbsent(new Closes(given, stream), this::sendersAheadOf)) {
+      if (slowest <= finished.through(stream)) {
+        break;
       }
+      slowest = Math.min(slowest, finished.through(stream, depot));
     }
     return slowest;
+  }
+
+  private List<String> sendersAheadOf(Closes closes) {
+    return sendingTheirPast().stream()
+        .filter(sender -> sender.hasClosesFor(closes.given, closes.stream))
+        .map(PastSender::depot)
+        .toList();
   }
 }

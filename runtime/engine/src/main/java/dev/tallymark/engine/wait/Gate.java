@@ -8,12 +8,14 @@ final class Gate {
   /** In place of a stream: the gate of {@link Wait.Ticks}. */
   static final int TICKS = -1;
 
+  static final int UNLISTED = -1;
+
   final int stream;
   final Depots depots;
   final RowHeap heap;
 
-  // For Gates: whether it lists this one as busy, and how far its numbered cut reaches here.
-  boolean listed;
+  // For Gates: its place among the busy ones, and how far the numbered cut reaches here.
+  int place = UNLISTED;
   long cutNumber;
   long reach;
 

@@ -5,13 +5,21 @@ import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.SpillArea;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The gates that one store's rows wait at. */
+/**
+ * The gates that one store's rows wait at. There may be one for each depot, and a look at a gate
+ * takes several cache misses. So their earliest times lie in one array, and a cut looks only at the
+ * gates whose times some depot has reached.
+ */
 final class Gates {
   /** Thousands of engines must not each keep an empty gate for every depot. */
   private static final int FEW = 32;
@@ -22,6 +30,11 @@ final class Gates {
   private final List<Gate> busy = new ArrayList<>();
   private final SpillArea spillArea;
   private int pruneAt = FEW;
+
+  // By place among the busy gates: a time that no row there is earlier than, and its dial.
+  private long[] earliest = LongArrays.EMPTY_ARRAY;
+  private int[] dials = IntArrays.EMPTY_ARRAY;
+  private boolean mayBeTooEarly;
 
   // Gates remember a cut by its number, since one that is rarely asked would keep an old cut alive.
   private @Nullable Cut cut;
@@ -42,29 +55,59 @@ final class Gates {
   }
 
   void add(Gate gate, long time, int row) {
-    if (!gate.listed) {
-      gate.listed = true;
-      busy.add(gate);
+    if (gate.place == Gate.UNLISTED) {
+      list(gate);
     }
     gate.heap.add(time, row);
+    earliest[gate.place] = Math.min(earliest[gate.place], time);
     if (due != null) {
-      await(gate, time, due);
+      due.await(dials[gate.place], time);
     }
   }
 
-  /** To be called whenever a row leaves a gate. */
-  void noteRemoval() {
-    due = null;
-    mayHaveEmptyGates = true;
+  private void list(Gate gate) {
+    gate.place = busy.size();
+    busy.add(gate);
+    if (gate.place == earliest.length) {
+      earliest = Arrays.copyOf(earliest, 2 * gate.place + 1);
+      dials = Arrays.copyOf(dials, earliest.length);
+    }
+    earliest[gate.place] = Time.FOR_EVER;
+    dials[gate.place] =
+        gate.stream == Gate.TICKS ? Due.TICKS : Due.dialOf(gate.stream, gate.depots);
   }
 
-  /** Rows mostly wait for the end of a window, and a look at each depot's gate is a cache miss. */
+  /** To be called whenever rows have left a gate. */
+  void noteRemoval(Gate gate) {
+    earliest[gate.place] = gate.heap.size() > 0 ? gate.heap.earliest() : Time.FOR_EVER;
+    due = null;
+    mayHaveEmptyGates |= gate.heap.size() == 0;
+  }
+
+  /** The same, where a row leaves some gate or other. */
+  void noteRemoval() {
+    mayBeTooEarly = true;
+    due = null;
+  }
+
+  private void correctTimes() {
+    if (mayBeTooEarly) {
+      mayBeTooEarly = false;
+      busy.forEach(this::noteRemoval);
+    }
+  }
+
+  private boolean isEmpty(int place) {
+    return earliest[place] == Time.FOR_EVER && busy.get(place).heap.size() == 0;
+  }
+
   Due due() {
     if (due == null) {
+      correctTimes();
       var all = new Due(0);
-      for (Gate gate : busy) {
-        if (gate.heap.size() > 0) {
-          await(gate, gate.heap.earliest(), all);
+      for (int place = 0; place < busy.size(); place++) {
+        if (!isEmpty(place)) {
+          all.await(dials[place], earliest[place]);
         }
       }
       due = all;
@@ -72,17 +115,26 @@ final class Gates {
     return due;
   }
 
-  /** Whether it is known, without a look at the gates, that the cut opens none of them. */
+  /** Whether it is known, without a look at the times, that the cut opens no gate. */
   boolean stayShutUnder(Cut given) {
     return due != null && !due.isReachedBy(given);
   }
 
-  private static void await(Gate gate, long time, Due due) {
-    if (gate.stream == Gate.TICKS) {
-      due.awaitTicks(time);
-    } else {
-      due.awaitClose(gate.stream, gate.depots, time);
+  /**
+   * The first place from this one on whose gate the cut may open for some row, or else the number
+   * of busy gates.
+   */
+  int nextReachedBy(Cut given, int from) {
+    int place = from;
+    while (place < busy.size() && earliest[place] > Due.reading(given, dials[place])) {
+      place++;
     }
+    return place;
+  }
+
+  /** Whether the cut opens the gate for its first row. */
+  boolean opens(Gate gate, Cut given) {
+    return gate.heap.size() > 0 && gate.heap.earliest() <= through(gate, given);
   }
 
   /** All that have rows, and some that had. Between two {@link #tidy}s it only grows. */
@@ -113,16 +165,32 @@ final class Gates {
    * @return whether it did, so that whoever remembers gates must ask again
    */
   boolean tidy() {
+    correctTimes();
     if (mayHaveEmptyGates) {
-      busy.forEach(gate -> gate.listed = gate.heap.size() > 0);
-      busy.removeIf(gate -> !gate.listed);
+      unlistEmptyGates();
       mayHaveEmptyGates = false;
     }
     if (byKey.size() < pruneAt) {
       return false;
     }
-    byKey.values().removeIf(gate -> !gate.listed);
+    byKey.values().removeIf(gate -> gate.place == Gate.UNLISTED);
     pruneAt = 2 * byKey.size() + FEW;
     return true;
+  }
+
+  private void unlistEmptyGates() {
+    int kept = 0;
+    for (int place = 0; place < busy.size(); place++) {
+      Gate gate = busy.get(place);
+      if (isEmpty(place)) {
+        gate.place = Gate.UNLISTED;
+      } else {
+        gate.place = kept;
+        earliest[kept] = earliest[place];
+        dials[kept] = dials[place];
+        busy.set(kept++, gate);
+      }
+    }
+    busy.subList(kept, busy.size()).clear();
   }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a store, indexed by what they wait for. A row watches one wait that is not met. When
  * a cut meets that one, all its waits are checked against the same cut (I3), and it either comes
- * out or watches another. So a cut costs a look at each gate, and nothing for rows that stay.
+ * out or watches another. So a cut costs next to nothing for rows that stay.
  */
 public final class Waiting {
   /** What waits are compiled against. */
@@ -158,18 +158,19 @@ public final class Waiting {
     if (gates.stayShutUnder(cut)) {
       return true;
     }
-    for (List<Gate> all = gates.busy(); nextGate < all.size(); nextGate++) {
+    List<Gate> all = gates.busy();
+    for (; (nextGate = gates.nextReachedBy(cut, nextGate)) < all.size(); nextGate++) {
       Gate gate = all.get(nextGate);
-      while (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
+      while (gates.opens(gate, cut)) {
         if (machine.exhausted()) {
           return false;
         }
-        gates.noteRemoval();
         if (wakesOneByOne) {
           woken.add(gate.heap.takeFirst());
         } else {
           gate.heap.takeThrough(gates.through(gate, cut), woken);
         }
+        gates.noteRemoval(gate);
         for (int i = 0; i < woken.size(); i++) {
           int row = woken.getInt(i);
           if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
@@ -188,8 +189,9 @@ public final class Waiting {
     if (gates.stayShutUnder(cut)) {
       return false;
     }
-    for (Gate gate : gates.busy()) {
-      if (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
+    List<Gate> all = gates.busy();
+    for (int place = 0; (place = gates.nextReachedBy(cut, place)) < all.size(); place++) {
+      if (gates.opens(all.get(place), cut)) {
         return true;
       }
     }
