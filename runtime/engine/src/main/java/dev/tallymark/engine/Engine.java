@@ -132,6 +132,12 @@ public interface Engine {
   void advance(Cut cut);
 
   /**
+   * At rest: the tables that are kept outside have every row under this cut, which it may be given
+   * only much later. A search that covers a candidate's need then does not have to be repeated.
+   */
+  default void outsideHasReached(Cut cut) {}
+
+  /**
    * Works for about this many probes and tuples at most.
    *
    * @return whether nothing is left to do

@@ -54,7 +54,9 @@ public final class StatedCuts {
   }
 
   private Cut decode(Encoded cut) {
-    return last.get(cut) instanceof Cut known ? known : readCut(new In(cut.bytes.array()), founders);
+    return last.get(cut) instanceof Cut known
+        ? known
+        : readCut(new In(cut.bytes.array()), founders);
   }
 
   private static void write(Cut cut, Roster founders, Out out) {

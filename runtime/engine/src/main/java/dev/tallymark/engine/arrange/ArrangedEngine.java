@@ -304,6 +304,9 @@ public final class ArrangedEngine implements Engine {
     if (!runEngine(fuel)) {
       return false;
     }
+    if (pending != null) {
+      engine.outsideHasReached(pending);
+    }
     if (pending != null && inputs.stream().noneMatch(ArrangedInput::holdsCutBack)) {
       engine.advance(pending);
       pending = null;

@@ -39,6 +39,12 @@ final class SiftedInput extends ArrangedInput {
   /** Candidates are sifted up to this fraction of their delay early, so that batches are full. */
   private static final int LOOKAHEAD_DIVISOR = 16;
 
+  /**
+   * But by no more than this, since a new program does that work before it is live. It is about the
+   * span of a backfill's segment, which is read again at each such step.
+   */
+  private static final long MOST_LOOKAHEAD_MILLIS = 1_200_000;
+
   /** So many are sifted in some tenths of a second. */
   private static final long MOST_HELD_ROWS = 1_000_000;
 
@@ -362,7 +368,8 @@ final class SiftedInput extends ArrangedInput {
     }
     long present =
         Math.max(
-            wallMillis.getAsLong(), Saturating.add(cut.through(delayStream), lookaheadMillis()));
+            wallMillis.getAsLong(),
+            Saturating.add(cut.through(delayStream), delayMillis() / LOOKAHEAD_DIVISOR));
     if (cut.furthest(delayStream) <= present) {
       return new DueRows(before(cut.furthest(delayStream), delay.millis()), List.of());
     }
@@ -426,7 +433,7 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private long lookaheadMillis() {
-    return delayMillis() / LOOKAHEAD_DIVISOR;
+    return Math.min(delayMillis() / LOOKAHEAD_DIVISOR, MOST_LOOKAHEAD_MILLIS);
   }
 
   private long delayMillis() {

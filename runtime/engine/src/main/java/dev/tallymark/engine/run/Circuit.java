@@ -377,6 +377,12 @@ final class Circuit implements QueryBuilder.Sources {
     } else if (step.cancelsAtOnce()) {
       react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
       decision.recheckWith(delta(List.of(candidate, step.point()), 0, List.of()));
+      if (inPlace.delayed().contains(step.candidate().relation())
+          && Literals.atoms(step.point().body()).stream()
+              .allMatch(atom -> inPlace(atom.relation()).isPresent() || isFixed(atom.relation()))) {
+        decision.searchOnceWith(
+            delta(concat(List.of(candidate), step.then()), 0, step.head().arguments()));
+      }
       if (Literals.atoms(step.point().body()).stream()
           .anyMatch(atom -> inPlace.cancelling().contains(atom.relation()))) {
         onChange(

@@ -1,10 +1,12 @@
 package dev.tallymark.engine.run;
 
 import static dev.tallymark.engine.store.Rows.NONE;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Covered;
@@ -37,6 +39,12 @@ final class Decision implements Holder {
   private @Nullable Covered open;
   private @Nullable Query survival;
 
+  /** The candidates that had all their possible witnesses to meet when they came. Never saved. */
+  private final Bits proven = new Bits();
+
+  private @Nullable Query ofProven;
+  private Query running;
+
   /** For so many of the next ready candidates. */
   private int fetched;
 
@@ -55,6 +63,7 @@ final class Decision implements Holder {
     this.pending = pending;
     this.waiting = waiting;
     this.verdict = verdict;
+    running = verdict;
     this.order = order;
     goesByWait = verdict.movesAWindow();
   }
@@ -66,6 +75,14 @@ final class Decision implements Holder {
   /** The query finds a binding for a pending row as long as no witness refutes it. */
   void recheckWith(Query query) {
     survival = query;
+  }
+
+  /**
+   * For a negation of tables that are kept outside, which each candidate passes as it arrives. The
+   * query is the verdict without that negation.
+   */
+  void searchOnceWith(Query query) {
+    ofProven = query;
   }
 
   /** Cancels the candidates that rows kept outside have refuted since, as far as the fuel goes. */
@@ -118,10 +135,19 @@ final class Decision implements Holder {
     int row = pending.add(candidate.results(), candidate.stamp(), candidate.need());
     if (row != NONE) {
       pending.publish(row);
+      noteIfProven(row);
       if (waiting.watch(row, cuts.deciding, Waiting.MET) == Waiting.MET) {
         makeReady(row);
         onReady.run();
       }
+    }
+  }
+
+  private void noteIfProven(int row) {
+    if (ofProven != null && cuts.outside != null && waiting.isMetEverywhere(row, cuts.outside)) {
+      proven.set(row);
+    } else if (proven.has(row)) {
+      proven.clear(row);
     }
   }
 
@@ -152,7 +178,8 @@ final class Decision implements Holder {
         }
         fetchAhead();
         open = waiting.takeReady(cut);
-        verdict.start(open.row());
+        running = proven.has(open.row()) ? requireNonNull(ofProven) : verdict;
+        running.start(open.row());
         machine.spend(1);
       }
       if (!decide(open)) {
@@ -168,18 +195,23 @@ final class Decision implements Holder {
     if (fetched == 0) {
       int[] next = waiting.nextReady();
       fetched = next.length;
-      verdict.fetch(next, 0, fetched > 1 ? fetched : 0);
+      int searching = 0;
+      for (int row : next) {
+        next[searching] = row;
+        searching += proven.has(row) ? 0 : 1;
+      }
+      verdict.fetch(next, 0, searching > 1 ? searching : 0);
     }
     fetched--;
   }
 
   private boolean decide(Covered candidate) {
     Outcome outcome;
-    while ((outcome = verdict.next()) == Outcome.FOUND) {
+    while ((outcome = running.next()) == Outcome.FOUND) {
       head.add(
-          verdict.results(),
-          Math.max(verdict.stamp(), candidate.stamp()),
-          verdict.need().and(candidate.need()));
+          running.results(),
+          Math.max(running.stamp(), candidate.stamp()),
+          running.need().and(candidate.need()));
     }
     if (outcome == Outcome.DONE) {
       pending.remove(candidate.row());

@@ -248,6 +248,11 @@ public final class StageEngine implements Engine {
   }
 
   @Override
+  public void outsideHasReached(Cut cut) {
+    cuts.outside = cut;
+  }
+
+  @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
     longestInbox = Math.max(longestInbox, inbox.size());

@@ -8,6 +8,7 @@ import dev.tallymark.engine.query.Variables;
 import dev.tallymark.engine.query.WordsKey;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -108,6 +109,11 @@ final class Part {
       least = Math.min(least, registers[time]);
     }
     return least;
+  }
+
+  /** Whether the cut meets it, whichever depots it names. */
+  boolean isMetEverywhere(Cut cut) {
+    return time() <= (stream == Gate.TICKS ? cut.ticksKnownThrough() : cut.through(stream));
   }
 
   /** Null if the wait names no depot. */

@@ -130,6 +130,17 @@ public final class Waiting {
     return MET;
   }
 
+  /** Whether even the slowest depot of the cut meets all the row's waits. */
+  public boolean isMetEverywhere(int row, Cut cut) {
+    store.read(row, scope.registers());
+    for (Part part : parts) {
+      if (!part.isMetEverywhere(cut)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** For rows that are restored before the relations that say which depots they wait for. */
   public void putOffWatching() {
     putOff = new IntArrayList();

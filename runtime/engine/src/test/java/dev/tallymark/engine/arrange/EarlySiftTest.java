@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Cut;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,47 @@ class EarlySiftTest {
 
     runUntilFinished(closedThrough(640_010));
     assertThat(rig.answers).hasSize(640);
+  }
+
+  @Test
+  void aCandidateThatIsSiftedAfterItsWaitIsSearchedForOnce() {
+    var searches = new ArrayList<byte[]>();
+    rig.engine.inputs().forEach(input -> input.table().searchListeners().add(searches::add));
+    for (int i = 0; i < 100; i++) {
+      rig.append("scan", "p" + i, 10L);
+    }
+
+    rig.advance(closedThrough(640_010));
+    assertThat(rig.answers).hasSize(100);
+    assertThat(searches).hasSize(100);
+  }
+
+  @Test
+  void oneThatIsSiftedBeforeTheLastDepotHasClosedIsSearchedForAgain() {
+    rig.append("scan", "earlier", 5L);
+    rig.advance(closedThrough(640_005));
+    rig.append("scan", "p", 700_000L);
+    rig.advance(closedThrough(1_339_999).after(0, "d0", 1_340_000));
+    assertThat(rig.engine.pendingCandidates()).isOne();
+
+    rig.append("scan", "p", 1_340_000L);
+    rig.advance(closedThrough(1_340_000));
+    assertThat(rig.answers).containsExactly(List.of("earlier", 5L));
+  }
+
+  @Test
+  void aLongWaitIsSiftedOnlyMinutesAhead() {
+    long minute = 60_000;
+    var daily =
+        new ArrangedRig(
+            MISSING.replace("640000", "24h"), LocalWork.AT_DEPOTS, ArrangementLimits.DEFAULT);
+    for (int i = 0; i < 120; i++) {
+      daily.append("scan", "p" + i, i * minute);
+    }
+
+    daily.advance(closedThrough(24 * 60 * minute));
+    assertThat(daily.answers).hasSize(1);
+    assertThat(daily.engine.pendingCandidates()).isEqualTo(20);
   }
 
   @Test
