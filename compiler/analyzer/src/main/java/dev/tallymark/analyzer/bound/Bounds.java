@@ -82,8 +82,29 @@ public final class Bounds {
     }
     pending.clear();
     fuel = Math.max(fuel, 0);
-    return Order.least(
-        current(term).stream().map(Bound::term).filter(t -> t.size() <= MAX_SIZE).toList());
+    List<Linear> found =
+        Order.least(
+            current(term).stream().map(Bound::term).filter(t -> t.size() <= MAX_SIZE).toList());
+    return found.stream()
+        .filter(bound -> found.stream().noneMatch(other -> onlyAddsTo(bound, other)))
+        .toList();
+  }
+
+  /**
+   * Whether a bound is another one plus something that the inequalities keep from being negative.
+   * So {@code x = t + w} and {@code c <= t} give {@code 2 * x - c} beside {@code x}. It never
+   * decides, but {@link Order} cannot know that, and it would breed in every rule that follows.
+   */
+  private boolean onlyAddsTo(Linear bound, Linear other) {
+    if (other.isConstant() || bound.parts().equals(other.parts()) || !bound.includes(other)) {
+      return false;
+    }
+    try {
+      return current(other.minus(bound)).stream()
+          .anyMatch(excess -> excess.term.isConstant() && excess.term.constant() <= 0);
+    } catch (ArithmeticException tooLarge) {
+      return false;
+    }
   }
 
   private void assumeAtMostZero(Linear sum) {

@@ -108,6 +108,16 @@ public record Linear(Map<Unit, Long> parts, long constant) {
     return new Linear(product, Math.multiplyExact(constant, factor));
   }
 
+  /** Whether it has each of the other's units with the same sign, and at least as often. */
+  boolean includes(Linear other) {
+    for (var part : other.parts.entrySet()) {
+      if (parts.getOrDefault(part.getKey(), 0L) / part.getValue() < 1) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   Linear without(Unit unit) {
     var rest = new LinkedHashMap<>(parts);
     rest.remove(unit);
