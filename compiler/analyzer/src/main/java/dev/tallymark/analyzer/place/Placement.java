@@ -109,7 +109,8 @@ public final class Placement {
                 steps,
                 (step, relation) ->
                     onShards.contains(step)
-                        && rough.homes().local(relation)
+                        && (rough.homes().local(relation)
+                            || JoinSelections.selects(step, relation, rough.feeds()))
                         && !whole.contains(relation),
                 names));
     List<Step> chained =

@@ -55,6 +55,32 @@ class LifetimesTest {
     assertThat(lifetime("page_once", 0, "page")).endsWith("[scan at depot through at + 1h]");
   }
 
+  private static final String WAITS_OF_DAYS =
+      """
+      .decl span(days: number, length: number)
+      span(1, 1d). span(2, 2d). span(6, 6d).
+      .decl quiet(p: symbol, t: time, days: number)
+      quiet(p, t, strlen(s)) :- scan{parcel: p, at: t, status: s}, t >= 1000d,
+                                !{ scan{parcel: p, at: u}, t < u, u <= t + 1d }.
+      .decl again, overdue(p: symbol, due: time) .output overdue
+      again(p, x) :- quiet(p, t, n), n > 1, span(n, w), x = t + w, x <= t + 6d,
+                     dispatch{parcel: p, at: u}, t + 1d < u, u <= x.
+      overdue(p, x) :- quiet(p, t, n), span(n, w), x = t + w, t + 1d <= x, x <= t + 6d, !again(p, x).""";
+
+  @Test
+  void aJoinKeepsOnlyTheRowsThatItSelectsAndEachUntilItsOwnDeadline() {
+    Plan plan = Plans.plan(WAITS_OF_DAYS, Plans.SHARDED);
+    assertThat(plan.stages().get(1).tables())
+        .filteredOn(table -> table.relation().name().startsWith("quiet") && !table.spent().isEmpty())
+        .map(table -> PlanText.of(table.spent()))
+        .containsExactly("[dispatch at all through x]");
+  }
+
+  @Test
+  void aGuardOnATimeBreedsNoMultiplesOfADeadline() {
+    assertThat(PlanText.of(Plans.plan(WAITS_OF_DAYS, Plans.SHARDED))).doesNotContain(" * ");
+  }
+
   @Test
   void whatNoTimeBoundsStaysForEver() {
     assertThat(lifetime("reached", 1, "reached"))
