@@ -76,7 +76,7 @@ public final class CompilingExaminer implements Examiner {
   private static final int MAX_WAITING = 1_024;
 
   // Shares of the budgets for planning and for starting.
-  private static final int SMALL_PERCENT = 10;
+  private static final int SMALL_PERCENT = 50;
   private static final int DRAFT_PERCENT = 100;
   private static final int STARTED_PERCENT = 300;
 
