@@ -1,11 +1,10 @@
 package dev.tallymark.seal;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The closes that an answer waits for: which streams, from which depots, through what time.
@@ -25,19 +24,14 @@ public record Need(List<Part> parts, List<String> writtenOff) {
   /** {@code stream} is a number in the schema. */
   public record Part(int stream, long through, Depots depots) {}
 
-  private static final Comparator<Part> LATEST_FIRST =
-      Comparator.comparingInt(Part::stream)
-          .thenComparing(Part::through, Comparator.reverseOrder())
-          .thenComparing(part -> part.depots() instanceof Depots.Named);
-
   public Need(List<Part> parts) {
     this(parts, List.of());
   }
 
   public static Need of(Collection<Part> parts) {
-    var sorted =
-        parts.stream().filter(part -> part.through() != Time.NEVER).sorted(LATEST_FIRST).toList();
-    var kept = new ArrayList<Part>();
+    Part[] sorted = parts.toArray(new Part[0]);
+    Arrays.sort(sorted, Need::latestFirst);
+    var kept = new ArrayList<Part>(sorted.length);
     var named = new HashSet<String>();
     int stream = -1;
     boolean all = false;
@@ -47,7 +41,7 @@ public record Need(List<Part> parts, List<String> writtenOff) {
         all = false;
         named.clear();
       }
-      if (all) {
+      if (all || part.through() == Time.NEVER) {
         continue;
       }
       if (!(part.depots() instanceof Depots.Named(var names))) {
@@ -71,13 +65,53 @@ public record Need(List<Part> parts, List<String> writtenOff) {
     return new Need(List.copyOf(kept));
   }
 
+  private static int latestFirst(Part a, Part b) {
+    if (a.stream != b.stream) {
+      return Integer.compare(a.stream, b.stream);
+    }
+    return a.through != b.through
+        ? Long.compare(b.through, a.through)
+        : Boolean.compare(a.depots instanceof Depots.Named, b.depots instanceof Depots.Named);
+  }
+
+  /** An engine does this for each row that it decides, so it merges stream by stream. */
   public Need and(Need other) {
     if (other.parts.isEmpty() || equals(other)) {
       return this;
     }
-    return parts.isEmpty()
-        ? other
-        : of(Stream.concat(parts.stream(), other.parts.stream()).toList());
+    if (parts.isEmpty()) {
+      return other;
+    }
+    var both = new ArrayList<Part>(parts.size() + other.parts.size());
+    int mine = 0;
+    int theirs = 0;
+    while (mine < parts.size() || theirs < other.parts.size()) {
+      int stream = Math.min(streamAt(mine), other.streamAt(theirs));
+      int first = both.size();
+      while (streamAt(mine) == stream) {
+        both.add(parts.get(mine++));
+      }
+      while (other.streamAt(theirs) == stream) {
+        both.add(other.parts.get(theirs++));
+      }
+      if (both.size() == first + 2 && both.get(first).depots.equals(both.getLast().depots)) {
+        Part last = both.removeLast();
+        if (last.through > both.get(first).through) {
+          both.set(first, last);
+        }
+      } else if (both.size() > first + 1) {
+        List<Part> mixed = both.subList(first, both.size());
+        List<Part> kept = of(mixed).parts;
+        mixed.clear();
+        both.addAll(kept);
+      }
+    }
+    return new Need(List.copyOf(both));
+  }
+
+  /** Beyond the last part it is greater than any stream. */
+  private int streamAt(int part) {
+    return part < parts.size() ? parts.get(part).stream : Integer.MAX_VALUE;
   }
 
   /** The parts that have closes to show. A name that was no depot has none. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -42,6 +43,12 @@ class CutLawsTest {
   void aCutCoversAUnionExactlyWhenItCoversBoth(
       @ForAll("cuts") Cut cut, @ForAll("needs") Need a, @ForAll("needs") Need b) {
     assertThat(cut.covers(a.and(b))).isEqualTo(cut.covers(a) && cut.covers(b));
+  }
+
+  @Property(seed = "1")
+  void aUnionIsInTheCanonicalOrder(@ForAll("needs") Need a, @ForAll("needs") Need b) {
+    assertThat(a.and(b))
+        .isEqualTo(Need.of(Stream.concat(a.parts().stream(), b.parts().stream()).toList()));
   }
 
   @Property(seed = "1")
