@@ -9,14 +9,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them each
- * part of a need is a word that can go to disk: whether another follows, a number for its stream
- * and depots, and its time.
+ * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them a need
+ * is one word or more, which can go to disk: whether another follows, the number of its kind, and a
+ * time. A kind is some parts of a need, with their times counted from that one. Mostly all parts lie
+ * at fixed distances, as a day and a day and six hours after a scan, and one word has them all.
  */
 final class Needs {
   private static final int FIRST_ROWS = 1 << 8;
   private static final int MOST_KINDS = 1 << 14;
   private static final int MOST_PARTS = 32;
+
+  /** Beyond so many kinds of whole needs the distances must vary, so each part takes a word. */
+  private static final int MOST_WHOLE_KINDS = 1 << 6;
+
   private static final int TIME_BITS = 48;
   private static final long ANOTHER_FOLLOWS = Long.MIN_VALUE;
 
@@ -26,15 +31,18 @@ final class Needs {
   private static final int NAMED_BYTES = 48;
   private static final int NAME_BYTES = 48;
 
-  private record Kind(int stream, Depots depots) {}
-
   private final Rows rows;
 
-  /** By the position of a part in its need. */
+  /** By the position of a word in its need. */
   private final List<Words> packed = new ArrayList<>(1);
 
-  private final List<Kind> kinds = new ArrayList<>();
-  private final Object2IntOpenHashMap<Kind> numbers = new Object2IntOpenHashMap<>(2);
+  private final List<List<Need.Part>> kinds = new ArrayList<>();
+  private final Object2IntOpenHashMap<List<Need.Part>> numbers = new Object2IntOpenHashMap<>(2);
+  private int wholeKinds;
+
+  /** The number of the kind that was packed last, or 0. */
+  private int lastKind;
+
   private @Nullable Need[] objects = new Need[0];
   private long objectBytes;
   private Need last = Need.NOTHING;
@@ -50,12 +58,12 @@ final class Needs {
     }
     long word = packed.getFirst().get(row);
     if (word >= 0) {
-      return word == 0 ? Need.NOTHING : new Need(List.of(partOf(word)));
+      return word == 0 ? Need.NOTHING : new Need(partsOf(word));
     }
-    var parts = new ArrayList<>(List.of(partOf(word)));
-    while (word < 0) {
-      word = packed.get(parts.size()).get(row);
-      parts.add(partOf(word));
+    var parts = new ArrayList<>(partsOf(word));
+    for (int next = 1; word < 0; next++) {
+      word = packed.get(next).get(row);
+      parts.addAll(partsOf(word));
     }
     return new Need(List.copyOf(parts));
   }
@@ -97,8 +105,13 @@ final class Needs {
     if (parts.size() > MOST_PARTS || !need.writtenOff().isEmpty()) {
       return false;
     }
+    long whole = wordOf(parts);
+    if (whole != 0) {
+      packed.getFirst().set(row, whole);
+      return true;
+    }
     for (int i = parts.size() - 1; i >= 0; i--) {
-      long word = wordOf(parts.get(i));
+      long word = wordOf(parts.subList(i, i + 1));
       if (word == 0) {
         return false;
       }
@@ -110,25 +123,56 @@ final class Needs {
     return true;
   }
 
-  /** Zero if the part does not fit a word. */
-  private long wordOf(Need.Part part) {
-    var kind = new Kind(part.stream(), part.depots());
-    int number = numbers.getInt(kind);
-    if (timeOf(part.through()) != part.through() || (number == 0 && kinds.size() == MOST_KINDS)) {
+  /** Zero if the parts do not fit a word. */
+  private long wordOf(List<Need.Part> parts) {
+    long time = parts.getFirst().through();
+    if (timeOf(time) != time) {
       return 0;
     }
-    if (number == 0) {
-      kinds.add(kind);
-      number = kinds.size();
-      numbers.put(kind, number);
-      objectBytes += bytesOf(part);
+    if (lastKind == 0 || !isOfKind(parts, kinds.get(lastKind - 1))) {
+      lastKind = numberOf(shifted(parts, -time));
     }
-    return (long) number << TIME_BITS | (part.through() & (1L << TIME_BITS) - 1);
+    return lastKind == 0 ? 0 : (long) lastKind << TIME_BITS | (time & (1L << TIME_BITS) - 1);
   }
 
-  private Need.Part partOf(long word) {
-    Kind kind = kinds.get((int) ((word & ~ANOTHER_FOLLOWS) >>> TIME_BITS) - 1);
-    return new Need.Part(kind.stream, timeOf(word), kind.depots);
+  private static boolean isOfKind(List<Need.Part> parts, List<Need.Part> kind) {
+    boolean same = parts.size() == kind.size();
+    for (int i = 0; same && i < parts.size(); i++) {
+      Need.Part part = parts.get(i);
+      same =
+          part.stream() == kind.get(i).stream()
+              && part.through() - parts.getFirst().through() == kind.get(i).through()
+              && part.depots().equals(kind.get(i).depots());
+    }
+    return same;
+  }
+
+  /** Zero if it is new, and there is no room for it. */
+  private int numberOf(List<Need.Part> kind) {
+    int number = numbers.getInt(kind);
+    boolean isWhole = kind.size() > 1;
+    if (number != 0 || kinds.size() == MOST_KINDS || (isWhole && wholeKinds == MOST_WHOLE_KINDS)) {
+      return number;
+    }
+    wholeKinds += isWhole ? 1 : 0;
+    kinds.add(kind);
+    numbers.put(kind, kinds.size());
+    objectBytes += bytesOf(new Need(kind));
+    return kinds.size();
+  }
+
+  private List<Need.Part> partsOf(long word) {
+    return shifted(kinds.get((int) ((word & ~ANOTHER_FOLLOWS) >>> TIME_BITS) - 1), timeOf(word));
+  }
+
+  /** A time may wrap around, and does so again when it is shifted back. */
+  private static List<Need.Part> shifted(List<Need.Part> parts, long millis) {
+    var shifted = new Need.Part[parts.size()];
+    for (int i = 0; i < shifted.length; i++) {
+      Need.Part part = parts.get(i);
+      shifted[i] = new Need.Part(part.stream(), part.through() + millis, part.depots());
+    }
+    return List.of(shifted);
   }
 
   private static long timeOf(long word) {

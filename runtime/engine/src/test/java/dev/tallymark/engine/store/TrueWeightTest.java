@@ -6,6 +6,7 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,27 @@ class TrueWeightTest {
     }
     needs.forget(ROWS);
     assertThat(needs.get(ROWS)).isEqualTo(Need.NOTHING);
+  }
+
+  @Test
+  void partsAtFixedDistancesTakeOneWord() {
+    IntFunction<Need> afterAScan =
+        row ->
+            new Need(
+                List.of(
+                    new Need.Part(0, row + DAY, Depots.ALL),
+                    new Need.Part(1, row + DAY + row % 2 * DAY, Depots.ALL),
+                    new Need.Part(2, row - 1L, Depots.OFFICE)));
+    var needs = new Needs(rows);
+    for (int i = 0; i < ROWS; i++) {
+      int row = rows.allocate();
+      needs.set(row, afterAScan.apply(row));
+    }
+
+    assertThat(needs.bytes()).isLessThan(9L * ROWS);
+    for (int row = 1; row <= ROWS; row++) {
+      assertThat(needs.get(row)).isEqualTo(afterAScan.apply(row));
+    }
   }
 
   @Test
