@@ -136,6 +136,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A checkpoint writes only a program's new rows, in files](a-checkpoint-writes-only-new-rows.md)
 - [A close makes a few cuts, and the cuts of backfills are level](a-close-makes-few-cuts.md)
 - [A tally node inlines less, and the planner is still optimized](a-tally-node-inlines-less.md)
+- [Deploying is a small part of a burst's CPU, so we left its path as it is](deploying-is-a-small-part-of-a-bursts-cpu.md)
 - [A checkpoint pauses busy programs, and a restart reads no answers twice](a-checkpoint-pauses-busy-programs.md)
 - [A live twin polls its programs seldom](a-live-twin-polls-seldom.md)
 - [Programs forget between closes, and see new rows just before one](programs-forget-between-closes.md): a close woke 1,674 programs, and now wakes 8.
@@ -288,6 +289,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Every read of a reference searches an arrangement, and a read with no bound is checked](every-read-of-a-reference-is-arranged.md)
 - [The plan bounds a late read of a reference by the retention](the-plan-bounds-a-late-read-by-the-retention.md)
 - [The room's alert joins forward, and its deadlines keep the scan's time of day](the-rooms-alert-joins-forward.md)
+- [The complete alert is planned once, and keeps a waiting scan only until its deadline](the-complete-alert-is-planned-once.md)
 - [A snapshot is sent while it is read](a-snapshot-is-sent-while-it-is-read.md)
 
 ## Questions

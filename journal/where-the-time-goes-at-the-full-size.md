@@ -74,7 +74,7 @@ It had `--programs all,alert`, and so 2.17 billion facts, and ran once, for 237 
 | phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores, up to the 90% | why the last were last |
 | --- | ---: | ---: | --- | --- | --- |
 | loading the history | 500 s | not counted | 161, 223, 500 s | | the hub |
-| deploying | 117 s, and 43 for the analysts' | 1 s | | depots 65, 14, 7, 0.4, 15; tally nodes 28, 20, 20, 0.4, 32 | probably the complete alert's plan of 460 kB. `missing` was deployed after it |
+| deploying | 117 s, and 43 for the analysts' | 1 s | | depots 65, 14, 7, 0.4, 15; tally nodes 28, 20, 20, 0.4, 32 | [the complete alert was planned five times](the-complete-alert-is-planned-once.md). `missing` was deployed after it |
 | rows reach the tally nodes | 664 s | 68 s | 432, 664, 664 s | tally nodes 43, 21, 11, 0.7, 24; depots 27, 10, 5, 0.6, 58; hub 16, 3, 0.4, 0.5, 80 | a slower machine: its host took 29%. Its twin answered for it |
 | `missing` is live, from its deploy | 171 s | 10 s | | as above | |
 | **all but the complete alert are live** | **687 s** | **68 s** | 452, 474, 687 s | as above; in the tail, tally nodes 41, 15, 7, 0.9, 37 | more work: `losses_by_period`, then `throughput` |

@@ -71,7 +71,8 @@ class LifetimesTest {
   void aJoinKeepsOnlyTheRowsThatItSelectsAndEachUntilItsOwnDeadline() {
     Plan plan = Plans.plan(WAITS_OF_DAYS, Plans.SHARDED);
     assertThat(plan.stages().get(1).tables())
-        .filteredOn(table -> table.relation().name().startsWith("quiet") && !table.spent().isEmpty())
+        .filteredOn(
+            table -> table.relation().name().startsWith("quiet") && !table.spent().isEmpty())
         .map(table -> PlanText.of(table.spent()))
         .containsExactly("[dispatch at all through x]");
   }

@@ -9,10 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them a need
- * is one word or more, which can go to disk: whether another follows, the number of its kind, and a
- * time. A kind is some parts of a need, with their times counted from that one. Mostly all parts lie
- * at fixed distances, as a day and a day and six hours after a scan, and one word has them all.
+ * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them a
+ * need is one word or more, which can go to disk: whether another follows, the number of its kind,
+ * and a time. A kind is some parts of a need, with their times counted from that one. Mostly all
+ * parts lie at fixed distances, as a day and a day and six hours after a scan, and one word has
+ * them all.
  */
 final class Needs {
   private static final int FIRST_ROWS = 1 << 8;
