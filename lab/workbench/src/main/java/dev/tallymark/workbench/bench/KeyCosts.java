@@ -30,7 +30,7 @@ import java.util.stream.LongStream;
 
 /**
  * What the indexes of one table cost, in real files: {@code KeyCosts SCRATCH-DIR MILLIONS-OF-ROWS
- * WORKERS tokens|names|hot ROWS-A-BATCH}. Its rows have only a key and a clock, and are much
+ * WORKERS tokens|names|busy|hot ROWS-A-BATCH}. Its rows have only a key and a clock, and are much
  * quicker to make than those of {@link StoreCosts}.
  */
 public final class KeyCosts {
@@ -45,6 +45,8 @@ public final class KeyCosts {
     TOKENS,
     /** As many, but of various lengths. */
     NAMES,
+    /** As the tokens, but one key has a tenth of the rows. */
+    BUSY,
     /** A few thousand tokens, so that all rows are indexed by their clocks too. */
     HOT
   }
@@ -167,6 +169,9 @@ public final class KeyCosts {
   private byte[] keyOf(long row) {
     long spread = new SplittableRandom(row).nextLong(rows / 8);
     long number = keys == Keys.HOT ? spread % 5_000 : row / 4 + spread;
+    if (keys == Keys.BUSY && row % 10 == 0) {
+      number = 0;
+    }
     if (keys == Keys.NAMES) {
       return (number + "@example".repeat(1 + (int) (number % 4))).getBytes(UTF_8);
     }

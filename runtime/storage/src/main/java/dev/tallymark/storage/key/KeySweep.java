@@ -8,8 +8,8 @@ import java.util.Arrays;
  * scratch memory of one thread.
  *
  * <p>Each step is a short loop over all the keys of a block, with no branch that depends on a key,
- * since such branches cost more than the cache misses. It leaves the few keys that are not at the
- * first place that it tries to a {@link KeyProbe}.
+ * since such branches cost more than the cache misses. It leaves long stems, and keys whose hash
+ * another has too, to a {@link KeyProbe}.
  */
 final class KeySweep {
   /** What is copied for so many keys stays in the first cache. */
@@ -33,11 +33,11 @@ final class KeySweep {
   private final int[] places = new int[MOST_AT_ONCE];
   private final int[] starts = new int[MOST_AT_ONCE];
 
-  /** The candidates whose records have their hash, and those that need a longer search. */
+  /** The candidates whose records have their hash, and those that must try the next. */
   private final int[] likely = new int[MOST_AT_ONCE];
 
-  private final int[] doubtful = new int[MOST_AT_ONCE];
-  private int doubtfulCount;
+  private final int[] early = new int[MOST_AT_ONCE];
+  private int earlyCount;
 
   private final int[] lines = new int[2 * MOST_AT_ONCE];
   private final byte[] records = new byte[(MOST_AT_ONCE + 1) * Block.MOST_EXTRA_BYTES];
@@ -66,7 +66,7 @@ final class KeySweep {
       long id = KeyOrder.idOf(pending[from]);
       long last = KeyOrder.lastEntryOf(run.lastIdOfBlock(id));
       to = ~Arrays.binarySearch(pending, from, Math.min(count, from + MOST_AT_ONCE), last);
-      if (run.blockOf(id) instanceof RecordBlock block) {
+      if (run.blockOf(id) instanceof RecordBlock block && block.hasShortRecords()) {
         run.readWords(pending, from, to, words, lines);
         searchRecords(block, keepCandidates(block.layout(), from, to));
       } else {
@@ -100,38 +100,34 @@ final class KeySweep {
     return count;
   }
 
-  private void searchRecords(RecordBlock block, int count) {
-    if (block.hasShortRecords()) {
+  private void searchRecords(RecordBlock block, int candidates) {
+    for (int count = candidates; count > 0; count = earlyCount) {
       prefetched += block.copyEach(places, count, lines, records, starts);
       compareStems(block, compareIds(block.layout(), count));
-    } else {
-      for (doubtfulCount = 0; doubtfulCount < count; doubtfulCount++) {
-        doubtful[doubtfulCount] = doubtfulCount;
+      for (int i = 0; i < earlyCount; i++) {
+        tried[i] = tried[early[i]];
+        places[i] = places[early[i]] + 1;
       }
-    }
-    for (int i = 0; i < doubtfulCount; i++) {
-      searchFrom(block, places[doubtful[i]], tried[doubtful[i]]);
     }
   }
 
-  /**
-   * Sorts the candidates out by the ids at their place and the next, and returns how many are
-   * likely. After a block's last record the next id is arbitrary, and at worst causes a doubt.
-   */
+  /** Sorts the candidates by the ids at their place and the next. Returns how many are likely. */
   private int compareIds(RecordLayout layout, int count) {
     int width = layout.recordBytes();
     int likelyCount = 0;
-    int doubts = 0;
+    int goingOn = 0;
     for (int i = 0; i < count; i++) {
       long wanted = KeyOrder.idOf(pending[tried[i]]);
       long first = layout.id(records, starts[i], layout.floorOf(wanted));
-      long next = layout.id(records, starts[i] + width, first);
       likely[likelyCount] = i;
       likelyCount += (int) (((KeyIds.firstOf(first) ^ wanted) - 1) >>> 63);
-      doubtful[doubts] = i;
-      doubts += (int) (((first - wanted) & ~(wanted - KeyIds.firstOf(next))) >>> 63);
+      // Only the signs of these count.
+      long hasNext = places[i] + 1L - layout.size();
+      long isNextTooHigh = wanted - KeyIds.firstOf(layout.id(records, starts[i] + width, first));
+      early[goingOn] = i;
+      goingOn += (int) (((first - wanted) & hasNext & ~isNextTooHigh) >>> 63);
     }
-    doubtfulCount = doubts;
+    earlyCount = goingOn;
     return likelyCount;
   }
 
@@ -149,7 +145,7 @@ final class KeySweep {
         results.found(place, layout.id(records, at, KeyOrder.idOf(entry)), state);
         pending[tried[candidate]] = FOUND;
       } else {
-        doubtful[doubtfulCount++] = candidate;
+        searchFrom(block, places[candidate], tried[candidate]);
       }
     }
   }

@@ -137,8 +137,22 @@ final class RecordBlock implements KeyBlock {
     long[] spans = into.spans;
     byte[] stems = into.stems;
     int width = layout.recordBytes();
-    for (int i = into.size, end = i + count, at = firstAt; i < end; i++, at += width) {
-      copyStem(records, at, Spans.length(spans[i]), stems, Spans.start(spans[i]));
+    int shared = layout.prefixLength();
+    int longest = layout.leastLength() + (1 << layout.lengthBits()) - 1;
+    if (shared > Long.BYTES || longest - shared > Math.min(layout.inlineBytes(), Spans.SLACK)) {
+      for (int i = into.size, end = i + count, at = firstAt; i < end; i++, at += width) {
+        copyStem(records, at, Spans.length(spans[i]), stems, Spans.start(spans[i]));
+      }
+      return;
+    }
+    // As for tokens, each stem is a word of the prefix and two of its record, at most.
+    long prefixWord = Spans.word(prefix, 0);
+    int restAt = firstAt + layout.fieldBytes();
+    for (int i = into.size, end = i + count; i < end; i++, restAt += width) {
+      int stemAt = Spans.start(spans[i]);
+      Spans.setWord(stems, stemAt, prefixWord);
+      Spans.setWord(stems, stemAt + shared, Spans.word(records, restAt));
+      Spans.setWord(stems, stemAt + shared + Long.BYTES, Spans.word(records, restAt + Long.BYTES));
     }
   }
 
