@@ -7,6 +7,7 @@ import dev.tallymark.engine.token.Token;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.block.Spans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class Values {
 
   private static final int SYMBOL = 0x40;
   private static final int MORE = 0x80;
+  private static final long ALL_MORE = 0x8080_8080_8080_8080L;
   private static final int LOW_BITS = 6;
   private static final int LOW = (1 << LOW_BITS) - 1;
 
@@ -252,9 +254,19 @@ public final class Values {
       int at = position;
       int first = octet(values, at++);
       long read = first & LOW;
-      for (int shift = LOW_BITS, last = first; (last & MORE) != 0; shift += 7) {
-        last = octet(values, at++);
-        read |= (long) (last & ~MORE) << shift;
+      if ((first & MORE) != 0) {
+        // A time has five to seven more bytes, and one load gets them all.
+        long word = at + Long.BYTES <= values.length ? Spans.word(values, at) : -1;
+        long ends = ~word & ALL_MORE;
+        if (ends != 0) {
+          read |= Spans.withoutHighBits(word & (ends ^ (ends - 1))) << LOW_BITS;
+          at += 1 + (Long.numberOfTrailingZeros(ends) >>> 3);
+        } else {
+          for (int shift = LOW_BITS, last = first; (last & MORE) != 0; shift += 7) {
+            last = octet(values, at++);
+            read |= (long) (last & ~MORE) << shift;
+          }
+        }
       }
       number = read;
       if ((first & SYMBOL) == 0) {

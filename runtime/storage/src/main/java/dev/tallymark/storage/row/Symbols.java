@@ -30,7 +30,7 @@ public final class Symbols {
       long ones = LOW_BITS >>> (Byte.SIZE * (Long.BYTES - length));
       // A zero borrows, and so sets its high bit too.
       if (((characters | (characters - ones)) & (ones << CHARACTER_BITS)) == 0) {
-        return withoutHighBits(characters);
+        return Spans.withoutHighBits(characters);
       }
     }
     long word = 0;
@@ -39,13 +39,6 @@ public final class Symbols {
       word = word << CHARACTER_BITS | text[from + taken];
     }
     return taken == length ? word : ~(Hashes.of(0, text, from, length) >>> Integer.SIZE);
-  }
-
-  /** {@link Long#compress} is slow without the optimizing compiler, and on some processors. */
-  private static long withoutHighBits(long bytes) {
-    long pairs = (bytes & 0x007F_007F_007F_007FL) | (bytes & 0x7F00_7F00_7F00_7F00L) >>> 1;
-    long fours = (pairs & 0x0000_3FFF_0000_3FFFL) | (pairs & 0x3FFF_0000_3FFF_0000L) >>> 2;
-    return (fours & 0x0FFF_FFFFL) | (fours & 0x0FFF_FFFF_0000_0000L) >>> 4;
   }
 
   public static boolean isHash(long word) {
