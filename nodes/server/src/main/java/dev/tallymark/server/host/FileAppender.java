@@ -117,7 +117,7 @@ final class FileAppender implements FileStore.Writer {
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
-    buffer = new byte[BUFFER_BYTES];
+    buffer = channel.spareArray(BUFFER_BYTES);
   }
 
   private ByteBuffer takeBuffered() {

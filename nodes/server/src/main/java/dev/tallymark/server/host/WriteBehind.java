@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * owner writes whatever that thread has not, so it never waits for a task to begin.
  */
 final class WriteBehind implements AutoCloseable {
+  private static final int MOST_SPARE_BUFFERS = 32;
+
   private final WritableByteChannel channel;
   private final Executor threads;
   private final Queue<ByteBuffer> unwritten;
+  private final Queue<ByteBuffer> written = new ArrayBlockingQueue<>(MOST_SPARE_BUFFERS);
   private final AtomicBoolean hasThread = new AtomicBoolean();
 
   /** Fair, or an owner that wants room for one buffer would wait for all. */
@@ -52,6 +56,13 @@ final class WriteBehind implements AutoCloseable {
     requireNoFailure();
   }
 
+  /** An array of this length, with any contents. It is that of a written buffer, if there is one. */
+  byte[] spareArray(int length) {
+    return written.poll() instanceof ByteBuffer spare && spare.array().length == length
+        ? spare.array()
+        : new byte[length];
+  }
+
   /** Drops what is unwritten. */
   @Override
   public void close() throws IOException {
@@ -74,10 +85,14 @@ final class WriteBehind implements AutoCloseable {
     writing.lock();
     try {
       ByteBuffer next = unwritten.poll();
-      while (next != null && failure == null && next.hasRemaining()) {
+      if (next == null) {
+        return false;
+      }
+      while (failure == null && next.hasRemaining()) {
         channel.write(next);
       }
-      return next != null;
+      var _ = written.offer(next);
+      return true;
     } catch (IOException e) {
       failure = e;
       return true;

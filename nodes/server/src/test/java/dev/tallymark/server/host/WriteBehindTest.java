@@ -50,6 +50,22 @@ class WriteBehindTest {
     }
   }
 
+  @Test
+  void anArrayIsSpareOnlyOnceItHasBeenWritten() throws IOException {
+    var tasks = new ArrayList<Runnable>();
+    var file = new ByteArrayOutputStream();
+    try (var writer = new WriteBehind(Channels.newChannel(file), tasks::add, 4)) {
+      byte[] first = {1, 2};
+      writer.write(ByteBuffer.wrap(first));
+      assertThat(writer.spareArray(2)).isNotSameAs(first);
+      tasks.getFirst().run();
+
+      assertThat(file.toByteArray()).containsExactly(1, 2);
+      assertThat(writer.spareArray(2)).isSameAs(first);
+      assertThat(writer.spareArray(2)).isNotSameAs(first);
+    }
+  }
+
   private static void assertAllIsWritten(Executor threads) throws IOException {
     byte[] bytes = new byte[100_000];
     new SplittableRandom(1).nextBytes(bytes);

@@ -51,9 +51,11 @@ final class DictionaryBuilder {
   private boolean isKey;
 
   /** By row. */
-  private long[] codes = {};
+  private final long[] codes;
 
-  DictionaryBuilder(long seed) {
+  /** It overwrites {@code codes}, which has a place for each row. */
+  DictionaryBuilder(long seed, long[] codes) {
+    this.codes = codes;
     this.seed = seed;
     factor = HashCommon.murmurHash3(~seed) | 1;
     codesOfTexts.defaultReturnValue(-1);
@@ -67,7 +69,6 @@ final class DictionaryBuilder {
     int size = rows.size() - first;
     long[] all = rows.words(column);
     if (kind == ColumnKind.SYMBOL) {
-      codes = new long[size];
       for (int i = 0; i < size; i++) {
         long word = all[first + i];
         codes[i] = Symbols.isHash(word) ? codeOf(word, rows.text(first + i, column)) : codeOf(word);
@@ -82,7 +83,6 @@ final class DictionaryBuilder {
     if (words.size() == SAMPLED_ROWS || words.size() > most) {
       return false;
     }
-    codes = new long[size];
     for (int i = 0; i < size && words.size() <= most; i++) {
       codes[i] = codeOf(all[first + i]);
     }

@@ -46,8 +46,9 @@ final class PackedSegment implements Segment {
     var block = new BlockBuilder(size * kinds.size() * 3);
     block.header().natural(rows.start() + first).natural(size);
     block.header().signed(rows.earliest()).signed(rows.latest()).natural(kinds.size());
+    long[] codes = new long[size];
     for (int column = 0; column < kinds.size(); column++) {
-      var dictionary = new DictionaryBuilder(seed);
+      var dictionary = new DictionaryBuilder(seed, codes);
       boolean isListed = dictionary.list(rows, first, column, kinds.get(column));
       block.header().flag(isListed);
       if (isListed) {

@@ -79,12 +79,13 @@ final class Appender {
       keys.add(piece.keys);
       clocks.combine(piece.clocks);
     }
-    segments.extend((int) clocks.getCount());
-    table.keys().add(keys, bytes, cores, () -> fillAll(pieces, cores));
+    table.keys().add(keys, bytes, cores, () -> fillAll(pieces, (int) clocks.getCount(), cores));
     return clocks;
   }
 
-  private void fillAll(Piece[] pieces, Workers cores) {
+  /** The segments get their room only now, since each collection meanwhile would copy it. */
+  private void fillAll(Piece[] pieces, int rows, Workers cores) {
+    segments.extend(rows);
     cores.run(pieces.length, (i, _) -> fill(pieces[i]));
     if (Stream.of(pieces).anyMatch(piece -> piece.hasHotKeys)) {
       long[] added = new long[KeyIds.PARTITIONS];
@@ -107,14 +108,10 @@ final class Appender {
   }
 
   private Piece pieceOf(NewRows rows, int partitionBits) {
+    long[] spans = rows.words[table.keyColumn()];
     return new Piece(
         rows,
-        new PieceKeys(
-            table.keys().hash(),
-            rows.source,
-            rows.words[table.keyColumn()],
-            rows.size,
-            partitionBits),
+        new PieceKeys(table.keys().hash(), rows.takeSource(), spans, rows.size, partitionBits),
         new LongSummaryStatistics(
             rows.size, rows.least(table.clockColumn()), rows.greatest(table.clockColumn()), 0));
   }

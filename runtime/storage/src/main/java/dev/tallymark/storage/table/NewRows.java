@@ -10,7 +10,7 @@ import java.util.List;
 public final class NewRows {
   private static final int ARRAY_HEADER_BYTES = 16;
 
-  final byte[] source;
+  private byte[] source;
 
   /** By column and row. The word of a key is its span in the source. */
   final long[][] words;
@@ -68,6 +68,13 @@ public final class NewRows {
       texts[column][size] = Arrays.copyOfRange(source, from, from + length);
       textBytes += ARRAY_HEADER_BYTES + length;
     }
+  }
+
+  /** It lets go of the source, which each collection would else copy until the rows are in. */
+  byte[] takeSource() {
+    byte[] taken = source;
+    source = new byte[0];
+    return taken;
   }
 
   long least(int column) {
