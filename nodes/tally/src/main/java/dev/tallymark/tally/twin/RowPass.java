@@ -62,10 +62,13 @@ final class RowPass implements BackfillFlow.Owner {
   /** It gathers about a sixth of the rows that are there. */
   private static final int BYTES_A_STORED_ROW = 8;
 
-  /** It waits for them for no longer than about six times what it takes to append them. */
-  private static final int BYTES_A_MILLI = 96 << 10;
+  /**
+   * It waits for them about a second for each twelve million that are there. Each doubling
+   * of a batch saves an eighth of what a row's key costs.
+   */
+  private static final int STORED_ROWS_A_MILLI = 12 << 10;
 
-  private static final long LONGEST_GATHERING_MILLIS = 1_000;
+  private static final long LONGEST_GATHERING_MILLIS = 3_000;
 
   /** Closes that keep coming put a long turn off for only so long. */
   private static final long LONGEST_URGENCY_MILLIS = 300;
@@ -218,10 +221,10 @@ final class RowPass implements BackfillFlow.Owner {
     if (gathering.isEmpty()) {
       return false;
     }
-    long wanted = bytesWorthWaitingFor();
+    long patience = context.rows.rowsOf(members) / STORED_ROWS_A_MILLI;
     return hasLastSeal
-        || gathering.bytes() >= wanted
-        || now() - gatheringSince >= Math.min(wanted / BYTES_A_MILLI, LONGEST_GATHERING_MILLIS);
+        || gathering.bytes() >= bytesWorthWaitingFor()
+        || now() - gatheringSince >= Math.min(patience, LONGEST_GATHERING_MILLIS);
   }
 
   private boolean isPutOff(GatheredRows rows) {
