@@ -56,7 +56,9 @@ final class WriteBehind implements AutoCloseable {
     requireNoFailure();
   }
 
-  /** An array of this length, with any contents. It is that of a written buffer, if there is one. */
+  /**
+   * An array of this length, with any contents. It is that of a written buffer, if there is one.
+   */
   byte[] spareArray(int length) {
     return written.poll() instanceof ByteBuffer spare && spare.array().length == length
         ? spare.array()

@@ -63,8 +63,8 @@ final class RowPass implements BackfillFlow.Owner {
   private static final int BYTES_A_STORED_ROW = 8;
 
   /**
-   * It waits for them about a second for each twelve million that are there. Each doubling
-   * of a batch saves an eighth of what a row's key costs.
+   * It waits for them about a second for each twelve million that are there. Each doubling of a
+   * batch saves an eighth of what a row's key costs.
    */
   private static final int STORED_ROWS_A_MILLI = 12 << 10;
 

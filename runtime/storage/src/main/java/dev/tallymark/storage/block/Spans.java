@@ -52,7 +52,10 @@ public final class Spans {
     return (long) Lines.ARRAY_WORD.get(bytes, at);
   }
 
-  /** The low seven bits of each byte, side by side. {@link Long#compress} is slow without the optimizing compiler, and on some processors. */
+  /**
+   * The low seven bits of each byte, side by side. {@link Long#compress} is slow without the
+   * optimizing compiler, and on some processors.
+   */
   public static long withoutHighBits(long bytes) {
     long pairs = (bytes & 0x007F_007F_007F_007FL) | (bytes & 0x7F00_7F00_7F00_7F00L) >>> 1;
     long fours = (pairs & 0x0000_3FFF_0000_3FFFL) | (pairs & 0x3FFF_0000_3FFF_0000L) >>> 2;

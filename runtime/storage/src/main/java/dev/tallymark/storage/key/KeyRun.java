@@ -127,6 +127,14 @@ final class KeyRun {
     return touch(scratch, count, RECORD_REACH);
   }
 
+  /** The same for places in one block. */
+  long touchKeys(KeyBlock block, int[] places, int count, long[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = block.offsetOf(places[i]);
+    }
+    return touch(scratch, count, RECORD_REACH);
+  }
+
   private int wordOf(long id) {
     long shape = shapes[(int) (id >>> rangeBits)];
     return Spans.start(shape) + Directory.wordOf(id, rangeBits, Spans.length(shape));

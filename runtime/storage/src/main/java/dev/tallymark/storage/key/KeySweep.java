@@ -67,25 +67,38 @@ final class KeySweep {
       long last = KeyOrder.lastEntryOf(run.lastIdOfBlock(id));
       to = ~Arrays.binarySearch(pending, from, Math.min(count, from + MOST_AT_ONCE), last);
       if (run.blockOf(id) instanceof RecordBlock block && block.hasShortRecords()) {
-        run.readWords(pending, from, to, words, lines);
-        searchRecords(block, keepCandidates(block.layout(), from, to));
+        searchRecords(block, keepCandidates(run, block.layout(), from, to));
       } else {
-        searchOneByOne(run.blockOf(id), from, to);
+        searchOneByOne(run, run.blockOf(id), from, to);
       }
     }
   }
 
-  private void searchOneByOne(KeyBlock block, int from, int to) {
+  /** For long records, and for those of store format 6. Their misses still overlap. */
+  private void searchOneByOne(KeyRun run, KeyBlock block, int from, int to) {
+    int count =
+        block instanceof RecordBlock own
+            ? keepCandidates(run, own.layout(), from, to)
+            : keepLocated(block, from, to);
+    prefetched += run.touchKeys(block, places, count, words);
+    for (int i = 0; i < count; i++) {
+      searchFrom(block, places[i], tried[i]);
+    }
+  }
+
+  private int keepLocated(KeyBlock block, int from, int to) {
+    int count = 0;
     for (int i = from; i < to; i++) {
-      int place = block.locate(KeyOrder.idOf(pending[i]));
-      if (place != KeyBlock.ABSENT) {
-        searchFrom(block, place, i);
-      }
+      tried[count] = i;
+      places[count] = block.locate(KeyOrder.idOf(pending[i]));
+      count += places[count] == KeyBlock.ABSENT ? 0 : 1;
     }
+    return count;
   }
 
-  /** Lists the keys that pass the directory, given their words, and returns how many. */
-  private int keepCandidates(RecordLayout layout, int from, int to) {
+  /** Lists the keys that pass the directory, and returns how many. */
+  private int keepCandidates(KeyRun run, RecordLayout layout, int from, int to) {
+    run.readWords(pending, from, to, words, lines);
     int rangeBits = layout.rangeBits();
     int size = layout.size();
     int count = 0;
