@@ -23,8 +23,10 @@ class ManifestJudge(Judge):
         too_late = {extra for extra, sent in offered.items() if sent > heard}
         needed |= offered.keys() - too_late
         of_needed_facts = {fact[column] for fact in self.facts for column in MARKED if any(fact[other] in needed for other in MARKED)}
+        # The tap has compressed bytes too, whose scraps can spell a mark that nobody sent.
+        sent = {fact[column] for call in self.of["manifests"] for fact in call["facts"] for column in MARKED}
         for searched in self.of["searched"]:
-            needless = set(searched["marks"]) - needed
+            needless = set(searched["marks"]) & sent - needed
             for values, finding in ((needless & too_late, "a value left its depot for a program that had been removed"),
                                     (needless & of_needed_facts - too_late, "a column that no program needs left its depot"),
                                     (needless - of_needed_facts - too_late, "a fact that no program needs left its depot")):

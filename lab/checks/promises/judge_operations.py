@@ -11,7 +11,10 @@ from judge_late_facts import LateFactJudge
 from judge_manifests import ManifestJudge
 from judge_modules import ModuleJudge
 from judge_races import RaceJudge
+from judge_references import ReferenceJudge
 from judge_replies import ReplyJudge
+from judge_resharding import ReshardingJudge
+from judge_room import RoomJudge
 from judge_teams import TeamJudge
 
 # For each mistake: the status that refuses it, the line that the refusal names, and the promises.
@@ -35,7 +38,7 @@ MISTAKES = {
 ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5", "change of spares": "G4", "refilled member": "H1", "wrong key": "S2",
                "planned stop": "F9 H8"}
 PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10",
-                   "new tally node": "G4", "depot that left": "G3", "damaged files": "H4 H5", "planned stop": "H4 H8"}
+                   "new tally node": "G4", "depot that left": "G3", "damaged files": "H4 H5", "planned stop": "H4 H8", "silent office": "B7 E2"}
 # For each call that repeats another or follows a removal: its status, and the promises.
 REPEATED = {"the same program": (200, "P4"), "another program": (409, "P4"), "a removed program's seal": (410, "A8 P4"),
             "a removed program's rows": (404, "P2 P4"), "another program's cursor": (410, "P3")}
@@ -60,6 +63,9 @@ def judge(entries):
             ManifestJudge(history, verdict).run()
         if history.of["weighed"]:
             LateFactJudge(history, verdict).run()
+        for kind, entry in ((ReferenceJudge, "snapshot"), (ReshardingJudge, "resharded"), (RoomJudge, "room's question")):
+            if history.of[entry]:
+                kind(history, verdict).run()
         for kind in (ModuleJudge, ConditionJudge, TeamJudge):
             kind(history, verdict).run()
     return verdict
@@ -93,6 +99,9 @@ class WholeJudge(Judge):
                 self.expect(came, PROGRESS_DURING[demand["during"]], f"progress stood still for 30 s of a fault: {demand['during']}", self.at(demand), program)
         for call in self.of["change without quorum"]:
             self.expect(call["status"] in UNKNOWN, "P1 P5", "a change was answered without a quorum", self.at(call), call["status"])
+        for health in self.of["health for ingest"]:
+            if self.acknowledged(health["silent"], health["t"] - 2000, health["t"]):
+                self.expect(200 in health["statuses"], "W5", "a site that is cut off takes facts, and no node's health for ingest says so", self.at(health), health)
         for hung in self.of["hung"]:
             self.expect(self.acknowledged(hung["depot"], hung["begun"], hung["t"]) or 503 in hung["health"].values(), "H9",
                         "a depot with a hung disk takes no facts, and its health does not say so", self.at(hung), hung["health"])
@@ -342,4 +351,6 @@ class WriteOffJudge(WholeJudge):
                 elif event["kind"] == "answer" and (row := program.row(event["row"])) not in have[subscriber]:
                     have[subscriber].add(row)
                     stamp = max([need["through"] for need in event["seal"]["needs"]] + [event["row"].get("at", -inf)])
+                    if not event["seal"]["needs"]:  # a seal leaves out a depot that has not joined, and the time through which it was awaited
+                        stamp = min((time_or(found.stamp, stamp) for found in program.timeline.derivations(row)), default=stamp)
                     self.expect(stamp > furthest[subscriber], "A1 G5", "after a write-off, a new answer came below an earlier progress", self.at(event), program.name, row)

@@ -1,5 +1,5 @@
-/* Loaded into one node with LD_PRELOAD. It shifts that process's time of day, and makes its syncs hang or fail,
-   as the three 64-bit numbers in the file $MACHINE_FAULTS say. machines.py writes them. */
+/* Loaded into one node with LD_PRELOAD. It shifts that process's time of day, and makes its syncs hang, fail or be slow,
+   as the four 64-bit numbers in the file $MACHINE_FAULTS say. machines.py writes them. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -11,7 +11,7 @@
 #include <time.h>
 #include <unistd.h>
 
-static volatile struct { int64_t clock_shift_seconds, syncs_hang, syncs_to_fail; } *faults;
+static volatile struct { int64_t clock_shift_seconds, syncs_hang, syncs_to_fail, sync_delay_ms; } *faults;
 static int (*true_clock)(clockid_t, struct timespec *);
 
 __attribute__((constructor)) static void map_faults(void) {
@@ -38,6 +38,7 @@ static int sync_file(long call, int file) {
     errno = EIO;
     return -1;
   }
+  if (faults && faults->sync_delay_ms) usleep(1000 * faults->sync_delay_ms);
   return syscall(call, file);
 }
 

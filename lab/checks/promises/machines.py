@@ -83,7 +83,7 @@ class Disk:
 
 class Machines:
     """Sets the numbers that machine.c reads."""
-    FAULTS = ("clock_shift_seconds", "syncs_hang", "syncs_to_fail")
+    FAULTS = ("clock_shift_seconds", "syncs_hang", "syncs_to_fail", "sync_delay_ms")
 
     def __init__(self, root):
         self.root = root / "machines"

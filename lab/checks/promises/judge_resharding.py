@@ -1,0 +1,30 @@
+"""Judges the calls of `resharding.py`. The other judges check that answers, cursors, seals and versions go on through it."""
+from history import UNKNOWN
+from judge import Judge
+from model import SHAPES
+
+
+class ReshardingJudge(Judge):
+    def run(self) -> None:
+        states, last = [call for call in self.of["resharding"] if call["status"] == 200], self.of["resharded"][0]
+        calls = [call for call in self.of["reshard"] if call["status"] not in UNKNOWN]
+        for call in calls:
+            where = (self.at(call), call["node"], call["asked"], call["status"], call["reply"])
+            is_moot = call["status"] == 412 or call["status"] == 409 and not call["asked"]
+            self.expect(call["status"] in (200, 202) or is_moot, "F5 G7", "a resharding or its cancelling was refused", *where)
+            if call["status"] in (200, 202):
+                before = [state["reply"] for state in states if state["t"] <= call["sent"]][-1]
+                allowed = {call["asked"]} if call["asked"] else {before["from"]} if call["status"] == 202 else {before["from"], before["shards"]}
+                until = min((other["sent"] for other in self.of["reshard"] if other["sent"] >= call["t"] and other is not call), default=last["t"])
+                shown = {call["reply"]["shards"]} | {state["reply"]["shards"] for state in states if call["t"] <= state["sent"] and state["t"] <= until}
+                self.expect(len(shown) == 1 and shown <= allowed, "P1 P2 G7",
+                            "the fleet is not going to the number of shards that was confirmed", *where, shown)
+        for state in states:
+            for run in (run for run in state["reply"]["left"] if run["step"] == "blocked"):
+                program = self.history.programs.get(run["program"])
+                reads_all = program and SHAPES[program.shape].look_back is None
+                self.expect(self.history.setting["retain"] and reads_all, "G7", "a program cannot move although its look-back is stored", self.at(state), run)
+        if self.expect(last["state"]["from"] is None, "H3 G7", "a resharding did not end", self.at(last), last["state"]):
+            self.expect(last["listed"] == last["state"]["shards"] and last["again"] == 0, "G7",
+                        "after a resharding the fleet lists other shards, or the command fails when it is run again", last)
+        self.expect(any(call["status"] in (200, 202, 412) for call in calls), "harness", "no resharding was begun")
