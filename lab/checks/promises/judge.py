@@ -5,8 +5,9 @@ from collections import Counter, defaultdict
 from math import inf
 
 import model
-from history import LEAVES_A_NODE_WORKING, Change, Timeline, time_or
+from history import LEAVES_A_NODE_WORKING, LONGEST_WAIT_MS, Change, Timeline, time_or
 
+FACTS_ARE_GONE = "for facts that are gone"  # how a table words the reason of a suspended reader that can no longer be resumed
 COMPARISONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 
 
@@ -311,7 +312,8 @@ class Judge:
         for connection in self.connections[program.name]:
             reasons = [(event["t"], event["reason"]) for event in connection["events"] if event["kind"] == "suspended"]
             uncalled = [reason for moment, reason in reasons if not (moment > stopped and (" 0 steps" in reason or "steps more" in reason or "cap" in reason))
-                        and not (moment > emptied and "state is lost" in reason)]
+                        and not (moment > emptied and "state is lost" in reason)
+                        and not (moment > stopped and FACTS_ARE_GONE in reason and self.is_left_behind(program, moment))]
             self.expect(not uncalled, "P8", "an ordinary program was suspended", self.at(connection), program.name, uncalled[:1])
             for moment, reason in reasons:
                 if " 0 steps" in reason and self.is_calm(moment):
@@ -321,6 +323,13 @@ class Judge:
                 crowded = [twin for twin in meters["reply"].get("stopped_twins", ()) if "memory" in twin["reason"]]
                 self.expect(not crowded, "P8", "a twin has stopped an ordinary program for memory", program.name, crowded[:1])
                 self.expect("suspended" not in meters["reply"], "P7 H5", "a program is still suspended in the end", program.name, meters["reply"].get("suspended"))
+
+    def is_left_behind(self, program, moment):
+        """Whether a program has stood still for so long that its look-back from there may have expired."""
+        retain = self.history.setting["retain"]
+        progress = max((event["through"] for connection in self.connections[program.name] for event in connection["events"]
+                        if event["kind"] == "progress" and event["t"] <= moment), default=-inf)
+        return retain and progress - LONGEST_WAIT_MS <= self.history.furthest_close(moment) - retain
 
     def has_its_quotas_back(self, program, moment):
         taken = [call for call in self.of["suspend"] if call["program"] == program.name and call["sent"] < moment]
@@ -471,6 +480,8 @@ class Judge:
                 where = (self.at(call), kind, call.get("program") or call.get("relation", ""), status, detail[:300])
                 if status == 422 and "expired" in detail:
                     self.expect(self.history.setting["retain"] and not self.is_stored(call), "R2", "a call was refused for facts that are stored", *where)
+                elif status == 422 and kind == "resume" and FACTS_ARE_GONE in detail:
+                    self.expect(self.is_left_behind(self.history.programs[call["program"]], call["t"]), "R2", "a call was refused for facts that are stored", *where)
                 elif status == 422 and kind == "priority" and "written off" in detail:
                     # `final_catalog` and `subscribers` demand that the program runs on where it is.
                     self.expect(any(other["sent"] < call["t"] for other in self.of["write-off"]), "F5 P6", "a call was refused for a write-off that nobody made", *where)

@@ -19,23 +19,30 @@ class RealConditions:
         self.run, self.fleet, self.rng = run, run.fleet, run.random("conditions")
 
     def open(self) -> None:
-        fleet, rng, depots = self.fleet, self.rng, self.run.depots
+        fleet, rng, depots = self.fleet, self.rng, self.run.depots[:-1]
         fleet.lines = {depot: {"delay_ms": rng.randint(20, 40)} for depot in depots}
-        for depot in rng.sample(depots[1:-1], math.ceil(len(depots[:-1]) / 50)):
+        for depot in rng.sample(depots[1:], math.ceil(len(depots) / 50)):
             fleet.lines[depot]["kbit_s"] = 2000
-        slow = {rng.choice(fleet.site(depot)): rng.randint(50, 200) for depot in rng.sample(depots[:-1], math.ceil(3 * len(depots[:-1]) / 20))}
+        slow = {rng.choice(fleet.site(depot)): rng.randint(50, 200) for depot in rng.sample(depots, math.ceil(3 * len(depots) / 20))}
         fleet.kill(*slow)
         fleet.machines = Machines(self.run.root)
         fleet.start(*slow)
         for node, milliseconds in slow.items():
             fleet.machines.set(node, "sync_delay_ms", milliseconds)
+        fleet.is_tapped = False
         fleet.set_network()
         if not until(lambda: not fleet.unwell(False), HEALING_SECONDS, 0.3):
             raise RuntimeError(f"the slow machines did not start again: {fleet.unwell(False)}")
         self.run.record.note("real conditions", lines=fleet.lines, slow=slow)
 
     def begin(self) -> list[threading.Thread]:
-        return [self.run.spawn(self.pause_nodes)]
+        return [self.run.spawn(self.pause_nodes), self.run.spawn(self.tap)]
+
+    def tap(self) -> None:
+        """Only a tenth of the time, since all of a hundred depots' traffic would be some 20 GB of text."""
+        while not self.run.winding_down.wait(3 if self.fleet.is_tapped else 27):
+            self.fleet.is_tapped = not self.fleet.is_tapped
+            self.fleet.set_network()
 
     def pause_nodes(self) -> None:
         while not self.run.winding_down.wait(58):

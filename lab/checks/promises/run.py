@@ -5,6 +5,7 @@ Exits with 0 if every promise that was exercised held, 1 if one is broken, and 2
 """
 import argparse
 import functools
+import gc
 import math
 import os
 import re
@@ -120,6 +121,7 @@ def report(results, not_run=()):
 
 def main():
     given = arguments()
+    gc.set_threshold(1_000_000)  # a record is millions of objects that stay, and searching them took two fifths of the judge's time
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))  # so that every fleet is taken down
     if given.judge and not given.selftest:
         with Pool(given.jobs) as pool:
