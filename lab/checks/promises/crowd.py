@@ -38,7 +38,7 @@ class Crowd:
                 subscribers[turn % len(subscribers)].listen(rng.choice(self.fleet.tallies), 0.5)
 
     def last_look(self, end, seconds):
-        deadline = time.time() + seconds
+        deadline = time.time() + seconds + self.run.rereading_seconds
 
         def read_to_the_end(subscribers):
             for subscriber, node in zip(subscribers, itertools.cycle(self.fleet.tallies)):

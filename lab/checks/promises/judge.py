@@ -1,5 +1,6 @@
 """Holds a history against the promises, by their ids in PROMISES.md. It reads only the record."""
 import bisect
+import functools
 import operator
 from collections import Counter, defaultdict
 from math import inf
@@ -36,6 +37,8 @@ class Judge:
     def __init__(self, history, verdict):
         self.history, self.of, self.expect, self.also = history, history.of, verdict.expect, verdict.also
         self.end, self.labels = self.of["ending"][0]["through"], {}
+        # Many answers share their needs, and each need may name a hundred depots.
+        self.closes_in, self.last_heard = functools.lru_cache(20000)(self.closes_in), functools.lru_cache(None)(self.last_heard)
         self.overrun = set()  # programs with a version that was served beyond its end, which explains other findings
         self.connections = defaultdict(list)
         for connection in history.connections.values():
@@ -183,6 +186,10 @@ class Judge:
     def closes_in(self, needs):
         return {(depot, stream): through for stream, through, depots in sorted(needs, key=lambda need: need[1]) for depot in self.history.awaited(through, depots)}
 
+    def last_heard(self, needs):
+        """The first moment at which a tally node could have heard all those closes, and the last of them."""
+        return max(((self.history.heard(*key, through), key) for key, through in self.closes_in(needs).items()), default=(-inf, None))
+
     def names_a_stranger(self, derivations):
         """Only the closes of all others can show that a depot which has not joined has no facts."""
         return any(depots != model.ALL and depots - self.history.awaited(through, depots) for found in derivations for _, through, depots in found.needs)
@@ -193,13 +200,13 @@ class Judge:
         where += (seal,)
         self.expect(answer["final"] is True and bool(seal.get("id")) == bool(seal["needs"]) and seal.get("since", 0) == max(since, 0),
                     "B5 A7", "an answer is not labeled as it should be", *where)
-        if self.expect(any(all(claimed.get(key, -inf) >= through for key, through in need.items()) for need in wanted),
+        if self.expect(claimed in wanted or any(all(claimed.get(key, -inf) >= through for key, through in need.items()) for need in wanted),
                        "B5 A7", "a seal names less than the answer needs", *where):
             self.expect(claimed in wanted or self.names_a_stranger(found), "B7 P9", "an answer waited for more than it needs", *where)
-        for need in [claimed] + wanted[:1] if len(wanted) == 1 else [claimed]:
-            early = [depot for (depot, stream), through in need.items() if self.history.heard(depot, stream, through) > answer["t"]]
-            if need:
-                self.expect(not early, "B4 B8 A6", "an answer came before a close that it needs", *where, "not heard:", early)
+        for needs in [need_of(seal)] + [found[0].needs] * (len(found) == 1):
+            moment, last = self.last_heard(needs)
+            if last:
+                self.expect(moment <= answer["t"], "B4 B8 A6", "an answer came before a close that it needs", *where, "not heard:", last)
         for joining in self.of["joining"]:
             joined = self.history.joined_at.get(joining["depot"], inf)
             if answer["t"] < joining["t"] and any(need["depots"] == model.ALL for need in seal["needs"]):

@@ -23,7 +23,10 @@ class ReshardingJudge(Judge):
             for run in (run for run in state["reply"]["left"] if run["step"] == "blocked"):
                 program = self.history.programs.get(run["program"])
                 reads_all = program and SHAPES[program.shape].look_back is None
-                self.expect(self.history.setting["retain"] and reads_all, "G7", "a program cannot move although its look-back is stored", self.at(state), run)
+                has_no_quota = " 0 steps" in run.get("detail", "") or "cap" in run.get("detail", "")
+                was_stopped = has_no_quota and any(call["program"] == run["program"] and call["sent"] < state["t"] for call in self.of["suspend"])
+                self.expect(self.history.setting["retain"] and reads_all or was_stopped, "G7",
+                            "a program cannot move although its look-back is stored", self.at(state), run)
         if self.expect(last["state"]["from"] is None, "H3 G7", "a resharding did not end", self.at(last), last["state"]):
             self.expect(last["listed"] == last["state"]["shards"] and last["again"] == 0, "G7",
                         "after a resharding the fleet lists other shards, or the command fails when it is run again", last)

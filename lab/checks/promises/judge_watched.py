@@ -85,11 +85,9 @@ class WatchedJudge(Judge):
     def seal(self, answer: Entry, truth: Truth, where: tuple) -> None:
         needs = frozenset(need_of(answer["seal"]))
         self.expect(answer["final"] is True and needs in truth.needs, f"B5 B7 A7 {self.promises}", "an answer has the wrong needs", *where, truth.needs)
-        awaited = {(site, stream): through for stream, through, sites in needs
-                   for site in (sites if sites == OFFICE else self.history.awaited(through, sites))}
-        early = [site for (site, stream), through in awaited.items() if self.history.heard(site, stream, through) > answer["t"]]
-        self.expect(not early, f"B4 A6 {self.promises}", "an answer came before a close that it needs", *where, early)
-        self.labels[answer["seal"].get("id")] = awaited
+        moment, last = self.last_heard(needs)
+        self.expect(moment <= answer["t"], f"B4 A6 {self.promises}", "an answer came before a close that it needs", *where, last)
+        self.labels[answer["seal"].get("id")] = self.closes_in(needs)
 
     def marks(self, call: Entry, clocks: Mapping[tuple[str, str], Sequence[int]]) -> None:
         where = (self.at(call), call["name"], call["node"], call["seal"], call["status"])

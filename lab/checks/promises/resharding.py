@@ -31,7 +31,7 @@ class Resharding:
     def has_ended(self) -> bool:
         """If all that is left cannot move, as a reader of all history cannot once facts have expired, the operator turns around."""
         state = self.state()
-        if state["from"] is not None and state["left"] and all(run["step"] == "blocked" for run in state["left"]):
+        if self.run.scenario.retain_ms and state["left"] and all(run["step"] == "blocked" for run in state["left"]):
             self.change("PUT", {"shards": state["from"]})
         return state["from"] is None
 

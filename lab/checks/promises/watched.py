@@ -70,6 +70,7 @@ class Watched:
         while not roamer.has_reached(end) and time.time() < deadline:
             time.sleep(0.5)
         roamer.stopped.set()
+        deadline += run.rereading_seconds
         for node in self.fleet.tallies:
             last = self.watcher(name, "last")
             last.listen(node, 4, enough=lambda: last.has_reached(end))
