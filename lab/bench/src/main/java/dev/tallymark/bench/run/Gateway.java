@@ -2,15 +2,16 @@ package dev.tallymark.bench.run;
 
 import dev.tallymark.bench.traffic.Fact;
 import io.vertx.core.http.HttpMethod;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -32,18 +33,22 @@ final class Gateway implements Uplink {
   private static final long FIRST_OWN_CLOSE = 3;
 
   private static final int CONNECTIONS = 8;
-  private static final long RETRY_MILLIS = 50;
-  private static final long RETRIES_SHOWN = 3;
+  private static final int REFUSALS_SHOWN = 3;
 
   private final Http http;
   private final List<Cluster.Node> members;
+  private final SiteCalls site;
+
+  /** The depot's own. A close with the admin's would wait for the audit log of the node called. */
+  private final String token;
+
   private final Timetable timetable;
   private final Run run;
   private final Totals totals;
   private final PriorityQueue<Long> earliestUnacked = new PriorityQueue<>();
   private final ArrayDeque<Long> closes = new ArrayDeque<>();
   private final AtomicInteger unacked = new AtomicInteger();
-  private int member;
+  private int refusalsShown;
   private boolean handedOver;
   private boolean takenBack;
 
@@ -53,6 +58,9 @@ final class Gateway implements Uplink {
     this.run = run;
     timetable = run.timetable();
     totals = run.totals();
+    token = members.getFirst().token();
+    List<Cluster.Node> nodes = run.cluster().site(members.getFirst().depot().orElseThrow());
+    site = new SiteCalls(http, nodes.stream().map(Cluster.Node::url).toList(), totals.retries());
   }
 
   /** {@code threads} makes a thread that has so many connections to a node. */
@@ -134,11 +142,12 @@ final class Gateway implements Uplink {
       if (mayHandOver(close)) {
         handedOver = true;
         totals.open().increment();
-        call(HttpMethod.PUT, CLOCK, WALL, _ -> totals.open().decrement());
+        var _ =
+            http.insist(HttpMethod.PUT, members, CLOCK, WALL).thenRun(totals.open()::decrement);
       }
-      call(
-          HttpMethod.POST,
+      site.post(
           "/v1/close",
+          token,
           "{\"through\":" + timetable.through(close) + "}",
           _ -> {
             run.closed(close);
@@ -148,9 +157,10 @@ final class Gateway implements Uplink {
   }
 
   private void send(Batch batch, List<Fact> facts, Runnable done) {
-    call(
-        HttpMethod.POST,
+    long sent = Timetable.now();
+    site.post(
         "/v1/facts/" + facts.getFirst().stream(),
+        token,
         Fact.json(facts),
         reply -> {
           if (reply.status() == 200) {
@@ -161,7 +171,9 @@ final class Gateway implements Uplink {
           var late = new BitSet();
           reply.json().path("late").forEach(line -> late.set(line.asInt()));
           totals.refused().add(late.cardinality());
-          totals.refusedOnTime().add(batch.late() ? 0 : late.cardinality());
+          if (!batch.late()) {
+            tellOfRefusal(batch, late.cardinality(), sent);
+          }
           List<Fact> rest =
               IntStream.range(0, facts.size())
                   .filter(line -> !late.get(line))
@@ -175,26 +187,18 @@ final class Gateway implements Uplink {
         });
   }
 
-  private void call(HttpMethod method, String path, String body, Consumer<Http.Reply> definite) {
-    int asked = member;
-    http.call(method, members.get(asked).url() + path, body)
-        .onSuccess(
-            reply -> {
-              switch (reply.status()) {
-                case 200, 409 -> definite.accept(reply);
-                case 0, 429, 503 -> {
-                  totals.retries().increment();
-                  if (totals.retries().sum() <= RETRIES_SHOWN) {
-                    System.err.println(
-                        "retrying " + path + " after " + reply.status() + " " + reply.body());
-                  }
-                  member = reply.status() == 0 ? (asked + 1) % members.size() : member;
-                  http.after(RETRY_MILLIS, () -> call(method, path, body, definite));
-                }
-                default ->
-                    throw new IllegalStateException(
-                        path + " gave " + reply.status() + ": " + reply.body());
-              }
-            });
+  /** So that the cause can be told: this process sent it late, or the site took long. */
+  private void tellOfRefusal(Batch batch, int facts, long sent) {
+    totals.refusedOnTime().add(facts);
+    if (refusalsShown++ < REFUSALS_SHOWN) {
+      System.err.printf(
+          Locale.ROOT,
+          "%s refused %d punctual facts as late. Their batch was due at %s, left %d ms later, and was answered after %d ms more%n",
+          batch.facts().getFirst().depot(),
+          facts,
+          Instant.ofEpochMilli(batch.due() / 1000),
+          (sent - batch.due()) / 1000,
+          (Timetable.now() - sent) / 1000);
+    }
   }
 }

@@ -27,6 +27,7 @@ final class Http implements AutoCloseable {
   }
 
   static final long SILENCE_MILLIS = 15_000;
+  private static final String AUTHORIZATION = "Authorization";
   private static final long RETRY_MILLIS = 50;
   private static final long PATIENCE = 600 * Timetable.SECOND;
 
@@ -62,7 +63,7 @@ final class Http implements AutoCloseable {
         new RequestOptions()
             .setMethod(method)
             .setAbsoluteURI(url)
-            .putHeader("Authorization", "Bearer " + token));
+            .putHeader(AUTHORIZATION, "Bearer " + token));
   }
 
   /** A call that got no reply has the status 0. Call it on this thread. */
@@ -70,9 +71,19 @@ final class Http implements AutoCloseable {
     return call(method, url, body, Optional.empty());
   }
 
+  /** The same with another token. */
+  Future<Reply> callAs(String bearer, HttpMethod method, String url, String body) {
+    return send(open(method, url).map(it -> it.putHeader(AUTHORIZATION, "Bearer " + bearer)), body);
+  }
+
   private Future<Reply> call(HttpMethod method, String url, String body, Optional<String> ifMatch) {
-    return open(method, url)
-        .map(request -> ifMatch.map(tag -> request.putHeader("If-Match", tag)).orElse(request))
+    return send(
+        open(method, url).map(it -> ifMatch.map(tag -> it.putHeader("If-Match", tag)).orElse(it)),
+        body);
+  }
+
+  private static Future<Reply> send(Future<HttpClientRequest> opened, String body) {
+    return opened
         .compose(request -> request.idleTimeout(SILENCE_MILLIS).send(body))
         .compose(
             response ->
