@@ -88,6 +88,20 @@ class QuickestPairTest {
   }
 
   @Test
+  void soIsAQuickOneThatIsHeardButHearsNothing() {
+    for (int slow = 0; slow < 2; slow++) {
+      rig = settled(1);
+      Runnable mend = rig.world.network().lose(sent -> sent.to().equals(rig.spare().name()));
+      rig.site.get(slow).disk().setSyncMillis(100, 100);
+      assertThat(worstWaitOfCloses(20)).isLessThan(100 + CALM_MILLIS);
+
+      mend.run();
+      rig.world.run(5000);
+      assertThat(spares()).containsExactly(rig.site.get(slow).name());
+    }
+  }
+
+  @Test
   void aSiteWhoseEveryOwnerIsSlowedByItsWorkSwapsEverMoreSeldom() {
     var epochs = new ArrayList<Long>();
     for (int hour = 0; hour < 2; hour++) {

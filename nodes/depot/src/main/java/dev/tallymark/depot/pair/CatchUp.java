@@ -26,6 +26,7 @@ final class CatchUp {
   /** Is told instead, if the log would have to be cut back to a position that it has committed. */
   private final LongConsumer blocked;
 
+  /** It syncs the last chunk, together with what it saves itself. A slow disk would take two. */
   private final Runnable done;
 
   /** Where the two logs are thought to agree. The peer's digest will tell. */
@@ -104,7 +105,9 @@ final class CatchUp {
       }
       log.merge(position, chunk.entries());
       position = Math.min(position + chunk.entries().size(), target.position());
-      session.afterSync(() -> {}); // so that a power cut does not undo a long copy
+      if (position < target.position()) {
+        session.afterSync(() -> {}); // so that a power cut does not undo a long copy
+      }
       proceed();
     }
   }

@@ -190,8 +190,17 @@ final class Failover {
 
   /** The partner has been heard, so a spare must answer anew when it is next doubted. */
   void partnerHeard() {
+    boolean wasSilent = watch.isSilent();
+    watch.heard();
     if (preparingSince.isPresent() && !isPartnerToMakeWay()) {
       preparingSince = OptionalLong.empty();
+    }
+    if (wasSilent
+        && sessions.recruiting() instanceof Reconcile recruiting
+        && isFarBehind(peers.get(recruiting.peer), partner())) {
+      self.note("gives up on the slow spare " + recruiting.peer + ", since its partner is back");
+      outOfStep.broken(); // or the partner's absence would count as a failure to get in step
+      sessions.reset();
     }
   }
 
@@ -290,11 +299,15 @@ final class Failover {
     return partner().leaving || spares().anyMatch(this::isFarQuicker);
   }
 
-  /** Whether this member and the spare would commit much sooner than it and its partner do. */
-  private boolean isFarQuicker(Peers.Peer spare) {
+  /** Whether this member would commit much later with the one node than with the other. */
+  private boolean isFarBehind(Peers.Peer one, Peers.Peer other) {
     long together =
-        Math.max(self.meter.speed().usualMillis(), peers.speedOf(spare).expectedMillis());
-    return peers.speedOf(partner()).isFarBehind(together)
+        Math.max(self.meter.speed().usualMillis(), peers.speedOf(other).expectedMillis());
+    return peers.speedOf(one).isFarBehind(together);
+  }
+
+  private boolean isFarQuicker(Peers.Peer spare) {
+    return isFarBehind(partner(), spare)
         && now() - spare.beatAt < TIMES.freshBeatMillis()
         && isWarm(spare, partner().length)
         && !spare.unfit
@@ -323,6 +336,7 @@ final class Failover {
     return !spare.leaving
         && !spare.hungUp
         && !spare.silence.lasted(TIMES.freshBeatMillis())
+        && spare.hearsUs
         && spare.length + WARM_ENTRIES >= length;
   }
 

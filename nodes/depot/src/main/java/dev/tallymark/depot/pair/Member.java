@@ -385,7 +385,6 @@ public final class Member {
     from.heardAt = self.host.clock().steadyMillis();
     boolean isWatched = from.name.equals(watched());
     if (isWatched) {
-      watch.heard();
       failover.partnerHeard();
     }
     dispatch(from, message);
@@ -751,6 +750,7 @@ public final class Member {
               serving,
               self.isLeaving(),
               self.fitness.isUnfit(),
+              !to.silence.lasted(TIMES.freshBeatMillis()),
               self.meter.speed(),
               log.name(),
               ofAnotherHistory ? 0 : log.length(),

@@ -21,6 +21,7 @@ sealed interface Message {
    * @param serving the sender owns a pair that is in step
    * @param leaving the sender has been told to stop
    * @param unfit see {@link Fitness}
+   * @param hearsYou the sender has had the receiver's last beat, or a word since
    * @param termId the last of its {@link Ancestry}
    * @param hadLog the sender's disk shows that the depot is not a new one. Only a node with no
    *     entries is told so.
@@ -33,6 +34,7 @@ sealed interface Message {
       boolean serving,
       boolean leaving,
       boolean unfit,
+      boolean hearsYou,
       Speed speed,
       long log,
       long length,

@@ -38,6 +38,9 @@ final class Peers {
     /** What its last beat said of its {@link Fitness}. */
     boolean unfit;
 
+    /** Its last beat said that it hears this node. A line may fail in one direction. */
+    boolean hearsUs;
+
     private Speed speed = Speed.QUICK;
 
     /** Its socket has closed, and it has not been heard since. */
@@ -155,6 +158,7 @@ final class Peers {
     peer.serving = beat.serving();
     peer.leaving = beat.leaving();
     peer.unfit = beat.unfit();
+    peer.hearsUs = beat.hearsYou();
     peer.speed = beat.speed();
     peer.log = beat.log();
     peer.length = beat.length();

@@ -21,6 +21,7 @@ final class Warm extends Session {
   Warm(Self self, String owner, Message.Beat beat, Consumer<Outcome> done) {
     super(self, owner, Message.NO_SESSION);
     Point committed = beat.committed();
+    boolean lacksEntries = !self.log.passesThrough(committed);
     catchUp =
         new CatchUp(
             this,
@@ -30,6 +31,9 @@ final class Warm extends Session {
               self.log.commit(committed.position());
               if (self.log.length() == committed.position()) {
                 self.save(self.standing().warmedIn(beat.termId()));
+              }
+              if (lacksEntries) {
+                afterSync(() -> {});
               }
               done.accept(Outcome.WARM);
             });

@@ -22,7 +22,7 @@ final class Wire {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
         out.flag(m.fenced()).flag(m.serving()).flag(m.leaving()).flag(m.unfit());
-        m.speed().write(out);
+        m.speed().write(out.flag(m.hearsYou()));
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
@@ -97,6 +97,7 @@ final class Wire {
               in.fixed(),
               in.fixed(),
               Pair.read(in),
+              in.flag(),
               in.flag(),
               in.flag(),
               in.flag(),
