@@ -192,6 +192,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## The depot
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
+- [A member that is back keeps its place from a slow spare](a-member-that-is-back-keeps-its-place.md)
+- [The benchmark calls a site as its clients do](the-benchmark-calls-a-site-as-its-clients-do.md)
 - [A close that a failover has delayed keeps its grace: skipping it refused punctual scans](an-overdue-close-skips-the-grace.md)
 - [A commit keeps needing both members, and not the owner and either other](a-commit-keeps-needing-both-members.md)
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.

@@ -79,6 +79,7 @@ The syncs of d002-a take 50 to 200 ms more. Each run checked 9 answers, and foun
 
 So what one run on a busy machine suggested is real, and older than this work. The waits are those of a slow machine that is still in its pair, where [a swap gave 45 to 52 ms](the-two-quickest-machines-are-the-pair.md).
 We did not see the pair itself: our filter kept no line of `status`. **The cause is not known.** The runs in which the swap worked had real time and more facts at a site, and this one has one seed. The next run should drop `--speed` alone, and read `/v1/fleet`.
+That run showed that the pair does change: [the benchmark's own closes waited for the slow machine's audit log](the-benchmark-calls-a-site-as-its-clients-do.md).
 
 ## `missing` at the peak
 
