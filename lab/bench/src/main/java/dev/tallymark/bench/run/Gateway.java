@@ -142,8 +142,7 @@ final class Gateway implements Uplink {
       if (mayHandOver(close)) {
         handedOver = true;
         totals.open().increment();
-        var _ =
-            http.insist(HttpMethod.PUT, members, CLOCK, WALL).thenRun(totals.open()::decrement);
+        var _ = http.insist(HttpMethod.PUT, members, CLOCK, WALL).thenRun(totals.open()::decrement);
       }
       site.post(
           "/v1/close",
