@@ -135,6 +135,7 @@ final class FlinkCommand implements Callable<Integer> {
             seconds,
             programs,
             1,
+            1,
             Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
             incidents.stream().map(Incident::parse).toList(),
             Hot.NONE,

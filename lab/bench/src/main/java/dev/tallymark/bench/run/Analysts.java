@@ -182,17 +182,18 @@ final class Analysts {
     int turn = everyone.size();
     var analyst = new Analyst(program, role, timetable, sample, observer);
     everyone.add(analyst);
+    int attach = program.name().equals(MAIN_JOB) ? settings.attachMissing() : settings.attach();
     // A thread for each named program, so that reading one's answers is not another's wait.
     Http thread =
         role == Analyst.Role.CROWD
             ? listening.get(turn % listening.size())
-            : threads.apply(settings.attach());
+            : threads.apply(attach);
     return deployer
         .add(nodes(turn), program, start, program.name().equals(MAIN_JOB))
         .thenAccept(
             terms -> {
               analyst.accepted(terms);
-              IntStream.range(0, Math.min(settings.attach(), cluster.tallies().size()))
+              IntStream.range(0, Math.min(attach, cluster.tallies().size()))
                   .forEach(copy -> analyst.listen(thread, nodes(turn + copy)));
             })
         .exceptionally(

@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param rate facts a second, over the whole fleet
  * @param speed how much faster than the clock event time runs
  * @param attach how many tally nodes each program is subscribed to; the first copy counts
+ * @param attachMissing the same, for the main job
  * @param incidents what is done to nodes during the measured seconds
  * @param watchSeconds between readings of memory and disk, or 0 for none
  * @param wallClock whether event time is the time of day, and depots close by their own clocks
@@ -26,6 +27,7 @@ public record Settings(
     int seconds,
     List<String> programs,
     int attach,
+    int attachMissing,
     Pauses.Mode pauses,
     List<Incident> incidents,
     Hot hot,
@@ -63,6 +65,7 @@ public record Settings(
         warmupSeconds,
         seconds,
         programs,
+        attach,
         attach,
         pauses,
         incidents,

@@ -116,6 +116,15 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Subscribes at this many tally nodes, and takes the first copy.")
   private int attach = 1;
 
+  // Raise it for runs that kill a tally node, where the alert's wait is otherwise that of its
+  // subscriber's new connection. It is 1 so that runs compare with earlier ones. See
+  // journal/a-returning-tally-node-says-what-it-awaits.md.
+  @Option(
+      names = "--attach-missing",
+      paramLabel = "N",
+      description = "Subscribes to `missing` at this many, if that is more than --attach.")
+  private int attachMissing = 1;
+
   @Option(
       names = "--incident",
       description =
@@ -292,6 +301,7 @@ public final class BenchCommand implements Callable<Integer> {
             .distinct()
             .toList(),
         attach,
+        Math.max(attach, attachMissing),
         site.pauses(),
         incidents.stream().map(Incident::parse).toList(),
         Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
