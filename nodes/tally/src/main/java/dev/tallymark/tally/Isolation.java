@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Generation;
@@ -18,14 +19,11 @@ import java.util.TreeMap;
  * nobody would gain by calling another node.
  */
 final class Isolation {
-  static final long TELL_EVERY_MILLIS = 2_000;
 
-  private static final long PATIENCE_MILLIS = 15_000;
 
-  /** Early enough for the others to have heard it when their patience ends. */
-  private static final long TELL_AFTER_MILLIS = 8_000;
 
-  private static final long TOLD_FOR_MILLIS = 10_000;
+
+  private static final String FOR_SO_LONG = " for " + TIMES.isolatedMillis() / 1_000 + " s";
 
   private record Miss(String node, int shard) {}
 
@@ -77,7 +75,7 @@ final class Isolation {
 
   /** The shards to tell the other tally nodes of. */
   List<Integer> missed() {
-    return silentFor(TELL_AFTER_MILLIS);
+    return silentFor(TIMES.tellAfterMillis());
   }
 
   void missedBy(String node, int shard) {
@@ -87,19 +85,19 @@ final class Isolation {
 
   /** Empty while answers can come, even from only its own twins and some depots. */
   Optional<String> trouble(Fleet fleet) {
-    for (int shard : silentFor(PATIENCE_MILLIS)) {
+    for (int shard : silentFor(TIMES.isolatedMillis())) {
       if (!isMissedByMost(shard, fleet)) {
-        return Optional.of("it has heard from no twin of shard " + shard + " for 15 s");
+        return Optional.of("it has heard from no twin of shard " + shard + FOR_SO_LONG);
       }
     }
-    return running && fleet.tallies().size() > 1 && isOlder(otherHeardAt, PATIENCE_MILLIS)
-        ? Optional.of("it has heard from no other node for 15 s")
+    return running && fleet.tallies().size() > 1 && isOlder(otherHeardAt, TIMES.isolatedMillis())
+        ? Optional.of("it has heard from no other node" + FOR_SO_LONG)
         : Optional.empty();
   }
 
   /** For a node that has no trouble of its own. */
   Optional<String> warning() {
-    return silentFor(PATIENCE_MILLIS).stream()
+    return silentFor(TIMES.isolatedMillis()).stream()
         .findFirst()
         .map(
             shard ->
@@ -122,7 +120,7 @@ final class Isolation {
   }
 
   private boolean misses(String node, int shard) {
-    return toldAt.get(new Miss(node, shard)) instanceof Long at && !isOlder(at, TOLD_FOR_MILLIS);
+    return toldAt.get(new Miss(node, shard)) instanceof Long at && !isOlder(at, TIMES.toldForMillis());
   }
 
   private boolean isOlder(long time, long millis) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.LaneShard;
@@ -9,7 +10,6 @@ import java.util.List;
 
 /** Asks the two nodes that are to keep a shard whether they can be trusted with it alone (I8). */
 final class Placement {
-  private static final long FRESH_MILLIS = 3_000;
 
   private final Host host;
   private final LaneShard shard;
@@ -29,7 +29,7 @@ final class Placement {
   boolean isSound(Fleet fleet, boolean goodHere) {
     List<String> keepers = fleet.shards().get(shard.shard()).stream().limit(2).toList();
     boolean sound =
-        search.millis() < FRESH_MILLIS
+        search.millis() < TIMES.offerMillis()
             && keepers.stream()
                 .allMatch(
                     node ->

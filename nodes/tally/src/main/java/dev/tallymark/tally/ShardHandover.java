@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Generation;
@@ -15,8 +16,6 @@ import java.util.function.Consumer;
  * twins may hold one of the two copies of some lane's state (I8).
  */
 final class ShardHandover {
-  /** Each lane repeats its word every second, for as long as it is true. */
-  private static final long FRESH_MILLIS = 1_500;
 
   private record Word(List<String> twins, long at) {}
 
@@ -37,7 +36,7 @@ final class ShardHandover {
   void areGood(Lane lane, List<String> twins) {
     long now = clock.steadyMillis();
     words.put(lane, new Word(twins, now));
-    words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > FRESH_MILLIS);
+    words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > TIMES.handoverMillis());
     if (words.size() == Priority.values().length) {
       words.clear();
       propose.accept(new Change.SettleShard(generation, shard, twins));

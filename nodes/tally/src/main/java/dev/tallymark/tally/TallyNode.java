@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.HeapSize;
@@ -503,7 +504,7 @@ public final class TallyNode implements Tally {
 
   private void tellMissedShards() {
     isolation.missed().forEach(lookout::tellMissed);
-    host.clock().after(Isolation.TELL_EVERY_MILLIS, this::tellMissedShards);
+    host.clock().after(TIMES.tellEveryMillis(), this::tellMissedShards);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -61,11 +62,8 @@ final class TwinSlot {
   private static final long LASTING_DAMAGE_MILLIS = 180_000;
 
   private static final long EAGER_MILLIS = 200;
-  private static final long LOOK_MILLIS = 1_000;
   private static final int LOOKS_A_WARNING = 30;
 
-  /** Under steady deploys a twin may be good for only one part of each second, so looks drift. */
-  private static final long MOVING_MILLIS = 900;
 
   private final Host host;
   private final LaneShard shard;
@@ -169,7 +167,7 @@ final class TwinSlot {
         look.within(0);
       }
     }
-    look.within(isUnsettled() ? 0 : LOOK_MILLIS);
+    look.within(isUnsettled() ? 0 : TIMES.lookMillis());
   }
 
   /** Its generation has ended. */
@@ -274,7 +272,7 @@ final class TwinSlot {
     wasOutOfRoom = twin().filter(Twin::isOutOfRoom).isPresent();
     greet();
     if (isPlaced() || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
-      long usual = twins().size() > 2 ? MOVING_MILLIS : LOOK_MILLIS;
+      long usual = twins().size() > 2 ? TIMES.movingLookMillis() : TIMES.lookMillis();
       look.within(lacksItsTwin() || isUnsettled() ? EAGER_MILLIS : usual);
     }
   }
@@ -560,7 +558,7 @@ final class TwinSlot {
         "%s waits for a copy that it can read. %s, or resume or remove the programs whose facts are gone: %s"
             .formatted(shard, advice, irreplaceable());
     awaitedCopy = Optional.of(warning);
-    if (warnings++ % (LOOKS_A_WARNING * LOOK_MILLIS / EAGER_MILLIS) == 0) {
+    if (warnings++ % (LOOKS_A_WARNING * TIMES.lookMillis() / EAGER_MILLIS) == 0) {
       LOG.error("{}", warning);
     }
     search.ask(fleet.tallies());

@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -18,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TwinStandby {
   private static final Logger LOG = LoggerFactory.getLogger(TwinStandby.class);
-  private static final long LOST_MILLIS = 20_000;
 
   /** A node waits this much longer for each shard that it runs, so that idle ones come first. */
   private static final long BUSY_MILLIS = 10_000;
@@ -55,8 +55,8 @@ final class TwinStandby {
 
       if (twins.size() > 2
           && twins.contains(node)
-          && answers.silentMillis(shard, node) > LOST_MILLIS
-          && twins.stream().anyMatch(twin -> answers.silentMillis(shard, twin) < LOST_MILLIS)) {
+          && answers.silentMillis(shard, node) > TIMES.lostMillis()
+          && twins.stream().anyMatch(twin -> answers.silentMillis(shard, twin) < TIMES.lostMillis())) {
         if (twins.indexOf(node) < 2) {
           List<String> keepers =
               twins.stream().filter(twin -> !twin.equals(node)).limit(2).toList();
@@ -75,7 +75,7 @@ final class TwinStandby {
     lookedAt = now;
     List<PlacedShard> shards = catalog.current().everyShard();
     long patience =
-        LOST_MILLIS
+        TIMES.lostMillis()
             + BUSY_MILLIS
                 * shards.stream().filter(shard -> shard.twins().contains(host.name())).count();
     for (PlacedShard shard : shards) {
@@ -106,7 +106,7 @@ final class TwinStandby {
     catalog.refresh(
         reached -> {
           List<List<String>> placed = catalog.current().shardsOf(shard.generation());
-          if (!reached || placed.isEmpty() || answers.silentMillis(shard, lost) < LOST_MILLIS) {
+          if (!reached || placed.isEmpty() || answers.silentMillis(shard, lost) < TIMES.lostMillis()) {
             watchingSince = host.clock().steadyMillis();
             offered = false;
             return;

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.exchange;
 
+import static dev.tallymark.tally.times.TallyTimes.TIMES;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Host;
@@ -36,7 +37,6 @@ public final class Inbox {
     boolean hasRoom();
   }
 
-  private static final long SILENT_MILLIS = 5_000;
 
   private final Host host;
   private final LaneShard target;
@@ -190,7 +190,7 @@ public final class Inbox {
       case OPEN -> false;
       case TIMED_OUT ->
           replayable
-              && others.stream().allMatch(twin -> silentMillis(shard, twin.node()) > SILENT_MILLIS);
+              && others.stream().allMatch(twin -> silentMillis(shard, twin.node()) > TIMES.silentMillis());
       case NOBODY_HAS_IT -> replayable || others.isEmpty();
     };
   }
