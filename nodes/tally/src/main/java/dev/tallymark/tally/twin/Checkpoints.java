@@ -261,8 +261,7 @@ final class Checkpoints {
     }
     long seconds = (now() - saving.since) / 1_000;
     return rows == null
-        ? "has %d programs left to save after %d s"
-            .formatted(saving.programs.left().size(), seconds)
+        ? "has saved for %d s, with %s".formatted(seconds, saving.programs.describe())
         : "syncs the files of its checkpoint after %d s".formatted(seconds);
   }
 

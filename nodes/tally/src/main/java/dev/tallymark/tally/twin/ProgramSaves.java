@@ -87,6 +87,16 @@ final class ProgramSaves {
     return writing.containsKey(program);
   }
 
+  /** For people, who need no token to read it. So it gives a program's id, and not its name. */
+  String describe() {
+    return "%d programs left, from run %d on. It is writing %d, %d KiB so far"
+        .formatted(
+            left.size(),
+            left.keySet().stream().findFirst().orElse(0L),
+            writing.size(),
+            bytesWritten() >> 10);
+  }
+
   /** Of the programs that are saved in part. */
   long bytesWritten() {
     return writing.values().stream().mapToLong(ProgramSave::bytesWritten).sum();
