@@ -48,9 +48,6 @@ final class Checkpoints {
     /** Another node is copying the last checkpoint, which must stay as it is. */
     boolean isLent();
 
-    /** The twin has caught up, and lacks only a checkpoint to count as a copy. */
-    boolean isAllThatIsLacking();
-
     /** Whether a program that is left out could not be given everything again (I8). */
     boolean mustSaveAll();
 
@@ -88,12 +85,6 @@ final class Checkpoints {
 
   /** No step is much longer than this. */
   private static final long STEP_MILLIS = 2;
-
-  /**
-   * So many steps run together while the shard is a copy short. A busy twin's turns take far longer
-   * than one step, so single ones got little of its thread.
-   */
-  private static final int URGENT_STEPS = 12;
 
   /** A longer step was held up by a pause or by the disk, which says nothing of the next one. */
   private static final long LONGEST_STEP_MILLIS = 200;
@@ -277,10 +268,7 @@ final class Checkpoints {
     return saving != null && saving.programs.isWriting(program);
   }
 
-  /**
-   * The other twin is away, and cannot cover for this one until it has come back and caught up. Or
-   * this one is catching up, so that a checkpoint would only delay the next, which counts.
-   */
+  /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
   void putOff() {
     putOffUntil = Math.min(now() + CATCH_UP_MILLIS, dueAt + LONGEST_DELAY_MILLIS);
   }
@@ -322,9 +310,6 @@ final class Checkpoints {
     long start = now();
     if (rows == null) {
       saving.programs.step(start + STEP_MILLIS);
-      if (places.isAllThatIsLacking()) {
-        takeUrgentSteps(saving.programs, start + URGENT_STEPS * STEP_MILLIS);
-      }
     }
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
     syncIfDue(saving.draft);
@@ -348,12 +333,6 @@ final class Checkpoints {
                   || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
               ? 1 + (now() - start)
               : 1_000 - intoSecond);
-    }
-  }
-
-  private void takeUrgentSteps(ProgramSaves programs, long untilMillis) {
-    for (int steps = 1; steps < URGENT_STEPS && now() < untilMillis; steps++) {
-      programs.step(now() + STEP_MILLIS);
     }
   }
 
