@@ -517,6 +517,11 @@ final class Evaluations {
     return atRest(program).or(() -> get(program).filter(Evaluation::isPaused));
   }
 
+  /** See {@link RunQueue#putFirst}. */
+  void putFirst(Evaluation one) {
+    awake.putFirst(one.id());
+  }
+
   Optional<Evaluation> atRest(long program) {
     return awake.has(program) ? Optional.empty() : get(program);
   }

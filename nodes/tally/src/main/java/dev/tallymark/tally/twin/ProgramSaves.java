@@ -148,6 +148,11 @@ final class ProgramSaves {
         .filter(one -> !one.isAtRest() && !one.isPausing() && !isWriting(one.id()))
         .limit(Math.max(0, startsPerStep() - waiting))
         .forEach(Evaluation::pause);
+    // One may need a hundred slices to pause, and would wait for every awake program between two.
+    left.values().stream()
+        .filter(one -> one.isPausing() && !one.isPaused())
+        .limit(startsPerStep())
+        .forEach(evaluations::putFirst);
   }
 
   /** None while large programs keep all workers writing. */

@@ -161,6 +161,15 @@ final class RunQueue {
     }
   }
 
+  /** Between turns: it goes before its author's others of its kind, for one slice. */
+  void putFirst(long program) {
+    if (entries.get(program) instanceof Entry entry && !entry.isOut) {
+      Deque<Entry> own = entry.round.of(entry.author);
+      own.remove(entry);
+      own.addFirst(entry);
+    }
+  }
+
   void remove(long program) {
     if (entries.get(program) instanceof Entry entry) {
       entry.isRemoved = true;
