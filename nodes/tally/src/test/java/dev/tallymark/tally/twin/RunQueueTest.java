@@ -126,6 +126,28 @@ class RunQueueTest {
   }
 
   @Test
+  void aProgramThatIsPutFirstWaitsForNoneOfItsAuthorsOthers() {
+    LongStream.range(0, 500).forEach(queue::add);
+    for (int turn = 0; turn < 20; turn++) {
+      queue.putFirst(499);
+      turns(1);
+    }
+    assertThat(slices).containsEntry(499L, 20).hasSize(41);
+  }
+
+  @Test
+  void butItGainsNothingOnAnotherAuthorOrOnQuickPrograms() {
+    queue.add(1);
+    queue.add(BOBS);
+    queue.slowDown(BOBS, false);
+    for (int turn = 0; turn < 130; turn++) {
+      queue.putFirst(BOBS);
+      turns(1);
+    }
+    assertThat(slices).isEqualTo(Map.of(1L, 360, BOBS, 30));
+  }
+
+  @Test
   void theClockEndsATurnOfSlowSteps() {
     queue.add(1);
 
