@@ -2,6 +2,7 @@
 """Runs `tallymark bench`, kills one tally node at a time, and prints how long each takes to serve and to be a full copy again.
 
 A fault is `kill`, or `empty`, which also deletes the node's data. Meanwhile it prints what the node awaits, and the cores of its busiest threads.
+With `kill@2` the node comes back on two cores, so that it has as much to catch up with for each core as in a larger fleet.
 The benchmark checks the answers, and its --seconds must leave time for all faults.
 
 Usage: lab/bench/tally_rejoin.py FAULT,... OPTION_OF_BENCH ...
@@ -67,13 +68,15 @@ def rejoin(folder: pathlib.Path, node: Any, fault: str, bench: subprocess.Popen[
     signal.pidfd_send_signal(process, signal.SIGKILL)
     select.select([process], [], [])
     os.close(process)
-    if fault == "empty":
+    kind, _, core_count = fault.partition("@")
+    pinning = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[: int(core_count)]))] if core_count else []
+    if kind == "empty":
         shutil.rmtree(node["data"])
     time.sleep(AWAY_SECONDS)
     began = printed = time.time()
     served = "never"
     before = {}
-    with subprocess.Popen([TALLYMARK, "up", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+    with subprocess.Popen([*pinning, TALLYMARK, "up", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
         while not (health := health_of(node)).get("whole") and bench.poll() is None:
             if health.get("status") == "serving" and served == "never":
                 served = f"{time.time() - began:.1f} s"
