@@ -138,6 +138,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A tally node inlines less, and the planner is still optimized](a-tally-node-inlines-less.md)
 - [Deploying is a small part of a burst's CPU, so we left its path as it is](deploying-is-a-small-part-of-a-bursts-cpu.md)
 - [A checkpoint pauses busy programs, and a restart reads no answers twice](a-checkpoint-pauses-busy-programs.md)
+- [A returning tally node says what it awaits, and its checkpoint's programs run first](a-returning-tally-node-says-what-it-awaits.md): and why two closes after a kill were slow.
 - [A live twin polls its programs seldom](a-live-twin-polls-seldom.md)
 - [Programs forget between closes, and see new rows just before one](programs-forget-between-closes.md): a close woke 1,674 programs, and now wakes 8.
 - [A close costs a tally node a few records, and not some for each depot and twin](a-close-costs-a-node-one-record-not-one-for-each-depot.md): evidence, points and outboxes, and the steps of an alert.

@@ -195,6 +195,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [`status` showed no backfill while rows were still being sent](status-showed-no-backfill-of-rows.md)
 
 - [N15: old nodes were sent what they cannot read](n15-old-nodes-were-sent-what-they-cannot-read.md): such changes wait for the upgrade, and a node that slept gets no news of them.
 - [N15: a node that had joined could lend a twin to an old build](n15-a-node-that-had-joined-lent-a-twin-to-an-old-build.md): the request itself now shows the build.
