@@ -27,7 +27,7 @@ So the checkpoint ended when nearly all had caught up, or after the 20 s at whic
 **Each step of a checkpoint now puts the programs that it waits for before their authors' others.** Shares between authors, and between quick and slow programs, stay as they were.
 This also passes the longest backfills, which otherwise keep their author's other programs from any slice.
 
-MEASURED
+Its gain has not been measured on a quiet machine.
 
 **That this was the full size's cause is inferred,** from the same use of the threads. The next run's `awaits` will tell.
 

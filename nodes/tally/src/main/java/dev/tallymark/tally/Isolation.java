@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import static dev.tallymark.tally.times.TallyTimes.TIMES;
+
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Generation;
@@ -19,9 +20,6 @@ import java.util.TreeMap;
  * nobody would gain by calling another node.
  */
 final class Isolation {
-
-
-
 
   private static final String FOR_SO_LONG = " for " + TIMES.isolatedMillis() / 1_000 + " s";
 
@@ -120,7 +118,8 @@ final class Isolation {
   }
 
   private boolean misses(String node, int shard) {
-    return toldAt.get(new Miss(node, shard)) instanceof Long at && !isOlder(at, TIMES.toldForMillis());
+    return toldAt.get(new Miss(node, shard)) instanceof Long at
+        && !isOlder(at, TIMES.toldForMillis());
   }
 
   private boolean isOlder(long time, long millis) {

@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import static dev.tallymark.tally.times.TallyTimes.TIMES;
+
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.LaneShard;

@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import static dev.tallymark.tally.times.TallyTimes.TIMES;
+
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Generation;
@@ -36,7 +37,9 @@ final class ShardHandover {
   void areGood(Lane lane, List<String> twins) {
     long now = clock.steadyMillis();
     words.put(lane, new Word(twins, now));
-    words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > TIMES.handoverMillis());
+    words
+        .values()
+        .removeIf(word -> !word.twins.equals(twins) || now - word.at > TIMES.handoverMillis());
     if (words.size() == Priority.values().length) {
       words.clear();
       propose.accept(new Change.SettleShard(generation, shard, twins));

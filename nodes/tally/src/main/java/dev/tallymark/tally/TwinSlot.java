@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import static dev.tallymark.tally.times.TallyTimes.TIMES;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -63,7 +64,6 @@ final class TwinSlot {
 
   private static final long EAGER_MILLIS = 200;
   private static final int LOOKS_A_WARNING = 30;
-
 
   private final Host host;
   private final LaneShard shard;

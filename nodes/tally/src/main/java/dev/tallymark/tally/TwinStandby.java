@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import static dev.tallymark.tally.times.TallyTimes.TIMES;
+
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -56,7 +57,8 @@ final class TwinStandby {
       if (twins.size() > 2
           && twins.contains(node)
           && answers.silentMillis(shard, node) > TIMES.lostMillis()
-          && twins.stream().anyMatch(twin -> answers.silentMillis(shard, twin) < TIMES.lostMillis())) {
+          && twins.stream()
+              .anyMatch(twin -> answers.silentMillis(shard, twin) < TIMES.lostMillis())) {
         if (twins.indexOf(node) < 2) {
           List<String> keepers =
               twins.stream().filter(twin -> !twin.equals(node)).limit(2).toList();
@@ -106,7 +108,9 @@ final class TwinStandby {
     catalog.refresh(
         reached -> {
           List<List<String>> placed = catalog.current().shardsOf(shard.generation());
-          if (!reached || placed.isEmpty() || answers.silentMillis(shard, lost) < TIMES.lostMillis()) {
+          if (!reached
+              || placed.isEmpty()
+              || answers.silentMillis(shard, lost) < TIMES.lostMillis()) {
             watchingSince = host.clock().steadyMillis();
             offered = false;
             return;

@@ -185,9 +185,7 @@ final class Analysts {
     int attach = program.name().equals(MAIN_JOB) ? settings.attachMissing() : settings.attach();
     // A thread for each named program, so that reading one's answers is not another's wait.
     Http thread =
-        role == Analyst.Role.CROWD
-            ? listening.get(turn % listening.size())
-            : threads.apply(attach);
+        role == Analyst.Role.CROWD ? listening.get(turn % listening.size()) : threads.apply(attach);
     return deployer
         .add(nodes(turn), program, start, program.name().equals(MAIN_JOB))
         .thenAccept(

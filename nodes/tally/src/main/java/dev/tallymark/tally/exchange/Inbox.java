@@ -37,7 +37,6 @@ public final class Inbox {
     boolean hasRoom();
   }
 
-
   private final Host host;
   private final LaneShard target;
   private final Receiver receiver;
@@ -190,7 +189,8 @@ public final class Inbox {
       case OPEN -> false;
       case TIMED_OUT ->
           replayable
-              && others.stream().allMatch(twin -> silentMillis(shard, twin.node()) > TIMES.silentMillis());
+              && others.stream()
+                  .allMatch(twin -> silentMillis(shard, twin.node()) > TIMES.silentMillis());
       case NOBODY_HAS_IT -> replayable || others.isEmpty();
     };
   }

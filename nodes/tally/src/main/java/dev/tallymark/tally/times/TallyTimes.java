@@ -12,7 +12,8 @@ import dev.tallymark.seal.Invariant;
  * @param tellEveryMillis between the words to the other nodes that a shard is missed
  * @param tellAfterMillis a shard is missed after this silence
  * @param toldForMillis such a word holds for so long
- * @param isolatedMillis after this silence a node says that it cannot serve, unless most miss the shard
+ * @param isolatedMillis after this silence a node says that it cannot serve, unless most miss the
+ *     shard
  * @param lostMillis after this silence of a twin another node offers to take its place
  * @param goneMillis after this, a twin that is handing over has no say in suspensions
  * @param lookMillis between a slot's looks at its twin
@@ -66,7 +67,8 @@ public record TallyTimes(
     Invariant.check(
         movingLookMillis % beatMillis != 0,
         "looks drift, since under steady deploys a twin may be good for one part of each beat");
-    Invariant.check(movingLookMillis < handoverMillis, "the words of all lanes can be fresh at once");
+    Invariant.check(
+        movingLookMillis < handoverMillis, "the words of all lanes can be fresh at once");
     Invariant.check(
         Math.max(lookMillis, movingLookMillis) < offerMillis,
         "the replies to one look are fresh at the next");
