@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -18,7 +19,8 @@ import java.util.Optional;
  *
  * <p>Most rules need none, since a candidate that is read at all has its window within what is
  * read. That matters, because programs whose rules differ in a constant share less work. But a rule
- * that would judge all of history keeps its guard, which spares it that work.
+ * that would judge all of history keeps its guard, which spares it that work. So does a join of
+ * facts, which would judge every pair among the rows that it reads only as earlier partners.
  */
 final class WindowGuards {
   private static final Literal NEVER_HOLDS =
@@ -66,6 +68,7 @@ final class WindowGuards {
       LowerBounds unguarded = passing.with(i, possible.get(i));
       if (guard.get(i) != Time.NEVER
           && possible.get(i) != Time.NEVER
+          && !isClockOfJoinedFact(windows.variables().get(i), rule)
           && windows.reads(unguarded).stream().allMatch(this::isWhole)) {
         passing = unguarded;
         guard = guard.with(i, Time.NEVER);
@@ -74,9 +77,24 @@ final class WindowGuards {
     return ImpliedBounds.atLeast(windows.variables(), guard);
   }
 
+  private boolean isClockOfJoinedFact(Term variable, Rule rule) {
+    List<Term> clocks =
+        rule.body().stream()
+            .filter(Literal.Atom.class::isInstance)
+            .map(Literal.Atom.class::cast)
+            .filter(atom -> program.relation(atom.relation()).kind() instanceof Relation.Stream)
+            .map(atom -> atom.arguments().get(clockOf(atom)))
+            .toList();
+    return clocks.size() > 1 && clocks.contains(variable);
+  }
+
+  private int clockOf(Literal.Atom atom) {
+    return LookBackAnalysis.clockOf(program.relation(atom.relation()));
+  }
+
   private boolean isWhole(RuleWindows.Read read) {
     String relation = read.atom().relation();
-    int clock = LookBackAnalysis.clockOf(program.relation(relation));
+    int clock = clockOf(read.atom());
     return clock < 0
         ? analysis.hasAll(relation, read.bounds())
         : read.bounds().get(clock) >= cutOff.getOrDefault(relation, Time.NEVER);

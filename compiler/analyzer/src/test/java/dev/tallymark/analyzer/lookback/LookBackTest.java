@@ -209,6 +209,21 @@ class LookBackTest {
   }
 
   @Test
+  void aJoinOfFactsJudgesOnlyThePairsThatEndAfterItsStart() {
+    String consecutive =
+        OUT
+            + """
+            out(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 2h,
+                         !{ scan{parcel: p, at: v}, t < v, v < u }.""";
+    assertThat(readsFrom(consecutive)).containsEntry("scan", START + 1 - 2 * HOUR);
+    assertThat(compile(consecutive).analysis().program().rules().getFirst().body())
+        .last()
+        .isInstanceOfSatisfying(
+            Literal.Comparison.class,
+            guard -> assertThat(guard.right()).isEqualTo(new Term.Numeric(START + 1, Type.TIME)));
+  }
+
+  @Test
   void windowsMadeByDivisionAreBoundedToo() {
     String hourly =
         """
