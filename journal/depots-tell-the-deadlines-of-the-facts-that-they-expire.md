@@ -40,5 +40,5 @@ In 400 fresh chains of each of the two kinds with expiry, no row was lost or fal
 ## What is left
 - The other six were [fixed later](bugs/edits-were-refused-for-facts-that-they-did-not-need.md).
 - The deadlines are of all facts of a stream. One pickup that is due next year, even a finished one, bars a reader that cannot be handed over, until `--no-handover` gives it up. So does a feed that writes 9999 for no deadline.
-- A `.state` reads all history, and no deadline bounds that. Its tuples would have to be handed over as the waits are, and new rules could not be applied to their past.
+- A `.state` reads all history, unless [its tuples all end](bugs/a-change-deleted-the-tuples-that-were-settled.md), and no deadline bounds that. Its tuples would have to be handed over as the waits are, and new rules could not be applied to their past.
 - A reader of references could be handed over, if the reads that follow its wait are as of its deadline.

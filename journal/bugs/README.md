@@ -62,7 +62,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N51: under a start, a threshold joined each candidate with each member](n51-a-threshold-joined-each-candidate-with-each-member.md)
 - [W49: a replaced table went on raising alerts](w49-a-replaced-table-went-on-alerting.md)
 - [Edits were refused for facts that they did not need](edits-were-refused-for-facts-that-they-did-not-need.md)
-- [A row waited at the gate for another rule's stream](a-row-waited-for-another-rules-stream.md), with a false alarm and two inexact replies
+- [A row waited at the gate for another rule's stream](a-row-waited-for-another-rules-stream.md), with a false alarm and three inexact replies
+- [A change deleted the tuples of a state whose key has a time](a-change-deleted-the-tuples-that-were-settled.md)
+- [An edit lost a wait for the tick after a deadline](an-edit-lost-a-wait-for-a-tick.md)
 - [A change lost the waits on expired facts](a-change-lost-the-waits-on-expired-facts.md)
 - [An added rule stood in for an edited one](an-added-rule-stood-in-for-an-edited-one.md)
 - [A scan after a change's time hid an open wait](a-scan-after-a-change-hid-an-open-wait.md)

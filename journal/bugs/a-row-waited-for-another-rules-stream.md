@@ -19,4 +19,5 @@ A progress for each output would keep the agreement where the streams belong to 
 | --- | --- | --- |
 | Seed 27000049 reported that unread values left a depot | The checker `OrderedRows` read a catch-up's plan from a salvaged catalog, which has only its digest, and so found no reader | It takes the plan of that digest from an earlier version of the catalog. It excuses nothing |
 | A restore of the rules in force replied with the `start` that was asked for (V4) | It makes no version, but the reply gave the time of the change | It gives the time at which those rules began, as the same request again always had (`ReplaceIT`) |
+| A resume or a priority of a reader of all history got 409 for an answer with a wrong year, and advised a `start` that those calls lack (P6, P7) | It tries a new version once facts are gone, and passed on that attempt's refusal | It gives the 422 for the expired facts (`WaitsOnExpiredFactsTest`) |
 | `--retain 7` meant 7 ms, in `size` and in `up`. So did `--retain-answers` and `--allowance` | Their unit was optional. All other options of spans required one | It is required (`SizeCommandTest`) |

@@ -71,14 +71,22 @@ public final class Analyzer {
 
   /** Each minimum that has a bound waits for it. */
   public static Result<Analysis> analyzeWithBounds(Program program) {
-    Result<Analysis> result =
-        analyzeByEitherRangeEnds(program).then(found -> Result.of(found, EarlyChanges.in(found)));
+    Result<Analysis> result = analyzeByEitherRangeEnds(program).then(Analyzer::withTimelyChanges);
     if (result.value().isPresent() || !LateUnions.areIn(program)) {
       return result;
     }
     // A refusal can point only at what was written.
     Result<Analysis> written = analyzeByEitherRangeEnds(LateUnions.asWritten(program));
     return written.value().isEmpty() ? written : result;
+  }
+
+  private static Result<Analysis> withTimelyChanges(Analysis found) {
+    return Result.of(found, EarlyChanges.in(found))
+        .then(
+            accepted ->
+                EarlyChanges.heldBack(accepted)
+                    .map(Analyzer::analyzeGuarded)
+                    .orElseGet(() -> Result.of(accepted, List.of())));
   }
 
   private static Result<Analysis> analyzeByEitherRangeEnds(Program program) {

@@ -24,6 +24,7 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
@@ -123,6 +124,27 @@ public final class Changes {
         .orElse(Time.FOR_EVER);
   }
 
+  /** The same with no fact from {@code first} on. Earlier ones may still wait for a later tick. */
+  public static long lastWaitOnFactsBefore(VersionRules version, long first, TableReader tables) {
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .map(analysis -> lastWaitOnFactsUpTo(analysis, first - 1, tables))
+        .orElse(Time.FOR_EVER);
+  }
+
+  private static long lastWaitOnFactsUpTo(Analysis analysis, long newest, TableReader tables) {
+    long last = LastWaits.of(analysis, newest, tables);
+    boolean hasTicks =
+        analysis.program().relations().values().stream()
+            .anyMatch(one -> one.kind() instanceof Relation.Tick);
+    return hasTicks && -LookBack.LAST_CLOCK < newest && newest < LookBack.LAST_CLOCK
+        ? OldFactWaits.ends(analysis, newest + 1, (_, _, _) -> Time.FOR_EVER, tables)
+            .values()
+            .stream()
+            .reduce(last, Math::max)
+        : last;
+  }
+
   /** See {@link OldFactWaits#ends}. Empty if this build refuses the rules. */
   public static Optional<SortedMap<String, Long>> endsOfWaitsBefore(
       VersionRules version, long first, FactDeadlines deadlines, TableReader tables) {
@@ -137,7 +159,8 @@ public final class Changes {
    * wait rests on those facts, so it can {@linkplain RunScope#keepingFrom do without them}.
    */
   public static long firstFactOfChange(VersionRules version, long at, TableReader tables) {
-    return analyze(version, OptionalLong.empty())
+    return Analyzer.analyzeWithBounds(
+            ScopedProgram.of(version.rules(), startOf(version, at, OptionalLong.empty())))
         .value()
         .map(
             analysis -> FirstFact.neededFor(analysis, bounded(analysis, StartPoint.at(at), tables)))
@@ -188,7 +211,7 @@ public final class Changes {
                   : old,
               run.since());
       if (analyzed.value().orElse(null) instanceof Analysis analysis) {
-        if (ranToTheChange || LastWaits.of(analysis, one.at(), tables) > stoppedAt) {
+        if (ranToTheChange || lastWaitOnFactsUpTo(analysis, one.at(), tables) > stoppedAt) {
           found.add(compare(one, analysis, texts.getFirst(), next, ranToTheChange));
         }
       } else if (ranToTheChange) {

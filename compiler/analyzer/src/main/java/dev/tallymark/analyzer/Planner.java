@@ -21,6 +21,7 @@ import dev.tallymark.analyzer.rewrite.AlignWindows;
 import dev.tallymark.analyzer.rewrite.AnyInsertBefore;
 import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.ComputeDeadlineTicks;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;
 import dev.tallymark.analyzer.rewrite.LatestBefore;
@@ -48,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
@@ -85,7 +87,7 @@ public final class Planner {
       Analysis analysis, Layout layout, BooleanSupplier isAccepted, boolean keepsWaitsWhole) {
     Result<Plan> plan =
         Blinding.plan(
-            withLateUnionsSplit(analysis, keepsWaitsWhole),
+            withLateUnionsSplit(withDeadlineTicksComputed(analysis), keepsWaitsWhole),
             layout,
             Planner::planOnValues,
             isAccepted);
@@ -97,6 +99,13 @@ public final class Planner {
         Analyzer.analyzeGuarded(LateUnions.asWritten(analysis.program()))
             .then(plain -> Blinding.plan(plain, layout, Planner::planOnValues, isAccepted));
     return written.value().isEmpty() ? written : plan;
+  }
+
+  private static Analysis withDeadlineTicksComputed(Analysis analysis) {
+    UnaryOperator<Program> rewrite = rules -> ComputeDeadlineTicks.apply(rules, analysis.needs());
+    return rewrite.apply(analysis.program()).rules().size() == analysis.program().rules().size()
+        ? analysis
+        : Analyzer.analyzeRewritten(analysis, rewrite).value().orElse(analysis);
   }
 
   private static Analysis withLateUnionsSplit(Analysis analysis, boolean keepsWaitsWhole) {

@@ -187,7 +187,7 @@ final class VersionChain {
   }
 
   private boolean waitsLong(VersionRules rules, long at, long firstKept) {
-    return Changes.lastWait(rules, firstKept - 1, this::answers) > at;
+    return Changes.lastWaitOnFactsBefore(rules, firstKept, this::answers) > at;
   }
 
   /** Runs the last version up to the change, and has the next take what that has open. */

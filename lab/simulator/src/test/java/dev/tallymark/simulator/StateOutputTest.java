@@ -3,6 +3,8 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
@@ -30,6 +32,19 @@ class StateOutputTest {
       -o(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
       """;
   private static final String BY_GOLD = OPEN.replace("arrive", "gold");
+
+  /** Only a scan of the next two seconds can close a case. */
+  private static final String CASES =
+      """
+      .state o(p: symbol, since: time)
+      .output o
+      +o(p, t) @ t :- scan{parcel: p, at: t, status: "arrive"}.
+      -o(p, t) @ v :- scan{parcel: p, at: t, status: "arrive"},
+                      scan{parcel: p, at: v, status: "delivered"}, t < v, v <= t + 2s.
+      """;
+
+  private static final String WRITTEN_OFF =
+      CASES + "-o(p, t) @ t + 5s :- scan{parcel: p, at: t, status: \"arrive\"}.";
 
   private final OfficeFleet fleet = new OfficeFleet(1, 2, 2, 1);
   private final Deployment open = fleet.deploy("open", OPEN);
@@ -209,6 +224,63 @@ class StateOutputTest {
 
     assertThat(new Reviser(fleet.nodes, "t0").replace(open, OPEN.replace("delivered", "gone")))
         .isInstanceOf(ReplaceOutcome.CannotStart.class);
+  }
+
+  @Test
+  void aTupleWhoseFateWasSettledLongAgoOutlivesAChange() {
+    Deployment cases = fleet.deploy("cases", CASES);
+    Deployment season = fleet.deploy("season", OPEN.replace("}.", "}, t < 5000ms."));
+    scan("stays", 1_000, "arrive");
+    close(20_000);
+
+    for (Deployment program : List.of(cases, season)) {
+      assertThat(replace(program, program.source().replace("delivered", "gone")))
+          .isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    Deployment started = fleet.deploy("started", CASES, StartPoint.at(20_000), LocalWork.AT_DEPOTS);
+    close(21_000);
+
+    assertThat(fleet.rows(cases)).containsExactly(List.of("stays", 1_000L, 1_000L, "insert"));
+    assertThat(fleet.rows(season)).containsExactly(List.of("stays", 1_000L, "insert"));
+    assertThat(fleet.holding("t0", started)).containsExactly(List.of("stays", 1_000L));
+  }
+
+  @Test
+  void aDeletionThatIsCertainStillWaitsForItsTime() {
+    Deployment cases = fleet.deploy("cases", WRITTEN_OFF);
+    scan("a", 1_000, "arrive");
+    close(5_000);
+    assertThat(fleet.holding("t0", cases)).containsExactly(List.of("a", 1_000L));
+
+    close(6_000);
+    assertThat(fleet.holding("t0", cases)).isEmpty();
+  }
+
+  @Test
+  void onlyAStateWhoseTuplesAllEndIsChangedOnceFactsHaveExpired() {
+    Deployment ending = fleet.deploy("ending", WRITTEN_OFF);
+    Deployment lasting = fleet.deploy("lasting", CASES);
+    scan("old", 1_000, "arrive");
+    scan("oldest", 95_003, "arrive");
+    scan("reopened", 97_000, "arrive");
+    scan("reopened", 98_000, "delivered");
+    expireAnswers();
+
+    assertThat(replace(lasting, CASES.replace("delivered", "gone")))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class);
+    assertThat(replace(ending, WRITTEN_OFF.replace("delivered", "gone")))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(100_002);
+    assertThat(fleet.rows(ending))
+        .contains(List.of("reopened", 97_000L, 100_002L, "insert"))
+        .doesNotContain(List.of("oldest", 95_003L, 100_002L, "delete"));
+
+    close(102_000);
+    assertThat(fleet.holding("t0", ending)).isEmpty();
+  }
+
+  private ReplaceOutcome replace(Deployment program, String source) {
+    return new Reviser(fleet.nodes, "t0").replace(program, source);
   }
 
   private void expireAnswers() {

@@ -599,6 +599,65 @@ class WaitsOnExpiredFactsTest {
   }
 
   @Test
+  void thoseThatWaitForTheTickAfterTheirDeadlineAreHandedOverToo() {
+    String text = rule("tick(10h, w), e <= w, w < e + 10h, " + UNDONE.replace("<= e", "<= w"));
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 201, "open", "done", "doneBeforeTheTick");
+    done(10, "done");
+    closeAndExpire(100);
+
+    expectQuietly(edit(text.replace("10h", "5h"), LocalWork.AT_DEPOTS));
+    pickUp(101, 20, "dueLongAgo");
+    done(204, "doneBeforeTheTick");
+    close(204);
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("dueLongAgo v2");
+    close(205);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("dueLongAgo v2", "open v2");
+  }
+
+  @Test
+  void aWaitForSeveralTicksBarsAChangeUntilTheyHavePassed() {
+    String text = rule("tick(10h, w), e <= w, w < e + 20h, " + UNDONE.replace("<= e", "<= w"));
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+
+    String fixedWait = rule(UNDONE.replace("<= e", "<= t + 30h"));
+    expectRefusal(edit(fixedWait, LocalWork.AT_DEPOTS), "a wait can last until");
+    close(220);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v1");
+    expectQuietly(edit(text.replace("20h", "30h"), LocalWork.AT_DEPOTS));
+  }
+
+  @Test
+  void aWaitForATickOutlastsTwoQuickEdits() {
+    String text = rule("tick(10h, w), e <= w, w < e + 10h, " + UNDONE.replace("<= e", "<= w"));
+    Deployment reader = deploy(text, LocalWork.AT_DEPOTS);
+    pickUp(1, 101, "open");
+    close(105);
+    expectQuietly(edit(LATE.replace("pickup", "typo"), LocalWork.AT_DEPOTS));
+    close(108);
+
+    expectQuietly(edit(LATE, LocalWork.AT_DEPOTS));
+    close(120);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v3");
+  }
+
+  @Test
+  void aReaderOfAllHistoryIsToldOfItsFactsAndNotOfAWrongYear() {
+    deploy(rule("scan{parcel: p, status: \"done\"}"), LocalWork.AT_DEPOTS);
+    done(1, "wrongYear");
+    pickUp(2_000_000, 0, "wrongYear");
+    closeAndExpire(100);
+
+    assertThat(request(call -> call.setPriority(Priority.BACKGROUND, true)))
+        .isInstanceOf(RestartOutcome.FactsMissing.class);
+  }
+
+  @Test
   void aWaitAtTheDepotsBarsAChangeUntilItIsDue() {
     orElseTheChangePassesOnceTheLastOneIs(LATE.replace("at: u", "depot: d, at: u"));
   }

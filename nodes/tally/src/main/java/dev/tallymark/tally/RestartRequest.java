@@ -67,7 +67,8 @@ public record RestartRequest(
               made -> {
                 switch (made) {
                   case ReplaceOutcome.Done _ -> then.run();
-                  case ReplaceOutcome.CannotStart _ -> done.accept(outcome);
+                  case ReplaceOutcome.CannotStart _, ReplaceOutcome.FarAhead _ ->
+                      done.accept(outcome);
                   default -> done.accept(new RestartOutcome.NoNewVersion(made));
                 }
               };

@@ -2,9 +2,11 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Time;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Finds the time before which no fact matters to a program, going by the constants in its rules.
@@ -26,17 +28,23 @@ public final class FirstFact {
    * count, since no `since` hides them and the current ones never expire.
    */
   public static long neededFor(Analysis analysis, StartPoint from) {
+    return neededFor(analysis, from, input -> !input.isReference());
+  }
+
+  /** The same, of those streams and ticks that count. */
+  static long neededFor(Analysis analysis, StartPoint from, Predicate<Relation> counts) {
     Program program = analysis.program();
     if (program.outputs().stream()
         .anyMatch(output -> LookBackAnalysis.clockOf(program.relation(output)) >= 0)) {
       return from.start() == Time.NEVER
           ? Time.NEVER
-          : Math.min(from.start() + 1, neededByRules(analysis, from));
+          : Math.min(from.start() + 1, neededByRules(analysis, from, counts));
     }
-    return neededByRules(analysis, from);
+    return neededByRules(analysis, from, counts);
   }
 
-  private static long neededByRules(Analysis analysis, StartPoint from) {
+  private static long neededByRules(
+      Analysis analysis, StartPoint from, Predicate<Relation> counts) {
     long start = Math.max(from.start(), -LookBack.LAST_CLOCK - 1);
     return LookBackAnalysis.of(
             analysis.program(), analysis.needs(), new StartPoint(start, from.since(), from.scope()))
@@ -44,8 +52,7 @@ public final class FirstFact {
             needed ->
                 needed.inputAtoms().entrySet().stream()
                     .filter(
-                        read ->
-                            !analysis.program().relation(read.getKey().relation()).isReference())
+                        read -> counts.test(analysis.program().relation(read.getKey().relation())))
                     .map(Map.Entry::getValue)
                     .min(Long::compare))
         .map(first -> Math.min(first, LookBack.LAST_CLOCK))

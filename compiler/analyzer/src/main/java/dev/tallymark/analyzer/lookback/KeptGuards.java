@@ -6,7 +6,9 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,12 +46,14 @@ public final class KeptGuards {
 
   private final Derivations version;
   private final long kept;
+  private final StartPoint start;
   private final ProgramDraft draft;
   private final ArrayDeque<Copy> pending = new ArrayDeque<>();
   private final Map<String, Boolean> ofOneFact = new HashMap<>();
 
-  private KeptGuards(Analysis analysis, long kept) {
+  private KeptGuards(Analysis analysis, long kept, StartPoint start) {
     this.kept = kept;
+    this.start = start;
     version = new Derivations(analysis);
     draft = new ProgramDraft(analysis.program());
   }
@@ -63,6 +67,9 @@ public final class KeptGuards {
     }
     // A catch-up's tests may reach further back than any open wait does.
     boolean isCatchUp = scope.catchUp().isPresent();
+    if (!isCatchUp && StateOutput.isAnyOf(whole.program())) {
+      return whole; // a tuple that it left out would be deleted
+    }
     // No wait of an aggregate or of a listed row is handed over, so their guards can drop none.
     BiPredicate<Literal.Point, List<Literal>> ofUntaken =
         (point, body) -> isCatchUp && (point instanceof Literal.Aggregate || isListed(body, whole));
@@ -75,7 +82,7 @@ public final class KeptGuards {
             first -> {
               Optional<Guard> other =
                   Optional.of(new Guard("/kept", first, (_, _) -> true)).filter(_ -> guardsOthers);
-              return new KeptGuards(whole, kept)
+              return new KeptGuards(whole, kept, start)
                   .rewritten(single.or(() -> other), isForAll ? single : other);
             })
         .map(Fitted::analysis)
@@ -95,7 +102,8 @@ public final class KeptGuards {
             start,
             first -> {
               Optional<Guard> guard = Optional.of(new Guard(TAKEN, first, (_, _) -> false));
-              return new KeptGuards(whole, kept).rewritten(guard, guard.filter(_ -> ofAllRules));
+              return new KeptGuards(whole, kept, start)
+                  .rewritten(guard, guard.filter(_ -> ofAllRules));
             })
         .map(fitted -> new TakenWaits(fitted.first, ofAllRules, 0));
   }
@@ -137,7 +145,9 @@ public final class KeptGuards {
 
   /** A reference's rows of any age are there, but it cannot be read as of an expired time. */
   private static long neededFor(Analysis analysis, StartPoint start) {
-    long facts = FirstFact.neededFor(analysis, start);
+    long facts =
+        FirstFact.neededFor(
+            analysis, start, input -> !input.isReference() && isCutOff(input, start));
     return analysis.program().schema().references().isEmpty()
         ? facts
         : Math.min(
@@ -145,6 +155,11 @@ public final class KeptGuards {
             RestrictedProgram.of(analysis, FirstFact.narrow(analysis, start))
                 .lookBack()
                 .firstRead());
+  }
+
+  /** Ticks never expire, and a later fact may need an old one. A catch-up begins both at once. */
+  private static boolean isCutOff(Relation input, StartPoint start) {
+    return start.scope().catchUp().isPresent() || !(input.kind() instanceof Relation.Tick);
   }
 
   private Program rewritten(Optional<Guard> single, Optional<Guard> other) {
@@ -206,6 +221,10 @@ public final class KeptGuards {
         guarded.add(literal);
         version
             .expiringClockOf(literal)
+            .filter(
+                _ ->
+                    isCutOff(
+                        version.program().relation(((Literal.Atom) literal).relation()), start))
             .ifPresent(at -> guarded.add(ImpliedBounds.atLeast(at, guard.first)));
         if (literal instanceof Literal.Point point && guard.ofWindows.test(point, body)) {
           guarded.addAll(windowsAreKept(point));

@@ -60,7 +60,10 @@ public final class OldFactWaits {
       return Time.FOR_EVER;
     }
     List<Literal> facts =
-        way.body().stream().filter(one -> version.expiringClockOf(one).isPresent()).toList();
+        way.body().stream()
+            .filter(
+                one -> version.expiringClockOf(one).isPresent() && version.tickOf(one).isEmpty())
+            .toList();
     long end = Time.NEVER;
     for (Literal old : facts) {
       Term clock = version.clockOf(old).orElseThrow();

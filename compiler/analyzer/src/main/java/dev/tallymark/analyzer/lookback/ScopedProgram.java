@@ -27,7 +27,10 @@ public final class ScopedProgram {
   /** The rules of one run, which also hide the late facts from before its {@code since}. */
   public static Program of(Program program, StartPoint startPoint) {
     long start = startPoint.scope().statesAfter().orElse(startPoint.start());
-    Program own = start < -LookBack.LAST_CLOCK ? program : StateOutputs.after(program, start);
+    Program own =
+        start < -LookBack.LAST_CLOCK
+            ? program
+            : StateOutputs.after(program, start, state -> StateLifetimes.of(program, state));
     return of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
   }
 

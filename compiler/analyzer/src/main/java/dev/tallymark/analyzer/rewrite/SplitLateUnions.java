@@ -242,7 +242,11 @@ public final class SplitLateUnions {
 
   private boolean isNear(Wait wait, Variable time, List<Literal> body) {
     return wait.through().stream()
-        .anyMatch(end -> !needs.upperBounds(body, Set.of(time), end).isEmpty());
+        .anyMatch(
+            end ->
+                Variables.of(end).isEmpty()
+                    || Variables.ofTerms(needs.upperBounds(body, Set.of(time), end))
+                        .contains(time));
   }
 
   private Function<Atom, List<Literal>> partOf(List<Rule> own, boolean isLate) {

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.waits;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -11,6 +12,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -134,8 +136,37 @@ final class PlanWays {
     return found;
   }
 
+  /** Without a tick that the other input has waited for, since no row then waits to meet it. */
   List<Atom> inputsOf(Step.Join join) {
-    return Literals.atoms(join.body()).stream().filter(this::changes).toList();
+    List<Atom> inputs = Literals.atoms(join.body()).stream().filter(this::changes).toList();
+    return inputs.stream()
+        .filter(one -> inputs.stream().noneMatch(other -> hasWaitedForTick(other, one)))
+        .toList();
+  }
+
+  private boolean hasWaitedForTick(Atom row, Atom tick) {
+    if (!(relation(tick.relation()).kind() instanceof Relation.Tick)) {
+      return false;
+    }
+    int column = row.arguments().indexOf(tick.arguments().getFirst());
+    List<Step> sources = deriving(row.relation());
+    return column >= 0
+        && !sources.isEmpty()
+        && sources.stream()
+            .allMatch(
+                step ->
+                    step instanceof Step.Decide decide
+                        && decide.need().stream()
+                            .anyMatch(
+                                wait -> reaches(wait, decide.head().arguments().get(column))));
+  }
+
+  private static boolean reaches(Wait wait, Term time) {
+    return wait instanceof Wait.Close close
+        && !close.mayNameNoDepot()
+        && close.through().stream()
+            .map(end -> Linear.of(end).minus(Linear.of(time)))
+            .allMatch(after -> after.isConstant() && after.constant() >= 0);
   }
 
   /** The input that the join's own tests show to rest on its oldest fact. */

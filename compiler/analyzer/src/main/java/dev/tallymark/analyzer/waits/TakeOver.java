@@ -311,7 +311,7 @@ public final class TakeOver {
       if (next.beneath(Steps.inputs(placed.step())).contains(head)) {
         isPlain &=
             placed.step() instanceof Step.Join join
-                && join.body().stream().filter(next::changes).count() == 1
+                && next.inputsOf(join).size() == 1
                 && join.body().stream().noneMatch(this::isGuard);
       }
     }

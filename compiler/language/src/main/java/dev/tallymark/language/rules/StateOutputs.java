@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -64,8 +66,11 @@ public final class StateOutputs {
   /**
    * The same program for a version that begins after a time. Each of its states first inserts all
    * the tuples that hold, and then has only later changes.
+   *
+   * @param lifetimes by state, the longest that a tuple can hold after its last insertion
    */
-  public static Program after(Program program, long start) {
+  public static Program after(
+      Program program, long start, Function<String, OptionalLong> lifetimes) {
     List<Relation> states =
         program.outputs().stream().map(program::relation).filter(StateOutput::is).toList();
     if (states.isEmpty()) {
@@ -77,7 +82,11 @@ public final class StateOutputs {
       rules.add(
           states.contains(program.relation(rule.head().relation())) ? later(rule, first) : rule);
     }
-    states.forEach(one -> rules.add(new StateOutputs(StateOutput.tuplesOf(one)).holding(first)));
+    states.forEach(
+        one ->
+            rules.add(
+                new StateOutputs(StateOutput.tuplesOf(one))
+                    .holding(first, lifetimes.apply(one.name()))));
     return new Program(
         program.schema(),
         program.relations(),
@@ -109,8 +118,15 @@ public final class StateOutputs {
   /**
    * It is read as if it had deletes, so that it waits for its time and is this version's to give.
    */
-  private Rule holding(long time) {
-    return rule(time(time), StateOutput.INSERT, holdsBefore(time(time + 1), true));
+  private Rule holding(long time, OptionalLong lifetime) {
+    List<Literal> body = holdsBefore(time(time + 1), true);
+    if (lifetime.isPresent()) {
+      Term inserted = ((Literal.Atom) body.getFirst()).arguments().getLast();
+      Term earliest = time(time + 1 - lifetime.getAsLong());
+      body =
+          with(body, new Literal.Comparison(Operator.GREATER_OR_EQUAL, inserted, earliest, span));
+    }
+    return rule(time(time), StateOutput.INSERT, body);
   }
 
   private List<Literal> holdsBefore(Term time, boolean hasDeletes) {

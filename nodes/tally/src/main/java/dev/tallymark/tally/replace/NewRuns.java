@@ -193,7 +193,7 @@ record NewRuns(
   }
 
   private boolean waitsOnMissingFacts(ProgramVersion version, long after) {
-    return analyses.lastWait(version, firstKept() - 1) > after;
+    return analyses.lastWaitOnFactsBefore(version, firstKept()) > after;
   }
 
   private static boolean leavesOut(Deployment run) {

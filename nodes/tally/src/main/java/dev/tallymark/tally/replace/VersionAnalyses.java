@@ -104,6 +104,11 @@ public final class VersionAnalyses {
     return ask(version, rules -> Changes.lastWait(rules, newest, tables)).orElse(Time.FOR_EVER);
   }
 
+  long lastWaitOnFactsBefore(ProgramVersion version, long first) {
+    return ask(version, rules -> Changes.lastWaitOnFactsBefore(rules, first, tables))
+        .orElse(Time.FOR_EVER);
+  }
+
   /** The least clock that a change of the version at this time would read. */
   long firstFactOfChange(ProgramVersion version, long at) {
     return ask(version, rules -> Changes.firstFactOfChange(rules, at, tables)).orElse(Time.NEVER);

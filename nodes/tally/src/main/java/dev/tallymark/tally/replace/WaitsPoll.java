@@ -165,7 +165,7 @@ public final class WaitsPoll {
     var analyses = new VersionAnalyses(context.genesis(), fleet.revisions());
     List<Optional<TakenWaits>> firsts =
         versions.stream()
-            .filter(version -> analyses.lastWait(version, kept - 1) > asked.progress)
+            .filter(version -> analyses.lastWaitOnFactsBefore(version, kept) > asked.progress)
             .map(version -> analyses.forTakingOver(version, asked.progress, kept))
             .toList();
     if (firsts.isEmpty()) {
