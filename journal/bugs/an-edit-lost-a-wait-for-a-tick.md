@@ -16,6 +16,8 @@ Under a lateness, a test such as `w < 250` had made that wait count as bounded, 
 
 The same blindness passed over a version that an earlier edit had stopped while it waited for a tick, so two quick edits lost a row with no expiry at all. Both places now ask one function.
 
-**Tests.** Three in `WaitsOnExpiredFactsTest`, with a mutant.
+A catch-up's ticks still begin with its facts. So an edit that moves an open wait's tick to before those is refused.
+
+**Tests.** Four in `WaitsOnExpiredFactsTest`, with two mutants.
 
 **What is left.** An edit of the lateness is rightly refused while such a wait is open. `ChangeChecker` does not see that wait, since it evaluates the old text only on the ticks up to the change, and so reports a needless refusal. It was not changed.

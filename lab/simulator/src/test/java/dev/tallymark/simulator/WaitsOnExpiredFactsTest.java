@@ -617,6 +617,22 @@ class WaitsOnExpiredFactsTest {
   }
 
   @Test
+  void unlessTheNewTickLiesAmongTheExpiredFacts() {
+    String text =
+        rule(
+            "tick(10h, w), e - %1$dh <= w, w < e - %1$dh + 10h, " + UNDONE.replace("<= e", "<= w"));
+    Deployment reader = deploy(text.formatted(0), LocalWork.AT_DEPOTS);
+    pickUp(1, 120, "open");
+    closeAndExpire(100);
+
+    expectRefusal(edit(text.formatted(100), LocalWork.AT_DEPOTS), "a tick that is as old");
+    expectQuietly(edit(text.formatted(40), LocalWork.AT_DEPOTS));
+    close(101);
+
+    assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
+  }
+
+  @Test
   void aWaitForSeveralTicksBarsAChangeUntilTheyHavePassed() {
     String text = rule("tick(10h, w), e <= w, w < e + 20h, " + UNDONE.replace("<= e", "<= w"));
     Deployment reader = deploy(text, LocalWork.AT_DEPOTS);

@@ -1,7 +1,9 @@
 package dev.tallymark.analyzer.waits;
 
 import dev.tallymark.analyzer.blind.TokenCheck;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Step;
@@ -239,6 +241,7 @@ public final class TakeOver {
               instanceof List<FactWay> witnesses) {
         requireAllWitnesses(witnesses);
         requireOnlyTestsAfter(waiting);
+        requireKeptTicks(way, old, known.rows);
         try {
           Set<String> passed = textsOf(Stream.of(old), known.plan);
           uses.add(new Use(way.row(), tests(way, next, old, passed), witnesses));
@@ -317,6 +320,26 @@ public final class TakeOver {
     }
     if (!isPlain || added.isRecomputed(waiting)) {
       throw new Impossible(OTHER_FACTS);
+    }
+  }
+
+  /** A catch-up's ticks begin with its facts, so it would drop a row that needs an earlier one. */
+  private void requireKeptTicks(FactWay way, FactWay old, OpenRows open) throws Impossible {
+    for (Literal test : way.tests()) {
+      if (test instanceof Literal.Comparison(var operator, Variable tick, _, _)
+          && operator == Literal.Operator.GREATER_OR_EQUAL
+          && isGuard(test)
+          && !way.fact().arguments().contains(tick)) {
+        for (OpenRows.Row row : open.rows()) {
+          Substitution values =
+              Substitution.by(
+                  one -> old.row().contains(one) ? row.values().get(old.row().indexOf(one)) : one);
+          Linear time = Linear.of(values.apply(way.overColumns(tick)));
+          if (!time.isConstant() || time.constant() < times.first) {
+            throw new Impossible("the new rules may decide them at a tick that is as old");
+          }
+        }
+      }
     }
   }
 
