@@ -305,6 +305,8 @@ class ArrangementTest {
         } catch (DamagedFile damage) {
           assertThat(damage.file()).isEqualTo(file);
           noticed++;
+        } catch (RuntimeException other) {
+          throw new AssertionError("damage was used before it was noticed", other);
         }
         contents[at] ^= flip;
       }
