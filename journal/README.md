@@ -105,6 +105,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Live rows are appended on the twin's own thread](live-rows-are-appended-on-one-thread.md)
 - [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
 - [History is gathered into large batches, and their keys are joined with the index in order](history-is-indexed-in-large-sorted-batches.md): where a backfill's time went.
+- [A batch's keys are swept a block at a time, and a large store waits longer for its batches](a-sweep-takes-a-block-of-keys-at-a-time.md): what a row costs the store, step by step.
 - [Runs are merged, and rows are packed, on spare threads](runs-are-merged-on-spare-threads.md)
 - [When the files outgrow memory, the rows of the lanes that may wait give way](rows-give-way-when-the-files-outgrow-memory.md)
 
