@@ -5,7 +5,7 @@
 ## Where the 117 s went
 
 **We had blamed the plan's 460 kB, at 1,800 nodes. That was wrong.** The catalog holds it in 39 kB, and depots get only its digest and seven small extracts.
-The threads' times of that run show five tally nodes in turn, each planning for 8 to 15 CPU-s. The benchmark gave up on a call after 15 s and asked the next node, which began anew. The shipped clients triple their patience, and the benchmark did not.
+The threads' times of that run show five tally nodes in turn, each planning for 8 to 15 CPU-s. The benchmark gave up on a call after 15 s and asked the next node, which began anew. The shipped clients triple their patience, and the benchmark now does too. That is a change of the benchmark, and no gain of the product.
 
 One node took so long for three reasons, which multiply:
 

@@ -68,23 +68,29 @@ final class Http implements AutoCloseable {
 
   /** A call that got no reply has the status 0. Call it on this thread. */
   Future<Reply> call(HttpMethod method, String url, String body) {
-    return call(method, url, body, Optional.empty());
+    return call(method, url, body, Optional.empty(), SILENCE_MILLIS);
   }
 
   /** The same with another token. */
   Future<Reply> callAs(String bearer, HttpMethod method, String url, String body) {
-    return send(open(method, url).map(it -> it.putHeader(AUTHORIZATION, "Bearer " + bearer)), body);
+    return send(
+        open(method, url).map(it -> it.putHeader(AUTHORIZATION, "Bearer " + bearer)),
+        body,
+        SILENCE_MILLIS);
   }
 
-  private Future<Reply> call(HttpMethod method, String url, String body, Optional<String> ifMatch) {
+  private Future<Reply> call(
+      HttpMethod method, String url, String body, Optional<String> ifMatch, long silenceMillis) {
     return send(
         open(method, url).map(it -> ifMatch.map(tag -> it.putHeader("If-Match", tag)).orElse(it)),
-        body);
+        body,
+        silenceMillis);
   }
 
-  private static Future<Reply> send(Future<HttpClientRequest> opened, String body) {
+  private static Future<Reply> send(
+      Future<HttpClientRequest> opened, String body, long silenceMillis) {
     return opened
-        .compose(request -> request.idleTimeout(SILENCE_MILLIS).send(body))
+        .compose(request -> request.idleTimeout(silenceMillis).send(body))
         .compose(
             response ->
                 response
@@ -105,19 +111,24 @@ final class Http implements AutoCloseable {
     return reply;
   }
 
-  /** Asks one node after another until one agrees, and fails if one refuses. From any thread. */
+  /**
+   * Asks one node after another until one agrees, and fails if one refuses. From any thread. Each
+   * node plans a program anew, so a deploy's tries get more and more time, as a client's do.
+   */
   CompletableFuture<Reply> insist(
       HttpMethod method, List<Cluster.Node> nodes, String path, String body) {
     var reply = new CompletableFuture<Reply>();
     long deadline = Timetable.now() + PATIENCE;
+    boolean plans = method.equals(HttpMethod.PUT) && path.startsWith(Deployer.path(""));
     run(
         new Runnable() {
           private int node;
+          private long silenceMillis = SILENCE_MILLIS;
           private Optional<String> ifMatch = Optional.empty();
 
           @Override
           public void run() {
-            call(method, nodes.get(node).url() + path, body, ifMatch)
+            call(method, nodes.get(node).url() + path, body, ifMatch, silenceMillis)
                 .onSuccess(
                     got -> {
                       if (got.status / 100 == 2) {
@@ -128,6 +139,9 @@ final class Http implements AutoCloseable {
                         run();
                       } else if ((got.status == 0 || got.status == 429 || got.status == 503)
                           && Timetable.now() < deadline) {
+                        if (plans && got.status == 0) {
+                          silenceMillis = Math.min(3 * silenceMillis, 9 * SILENCE_MILLIS);
+                        }
                         node = got.status == 429 ? node : (node + 1) % nodes.size();
                         after(RETRY_MILLIS, this);
                       } else {
