@@ -47,4 +47,5 @@ The join also takes the booking's clock to the shards. We did not measure that.
 ## Checked by
 
 - `PurgeCampaignTest` runs seven late shapes under faults. Each is held against a second text that spells the manual's definition out, whose model must also lie within the first text's.
-- Scripts in `PurgeTest`, with six mutants.
+- Scripts in `PurgeTest`, with seven mutants.
+- `ErasureIT` holds four readers against a model on a real fleet, and searches its files. That found [three more leaks](bugs/three-real-files-kept-a-purged-customer.md).

@@ -336,6 +336,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X23: under `offsite`, more left a site than a program needs, and copies outlasted the limit](x23-more-left-a-site-under-offsite.md)
 - [A purge brought a deleted customer's row back](a-purge-brought-a-deleted-row-back.md)
 - [An expired deletion left its values](an-expired-deletion-left-its-values.md)
+- [A computed wait kept an expired tuple](a-computed-wait-kept-an-expired-tuple.md)
+- [A reader with no bound kept deleted customers](a-reader-with-no-bound-kept-deleted-customers.md)
+- [Three real files kept a purged customer](three-real-files-kept-a-purged-customer.md)
 
 ## Files, times and commands
 

@@ -11,6 +11,6 @@ A copy carries a census of the lender's insertions, by ranges of tuples, and the
 
 **Also.** A reading of current tuples whose progress has expired now gets 400. It could miss a tuple before.
 
-**Left.** If a table decides how long a state waits, no time bounds a change's derivations. Its identity then stays, as that of any row with no time does.
+**Later.** We had thought that a tuple stays if a table decides how long its state waits. That is not so, but [another kind did](a-computed-wait-kept-an-expired-tuple.md).
 
 **Tests.** `StateOutputTest#nothingIsLeftOfATupleWhoseDeletionHasExpired`, and two mutants.

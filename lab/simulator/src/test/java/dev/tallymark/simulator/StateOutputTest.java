@@ -190,6 +190,30 @@ class StateOutputTest {
   }
 
   @Test
+  void norOfOneWhoseWaitIsNoPlainArithmetic() {
+    Deployment quiet =
+        fleet.deploy(
+            "quiet",
+            """
+            .state o(s: symbol)
+            .output o
+            +o(s) @ t :- scan{parcel: p, at: t, status: s}, s != "over",
+                         !{ scan{parcel: p, at: u}, t < u, u <= t + if(s = "quick", 1s, 4s) / 2 }.
+            -o("secret") @ t :- scan{at: t, status: "over"}.
+            """);
+    scan("a", 1_000, "secret");
+    scan("b", 1_000, "stays");
+    scan("a", 7_000, "over");
+    close(10_000);
+    assertThat(answerLogOf("t0")).contains("secret");
+
+    expireAnswers();
+
+    assertThat(answerLogOf("t0")).contains("stays").doesNotContain("secret");
+    assertThat(fleet.holding("t0", quiet)).contains(List.of("stays"));
+  }
+
+  @Test
   void aReadingThatOutlastsTheAnswersIsRefused() {
     scan("a", 1_000, "arrive");
     scan("b", 1_000, "arrive");

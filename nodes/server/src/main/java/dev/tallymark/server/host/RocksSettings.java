@@ -1,15 +1,19 @@
 package dev.tallymark.server.host;
 
 import static java.util.Collections.nCopies;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.function.Supplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -70,7 +74,7 @@ public record RocksSettings(
               .setCacheIndexAndFilterBlocks(true)
               .setPinL0FilterAndIndexBlocksInCache(true);
       Options options =
-          new Options()
+          (equals(OFFICE) ? withShortManifests() : new Options())
               .setCreateIfMissing(true)
               .setTableFormatConfig(tables)
               .setWriteBufferSize(memtableBytes)
@@ -91,11 +95,21 @@ public record RocksSettings(
               .setKeepLogFileNum(2)
               .setStatsDumpPeriodSec(0)
               .setStatsPersistPeriodSec(0);
-      if (equals(OFFICE)) {
-        // The manifest has the first and last key of every file that there has been since it began.
-        options.setMaxManifestFileSize(1);
-      }
       return equals(DEPOT) || equals(OFFICE) ? forAppendOnlyLog(options) : options;
+    }
+  }
+
+  /**
+   * A manifest has the first and last key of every file that there has been since it began. So each
+   * change of the files must begin a new one, which RocksDB puts off unless both limits say so.
+   */
+  private static Options withShortManifests() {
+    var limits = new Properties();
+    limits.setProperty("max_manifest_file_size", "1");
+    limits.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions store = requireNonNull(DBOptions.getDBOptionsFromProps(limits));
+        var family = new ColumnFamilyOptions()) {
+      return new Options(store, family);
     }
   }
 

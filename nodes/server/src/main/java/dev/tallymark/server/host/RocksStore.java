@@ -469,12 +469,21 @@ final class RocksStore implements Store {
       // One more change of the files, so that the office begins a manifest without the old ones.
       byte[] head = Space.LOG.key().octet(0).toBytes();
       db.compactRange(db.getDefaultColumnFamily(), head, head, all);
+      emptySyncMark();
       while (scratch.wipeFreedPage()) {
         // Others may take and give pages in between.
       }
       purges.done();
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** In a quiet store, its copies of the last writes would stay, with the keys that they delete. */
+  private synchronized void emptySyncMark() throws IOException {
+    sync();
+    if (syncMark != null) {
+      syncMark.raiseTo(lastDurable);
     }
   }
 

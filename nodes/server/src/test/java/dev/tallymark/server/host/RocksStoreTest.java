@@ -7,6 +7,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Format;
+import dev.tallymark.node.Space;
 import dev.tallymark.seal.Out;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -17,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -222,6 +224,32 @@ class RocksStoreTest {
       assertThat(page.asSlice(0, deleted.length).toArray(ValueLayout.JAVA_BYTE)).containsOnly(0);
       assertThat(store.get(bytes(9, 2))).containsExactly(7);
     }
+  }
+
+  @Test
+  void norDoTheOfficesManifestAndSyncMarkKeepADeletedKey() throws IOException {
+    byte[] key = "the greatest key, of one who leaves".getBytes(StandardCharsets.UTF_8);
+    byte[] entry = Space.LOG.key().octet(0).toBytes();
+    try (Store store = new RocksPlace(data, RocksSettings.OFFICE).open()) {
+      for (int round = 0; round < 6; round++) {
+        store.write(new Batch().put(entry, bytes(round)).put(key, bytes(7)));
+        purge(store);
+        assertThat(filesWith(key)).isNotEmpty();
+
+        store.write(new Batch().delete(key));
+        store.sync();
+        purge(store);
+
+        assertThat(filesWith(key)).as("round %d", round).isEmpty();
+      }
+    }
+  }
+
+  /** As if the deletions had paused. */
+  private void purge(Store store) throws IOException {
+    store.eraseDeleted();
+    Files.setLastModifiedTime(data.resolve("store/to-purge"), FileTime.fromMillis(1_000));
+    store.tidy();
   }
 
   @Test

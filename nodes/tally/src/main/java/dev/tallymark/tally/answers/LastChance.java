@@ -1,32 +1,32 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.CalendarPeriods;
-import dev.tallymark.language.core.Functor;
+import dev.tallymark.engine.query.RowTime;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongUnaryOperator;
+import java.util.OptionalLong;
 
 /**
  * The latest stamp that any derivation of an answer can have, from the analysis that lets the
  * engine forget it. Until that time has expired, the row could come again and pass for new.
  */
 final class LastChance {
+  private record Bound(Term term, List<Term.Variable> row) {}
+
   /** For each output, the waits after which it is complete, in each stage that sends it. */
   private final Map<Integer, List<Optional<Table>>> tables = new HashMap<>();
 
-  private final Map<Term.Call, LongUnaryOperator> edges = new HashMap<>();
+  private final Map<Bound, Optional<RowTime>> times = new HashMap<>();
 
   LastChance(Plan plan) {
     for (Stage stage : plan.stages()) {
@@ -62,42 +62,16 @@ final class LastChance {
     return latest;
   }
 
-  /** Empty for all but plain arithmetic, which errs on the side of remembering. */
-  private Optional<Long> valueOf(Term term, Table table, byte[] row) {
-    if (term.type() != Type.TIME && term.type() != Type.NUMBER) {
-      return Optional.empty();
-    }
-    return switch (term) {
-      case Term.Numeric number -> Optional.of(number.bits());
-      case Term.Variable variable when table.row().contains(variable) ->
-          Optional.of(Values.number(row, table.row().indexOf(variable)));
-      case Term.Call call when CalendarPeriods.areUsedBy(call) ->
-          valueOf(call.arguments().getFirst(), table, row)
-              .map(edges.computeIfAbsent(call, CalendarPeriods::function)::applyAsLong);
-      case Term.Call call when call.arguments().size() == 2 ->
-          valueOf(call.arguments().getFirst(), table, row)
-              .flatMap(
-                  a ->
-                      valueOf(call.arguments().getLast(), table, row)
-                          .flatMap(b -> apply(call.functor(), a, b)));
-      default -> Optional.empty();
-    };
-  }
-
-  private static Optional<Long> apply(Functor functor, long a, long b) {
-    try {
-      return switch (functor) {
-        case ADD -> Optional.of(Math.addExact(a, b));
-        case SUBTRACT -> Optional.of(Math.subtractExact(a, b));
-        case MULTIPLY -> Optional.of(Math.multiplyExact(a, b));
-        case MIN -> Optional.of(Math.min(a, b));
-        case MAX -> Optional.of(Math.max(a, b));
-        case BUCKET ->
-            b > 0 ? Optional.of(Math.subtractExact(a, Math.floorMod(a, b))) : Optional.empty();
-        default -> Optional.empty();
-      };
-    } catch (ArithmeticException _) {
-      return Optional.empty();
-    }
+  /** Empty if it has no value, which errs on the side of remembering. */
+  private OptionalLong valueOf(Term term, Table table, byte[] row) {
+    return times
+        .computeIfAbsent(
+            new Bound(term, table.row()),
+            _ ->
+                Optional.of(table.row())
+                    .filter(columns -> columns.containsAll(Variables.of(term)))
+                    .map(columns -> new RowTime(term, columns)))
+        .map(time -> time.of(row))
+        .orElse(OptionalLong.empty());
   }
 }

@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.copy.TwinStore;
@@ -69,6 +70,7 @@ final class Checkpoints {
       byte[] given,
       Runnable pledge,
       long version,
+      long purgedThrough,
       Blob.Draft draft,
       ProgramSaves programs) {}
 
@@ -127,6 +129,9 @@ final class Checkpoints {
 
   private long syncedBytes;
   private boolean unsaved;
+
+  /** Earlier checkpoints may have a reference's rows, so each purge has them leave the files. */
+  private long erasedThrough = Time.NEVER;
 
   /** An operator waits for the next checkpoint to begin, or for the one under way to end. */
   private boolean mustBegin;
@@ -295,6 +300,7 @@ final class Checkpoints {
     if (saving != null) {
       saving.programs.setAsideGone();
     }
+    unsaved |= saving == null && evaluations.purgedThrough() > erasedThrough;
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
       tryLater();
@@ -419,6 +425,7 @@ final class Checkpoints {
         given.toBytes(),
         places.pledge(),
         evaluations.version(),
+        evaluations.purgedThrough(),
         draft,
         new ProgramSaves(evaluations, store.files().folder(), draft, host.clock()));
   }
@@ -446,6 +453,10 @@ final class Checkpoints {
     saving.draft.commit(
         List.of(out -> out.write(all.toBytes()), out -> out.write(programs)),
         store.naming(rows.files()));
+    if (saving.purgedThrough > erasedThrough) {
+      erasedThrough = saving.purgedThrough;
+      host.disk().eraseDeleted();
+    }
     spentMillis += saving.draft.bytes() / PIECE_BYTES_PER_MILLI;
     room.saved(saves.savedBytes(), saves.savedStateBytes());
     places.committed(

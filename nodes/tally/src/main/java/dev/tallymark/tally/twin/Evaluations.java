@@ -16,6 +16,7 @@ import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Meters;
@@ -189,6 +190,13 @@ final class Evaluations {
 
   ProgramSet ids() {
     return ProgramSet.of(oldestFirst.keySet());
+  }
+
+  /** {@link Time#NEVER} unless the fleet has references, and has purged them. */
+  long purgedThrough() {
+    return followed == null || followed.office().isEmpty()
+        ? Time.NEVER
+        : followed.retention().expiredThrough();
   }
 
   Collection<Evaluation> all() {
