@@ -8,10 +8,9 @@ import freight
 from history import UNKNOWN, time_or
 from judge_watched import Entry, Truth, WatchedJudge, needing, of_every_depot, of_the_office
 from model import any_within, bucket, times_by
-from references import GRACE_MS, PERIOD_MS, REFERENCES, UNDATED_ROUTES, WAIT_MS
+from references import GRACE_MS, PERIOD_MS, PURGE_MS, REFERENCES, UNDATED_ROUTES, WAIT_MS
 
 BEGINNING = -2 ** 53
-PURGE_MS = 60_000  # how long after it is due a row may still be there
 
 
 class ReferenceJudge(WatchedJudge):
@@ -119,7 +118,7 @@ class ReferenceJudge(WatchedJudge):
         self.expect(not lost, "B1 F1 E3" + " E5" * bool(retain), "an acknowledged row of a reference is gone", *where, lost[:3])
         if retain and audit["is_last"] and not strangers:
             purged = time_or(self.of["purge"][-1]["reply"].get("purged_through"), -inf)
-            due = self.history.furthest_close(self.of["ending"][0]["t"]) - retain - PURGE_MS
+            due = self.end - retain - 2 * PURGE_MS
             self.expect(due <= purged <= may_go, "E5", "purged_through is not the close less the retention", *where, due, purged, may_go)
             kept = [(key, at) for key, at in held if self.ended_at(reference, key, at) <= due]
             self.expect(not kept, "E5", "a row that ended long before the retention is not purged", *where, len(kept), kept[:3])

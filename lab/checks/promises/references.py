@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from scenario import Run
 
 WAIT_MS, GRACE_MS, PERIOD_MS = 3000, 1000, 2000
+PURGE_MS = 5000  # the allowance and one step of the purge
 REFERENCES = ("service", "cancelled", "rate")
 DATED_ROUTES, UNDATED_ROUTES = traffic.ROUTES[:2], traffic.ROUTES[2:]
 PROGRAMS = {name: f".decl out({columns})\n.output out\n{rules}\n" for name, (columns, rules) in {
@@ -141,10 +142,17 @@ class References:
                 return True
         return False
 
+    def is_purged(self, time: int) -> bool:
+        """The office keeps its log while a tally node is down or new shards are filled, so it may have to catch up. Each route keeps one row."""
+        reply = self.fleet.call(self.fleet.site("office")[0], "GET", "/v1/facts/service")
+        return reply.status == 200 and sum(json.loads(line)["at"] <= time for line in reply.text.splitlines()) <= len(traffic.ROUTES)
+
     def last_look(self, end: int, seconds: float) -> None:
         if not self.run.scenario.wall:
             self.close(end)
         self.watched.last_look(end, seconds)
+        if self.run.scenario.retain_ms:
+            until(lambda: self.is_purged(end - self.run.scenario.retain_ms - PURGE_MS), HEALING_SECONDS, 1)
         self.run.insist("purge", self.fleet.tallies, "GET", "/v1/retention")
         for reference, is_current in itertools.product(REFERENCES, (False, True)):
             if not until(lambda: self.audit(reference, is_current, True), 20):
