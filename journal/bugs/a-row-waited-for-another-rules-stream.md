@@ -21,3 +21,9 @@ A progress for each output would keep the agreement where the streams belong to 
 | A restore of the rules in force replied with the `start` that was asked for (V4) | It makes no version, but the reply gave the time of the change | It gives the time at which those rules began, as the same request again always had (`ReplaceIT`) |
 | A resume or a priority of a reader of all history got 409 for an answer with a wrong year, and advised a `start` that those calls lack (P6, P7) | It tries a new version once facts are gone, and passed on that attempt's refusal | It gives the 422 for the expired facts (`WaitsOnExpiredFactsTest`) |
 | `--retain 7` meant 7 ms, in `size` and in `up`. So did `--retain-answers` and `--allowance` | Their unit was optional. All other options of spans required one | It is required (`SizeCommandTest`) |
+
+## Left open: a row from before the start catches up
+
+The promise check (`reshard`, seed 4) saw `out(r, w) :- scan{route: r, at: t}, w = bucket(t, 1000) + 1000` give a row of 10,249 after a table at 10,750, with a start at 10,250.
+By our reading, `w` bounds the old wait and lies after the change, so the row counts as open. We did not reproduce it.
+Cutting each catch-up at the start would be wrong: a window that is shortened just after the start owes alerts whose new deadlines lie before it. The test must be that the old version derived the same row by then.
