@@ -27,7 +27,19 @@ So the checkpoint ended when nearly all had caught up, or after the 20 s at whic
 **Each step of a checkpoint now puts the programs that it waits for before their authors' others.** Shares between authors, and between quick and slow programs, stay as they were.
 This also passes the longest backfills, which otherwise keep their author's other programs from any slice.
 
-Its gain has not been measured on a quiet machine.
+| from having caught up to being a full copy, s | each restart |
+| --- | --- |
+| before | about 10, 32 and 3.1; with a build that also had the first option below, 21 and 20 |
+| after | about 6, 3.1 and 3.2 |
+
+That is one fleet, on eight cores that others shared, with a load between 47 and 120. The node was away for 8 to 25 s, and only the last two restarts of each build alternated. **So the gain is not shown:** the slow restarts did not recur, but one without the change was as quick.
+
+```sh
+lab/bench/tally_rejoin.py kill@3 --seed 5101 --depots 4 --programs missing --analysts 1000 \
+  --rate 800 --history 3 --peak 8 --warmup 0 --seconds 62 --sample 4000
+```
+
+On a quiet machine, five of six such runs met the limit of 150 s that we had set for the whole command, and left no output. The sixth had the change. Its node served after 3.9 s and was a full copy after 14.1, on three cores, and its 32,210 sampled answers were right.
 
 **That this was the full size's cause is inferred,** from the same use of the threads. The next run's `awaits` will tell.
 
