@@ -47,6 +47,8 @@ The others are single pairs of runs, side by side on an overloaded machine, wher
 
 With 24 million rows in batches of 300,000, and all changes but the wait: one key with a tenth of the rows (`busy`) went from 628 to 553, keys of 10 to 40 bytes from 910 to 823, and keys of 64 random bytes from 1,069 to 1,002. Those figures include over 100 ns of compiling.
 
+**The gain for a whole fleet was not measured,** nor was the longer wait in one: only its effect on the store's cost was. One small fleet ran with all changes, on 5.4 million facts and 41 programs, and its 31 sampled answers were right.
+
 ## What failed
 
 **We expected the join to fall to a third.** It fell by a third. Once its branches were gone, the misses showed: a row costs about one line of directories and 1.7 of records, and those push the batch's own keys out of the core's cache.
