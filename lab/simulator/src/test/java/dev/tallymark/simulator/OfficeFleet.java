@@ -15,6 +15,7 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
@@ -93,18 +94,17 @@ final class OfficeFleet {
   }
 
   Catalog.Outcome offer(String name, String source, StartPoint start, LocalWork work) {
-    CompiledProgram compiled =
+    Result<CompiledProgram> compiled =
         CompiledProgram.compile(
-                schema,
-                new Layout.Fleet(shards, work)
-                    .keeping(nodes.catalog.fleet().retention().keptMillis()),
-                new Source(name, source),
-                start)
-            .orElseThrow();
+            schema,
+            new Layout.Fleet(shards, work).keeping(nodes.catalog.fleet().retention().keptMillis()),
+            new Source(name, source),
+            start);
+    assertThat(compiled.value()).as("%s", compiled.diagnostics()).isPresent();
     return nodes.catalog.apply(
         new Change.AddProgram(name, source, 0, true)
             .with(ProgramOptions.DEFAULT.withLocalWork(work))
-            .with(compiled));
+            .with(compiled.orElseThrow()));
   }
 
   /** A fact of a stream, whose second value is its depot and whose third its clock. */
