@@ -29,8 +29,11 @@ final class Gateway implements Uplink {
   static final String WALL =
       "{\"mode\":\"wall\",\"allowance_ms\":" + Settings.ALLOWANCE_MILLIS + "}";
 
-  /** By this close, the scanners have sent what was due between the history and the timetable. */
-  private static final long FIRST_OWN_CLOSE = 3;
+  /**
+   * By this close, the scanners have sent what was due between the history and the timetable. An
+   * earlier one could pass that, so none is made.
+   */
+  private static final long FIRST_WALL_CLOSE = 3;
 
   private static final int CONNECTIONS = 8;
   private static final int REFUSALS_SHOWN = 3;
@@ -111,7 +114,7 @@ final class Gateway implements Uplink {
     totals.open().increment();
     http.run(
         () -> {
-          if (handedOver) {
+          if (handedOver || (run.settings().wallClock() && close < FIRST_WALL_CLOSE)) {
             totals.open().decrement();
           } else {
             closes.add(close);
@@ -128,7 +131,6 @@ final class Gateway implements Uplink {
 
   private boolean mayHandOver(long close) {
     return !takenBack
-        && close >= FIRST_OWN_CLOSE
         && close == timetable.closeDueBy(Timetable.now())
         && closes.isEmpty()
         && timetable.closesItself(members.getFirst().depot().orElseThrow());
