@@ -5,7 +5,7 @@ figures were measured and which options were only reasoned about. An entry descr
 Models wrote the code and these entries, and the testers and readers that they mention were models too. [Bugs](bugs/README.md) have a list of their own.
 [alternatives/](alternatives) keeps designs that were built and lost, and [one entry](internal-limits-and-missed-targets.md) lists the internal limits.
 
-## The twenty that matter most
+## Those that matter most
 1. [Needs are symbolic upper bounds, not a matrix of differences](needs-are-symbolic-bounds.md)
 2. [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md)
 3. [A twin keeps one engine for each program, and runs them on all cores in short phases](a-twin-runs-its-programs-in-phases.md)
@@ -37,9 +37,9 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [`substr` counts bytes, and keeps characters whole](substr-counts-bytes-and-keeps-characters-whole.md): no symbol is ill-formed.
 - [A time literal is typed by its place](time-literals-are-typed-by-their-place.md): and a constant with no value is an error.
 - [Compiling is bounded by counting reads](compiling-is-bounded-by-counting-reads.md): steps and not time, with no work for each pass.
-- [A bounded `min` waits for the fact that it found](a-bounded-min-waits-for-the-fact-that-it-found.md)
+- [A bounded `min` waits for the fact that it found](a-bounded-min-waits-for-the-fact-that-it-found.md). What it says of deployed programs is replaced by [one planner](one-planner-plans-every-run.md).
 - [A container's scan is a sighting of its contents](a-containers-scan-is-a-sighting-of-its-contents.md)
-- [A short sum is refused, and a skipped result is told](a-short-sum-is-refused-and-a-skipped-result-is-told.md)
+- [A short sum is refused, and a skipped result is told](a-short-sum-is-refused-and-a-skipped-result-is-told.md). Its refusals are replaced by the next entry.
 - [A sum adds up facts, and a stored text says which meaning it has](a-sum-adds-up-facts.md)
 - [A program imports another as it does a module](a-program-imports-another-as-a-module.md)
 - [A program keeps a copy of its modules](a-program-keeps-a-copy-of-its-modules.md)
@@ -127,7 +127,6 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Lower lanes have a higher nice value](lower-lanes-have-a-higher-nice-value.md): who gets a full machine's CPU first.
 - [A seal names programs in groups](seals-name-programs-in-groups.md): and repeats no list that the twin has.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
-- [What a scan costs a twin](what-a-scan-costs-a-twin.md): taking the sieve's work off the close's path, with 20 million parcels.
 - [Starting a program pays for its garbage](starting-a-program-pays-for-its-garbage.md): and the sifter gives up work that it cannot afford.
 - [A program is blamed while its node still lives](a-program-is-blamed-while-the-node-lives.md): never for a death.
 - [Every evaluation is charged to its program](every-evaluation-is-charged-to-a-program.md): six ways in which one caller ended or held up the tally nodes.
@@ -148,8 +147,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
 
 ## Backfills
-- [One pass over a depot's log serves all twins](one-pass-serves-all-twins.md): a cache, a convoy, and Zstandard.
-- [A depot reads its history on workers, and spools extracts](history-is-read-on-workers-and-spooled.md): the hub's one thread was the limit.
+- [A depot reads its history on workers, and spools extracts](history-is-read-on-workers-and-spooled.md): the hub's one thread was the limit. Partly replaced by [one spool](one-spool-reads-all-history.md).
 - [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md): cohorts, in place of a rate.
 - [A mass backfill takes few passes](a-mass-backfill-takes-few-passes.md): five reasons why 3,000 programs did not become live.
 - [A burst of deploys is backfilled in one pass](a-burst-of-deploys-is-backfilled-in-one-pass.md): and history is skipped, even past a wrong clock.
@@ -201,9 +199,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
-- [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
-- [Facts are indexed in pages by time](facts-are-indexed-in-pages-by-time.md): no key for each fact, and entries that are compressed once. It replaces the index of the entries above and below.
-- [Closed facts need a smaller index](closed-facts-need-a-smaller-index.md): from 48 bytes a fact to under 30, and a start that does not read everything.
+- [Facts are indexed in pages by time](facts-are-indexed-in-pages-by-time.md): no key for each fact, and entries that are compressed once. It replaces two earlier indexes.
 - [Expiry is an entry in the log](expiry-is-an-entry-in-the-log.md): dropping old facts without a race, or a state that is held once.
 - [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
 - [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
@@ -212,7 +208,6 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A close keeps its round between the two members](a-close-keeps-its-round.md): closing alone under a lease, and the four holes that Spin finds in it.
 - [A short pause has a short grace](a-short-pause-has-a-short-grace.md): two pauses of 2 s passed for one long outage.
 - [A store counts its writes](a-store-counts-its-writes.md): two kinds of damage that RocksDB neither reported nor survived.
-- [Old segments of the log get filters in idle time](old-segments-get-filters-in-idle-time.md): finding one parcel without reading the whole look-back.
 - [Rows from the far future move to the new end](future-rows-move-to-the-new-end.md): one scan with a wrong year kept all later ones.
 - [An author's costliest extracts leave the pack](costly-extracts-leave-the-pack.md): and thousands of guards are indexed.
 - [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)
@@ -290,7 +285,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## References
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [The office purges by writing its live rows again, and each twin by copying its arrangement](the-office-purges-by-writing-its-live-rows-again.md)
-- [Every read of a reference searches an arrangement, and a read with no bound is checked](every-read-of-a-reference-is-arranged.md)
+- [Every read of a reference searches an arrangement, and a read with no bound is checked](every-read-of-a-reference-is-arranged.md). Its check of a read with no bound is replaced by the next entry.
 - [The plan bounds a late read of a reference by the retention](the-plan-bounds-a-late-read-by-the-retention.md)
 - [The room's alert joins forward, and its deadlines keep the scan's time of day](the-rooms-alert-joins-forward.md)
 - [The complete alert is planned once, and keeps a waiting scan only until its deadline](the-complete-alert-is-planned-once.md)
@@ -385,3 +380,8 @@ These describe designs that are gone. Each begins by naming its successor.
 - [The mutants run without the optimizing compiler, and no suite waits for another](the-mutants-run-without-the-optimizing-compiler.md)
 - [Versions overlap unless a clock is shown to divide them](versions-overlap-unless-a-clock-is-shown-to-divide-them.md)
 - [A division is proved pair by pair, and an overlap compares nothing](a-division-is-proved-pair-by-pair.md)
+- [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
+- [Closed facts need a smaller index](closed-facts-need-a-smaller-index.md): from 48 bytes a fact to under 30, and a start that does not read everything.
+- [One pass over a depot's log serves all twins](one-pass-serves-all-twins.md): a cache, a convoy, and Zstandard.
+- [What a scan costs a twin](what-a-scan-costs-a-twin.md): taking the sieve's work off the close's path, with 20 million parcels.
+- [Old segments of the log get filters in idle time](old-segments-get-filters-in-idle-time.md): finding one parcel without reading the whole look-back.

@@ -16,7 +16,7 @@ An answer must know that the planned depot has not joined beneath it. Any one de
 | the news in every log | one silent depot of 600 stops every join |
 | **J sponsors** | **built.** Answers pass J - 1 silent depots, and a join needs any J |
 
-So with two depots one of the two must wait, and that is a choice. An answer that waits breaks the brief, and a join that waits does not.
+So with two depots one of the two must wait, and that is a choice. An answer that waits breaks a promise, and a join that waits does not.
 But a join beside a holiday or a silent site worked in fleets of two, and most have no use for the quorum. **So two depots begin to need each other only when a table lists a depot that has not joined.**
 That is found by a column that has both a depot's name and another. It is a guess, but it decides only who waits: no answer's truth rests on it. Facts in a program's text do not set it off.
 

@@ -17,12 +17,12 @@ arrangements, which is the whole of the new safety argument. A program whose loo
 
 **Which columns.** One arrangement for each set of columns multiplies memory. One with every column sends what no program needs, against I1. So an arrangement has the
 columns that its readers need between them. It never changes: for a new column or older rows the twin orders a successor, and readers move when that has caught up.
-The price is a second copy for that time, and a pass over the depots' logs. `DESIGN.md` adds a column in place, which would spare both. We did not build that.
+The price is a second copy for that time, and a pass over the depots' logs. Our first design adds a column in place, which would spare both. We did not build that.
 
 **Guards.** A program that searches only `status: "delivered"` gets an arrangement of just those rows, so that no others leave the depots for it. When a broader
 one exists, it moves there.
 
-**Lanes.** `DESIGN.md` has one writer, in the highest lane, and lower lanes read its rows. We gave each lane its own arrangements. A lane is then a whole twin on its own thread,
+**Lanes.** Our first design has one writer, in the highest lane, and lower lanes read its rows. We gave each lane its own arrangements. A lane is then a whole twin on its own thread,
 with no lock, no shared horizon and no way for an analyst's window to fill the memory of `missing`. The price is that the scans of the last day are sent, appended and kept twice.
 
 **Backfill.** Rows leave an arrangement in the order in which they came. A small depot reads a day of its log in a moment, and would pin everything behind the hub. `BackfillWindow`

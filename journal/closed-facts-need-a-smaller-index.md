@@ -1,3 +1,5 @@
+Replaced by [Facts are indexed in pages by time](facts-are-indexed-in-pages-by-time.md), as to the index.
+
 # Closed facts need a smaller index
 
 ## The problem

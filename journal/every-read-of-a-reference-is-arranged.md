@@ -1,3 +1,5 @@
+Partly replaced by [The plan bounds a late read of a reference by the retention](the-plan-bounds-a-late-read-by-the-retention.md), as to a read with no bound.
+
 # Every read of a reference searches an arrangement, and a read with no bound is checked
 
 A deleted customer stayed on the tally nodes in two ways. We planned 47 shapes of reader for one and three shards and each kind of local work, and looked for both in the plans. Nineteen had one or both.

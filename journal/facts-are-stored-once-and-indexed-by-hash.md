@@ -1,3 +1,5 @@
+Replaced by [Facts are indexed in pages by time](facts-are-indexed-in-pages-by-time.md), as to the index. Facts are still stored once, in the log.
+
 # Facts are stored once, and indexed by a hash
 
 ## The problem

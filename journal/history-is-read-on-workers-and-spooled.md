@@ -1,3 +1,5 @@
+Partly replaced by [One spool reads a depot's history](one-spool-reads-all-history.md), which now does all reading of old entries.
+
 # A depot reads its history on worker threads, and spools extracts for all twins
 
 ## The problem

@@ -1,6 +1,6 @@
-# Old segments of the log get filters in idle time, after a backfill has lacked them
+Replaced by [Backfills of rare symbols use the index of symbols](backfills-use-the-index-of-symbols.md).
 
-These filters are gone: [backfills now use the index of symbols](backfills-use-the-index-of-symbols.md).
+# Old segments of the log get filters in idle time, after a backfill has lacked them
 
 ## The problem
 A program about one parcel or route made every depot read its whole look-back, to find a handful of facts or none. The log could be searched only by time.

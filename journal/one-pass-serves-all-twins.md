@@ -1,3 +1,5 @@
+Replaced by [One spool reads a depot's history](one-spool-reads-all-history.md), as to the cache and the convoy.
+
 # One pass over a depot's log serves all twins, through a cache and a convoy
 
 ## The problem

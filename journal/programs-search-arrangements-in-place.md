@@ -22,7 +22,7 @@ link back to their key's previous row. Full segments are packed to the bytes tha
 **Chosen: 3.** A mistake in choosing operators can cost time, but the engine still decides every answer under its own need. A program holds
 positions and no rows. Its cursors are never saved, since they follow from the arrangement and the cut under which the engine has settled.
 
-**When is a candidate sifted?** As late as possible, because by then nearly all have met a witness. `DESIGN.md` has the cursor trail the *most advanced*
+**When is a candidate sifted?** As late as possible, because by then nearly all have met a witness. Our first design has the cursor trail the *most advanced*
 depot. For a need on every depot we trail the *slowest*: nothing can be decided sooner, and while one depot is silent the
 candidates stay in the arrangement and do not pile up in each engine. Only where each row names the depot that it waits for does the most advanced one set the pace.
 That first version was wrong for a depot that has closed ahead, which made every row due at once. Such a depot now has a second cursor for its own rows.

@@ -1,3 +1,5 @@
+Replaced by [Programs search shared arrangements in place](programs-search-arrangements-in-place.md). The figures are those of the first sieve.
+
 # What a scan costs a twin
 
 **The problem.** Half of Flink's CPU is 0.6 µs a fact for each twin, all in. And whatever a twin does between a close and its alerts is part of the wait.

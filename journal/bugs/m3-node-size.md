@@ -8,4 +8,4 @@
 | Steady deploys keep a hub from expiring | Dismissed by reading. Expiry waits only while some backfill is waiting at every checkpoint, and one quiet checkpoint lets all that is due go. Nothing is lost |
 | All certificates end on the same day | Dismissed. That is documented, with the command that renews them, and no warning is promised |
 | A depot loads its whole ledger to answer one call | A limit, by reading. An account is made only for a name whose program has sent something, and the reply lists them all, so a cure would need pages in the interface |
-| After 64 tables, the same `replace` call gets 409 | Mended with [D14](../README.md#bugs), by reading: only versions that tables made are skipped, so the last replacement is kept |
+| After 64 tables, the same `replace` call gets 409 | Mended with [D14](README.md), by reading: only versions that tables made are skipped, so the last replacement is kept |

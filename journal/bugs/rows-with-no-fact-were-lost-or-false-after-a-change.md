@@ -7,7 +7,7 @@
 **Cause.** Three estimates said what the old version keeps, and none had a safe side: the least and greatest delay of a whole output, a comparison of two tables within one rule by subject alone, and one more window for each tick that a changed table filters. The oracle took their results as inputs.
 
 **Fix.** One comparison replaces the three. `Candidates` evaluates each version's own text and tables, which gives rows and deadlines. `DeadlinePairs` pairs them off, and the division stores those that went from open to past. `KeptDeadlines` writes that list into the old version's rules.
-If the new rules rest on facts and the old ones on none, the output gets no clock. What cannot be listed is refused. [The manual](../../docs/programs.md#deadlines-from-tables) has the rules.
+If the new rules rest on facts and the old ones on none, the output gets no clock. What cannot be listed is refused. [A later design](../a-change-stops-the-old-version.md) has replaced these rules.
 
 We considered pairing in Datalog, inside the old run, which needs no stored list. But after an edit that run would need the next text, perhaps under another schema. Pairing by counts alone fails on a table that drops its oldest row each day, and pairing the nearest fails on a shift of over half a day. Our first version took the nearest, which was a guess.
 Now a deadline has moved only if both readings say so. Otherwise the change is refused, and `handover=false` accepts the loss, also for a table. A holiday is told from a move by listing the deadlines again without the negated tables.

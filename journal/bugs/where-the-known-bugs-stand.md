@@ -77,7 +77,7 @@ Eleven reproductions also ran at 062ae31f with other sizes or delays. Ten held. 
 
 ## Bugs that were found on the way
 
-Each has an entry in [the list of bugs](../README.md#bugs). The worst were [five waits that were too short](waits-that-were-too-short.md), which gave wrong answers with no fault,
+Each has an entry in [the list of bugs](README.md). The worst were [five waits that were too short](waits-that-were-too-short.md), which gave wrong answers with no fault,
 and [a backup that passed although it lacked streamed facts](a-backup-can-lack-facts-that-streamed.md). Later came [an edited founding file](an-edited-founding-file-gave-false-answers.md), [a passing error that made a node begin a new store](d1-one-io-error-condemned-a-store.md),
 [twins that erased their states](two-twins-erased-their-states-to-copy-each-other.md) and [a question that was done without its answers](q1-a-question-was-done-without-its-answers.md).
 Those are fixed. [The README](../../README.md#known-issues) lists the ones that are open.
