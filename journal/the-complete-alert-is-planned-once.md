@@ -50,6 +50,26 @@ Our first selection also took a summary with no key, which the partitioner then 
 | One analysis for all three layouts | About a tenth of planning. An analysis fills its tables lazily, so one that the budget has interrupted would give wrong waits to the next layout |
 | Explaining and rehearsing only the layout that is chosen | 7% of planning in a burst |
 
+## Its cost beside `missing`
+
+```sh
+bin/tallymark bench --seed 11 --depots 4 --shards 2 --office --programs alert --analysts 0 --backfill 1 --warmup 1 --seconds 4 --sample 10
+```
+
+The commits ran in turn on 32 quiet cores, three times each. The alert's fleet had 20 of them and 15.4 million facts, and a fleet for `missing` had 12 and 13.7 million, at the same time.
+The later commit has all five changes, which were not timed apart. Each run checked 354 to 396 answers, and all were right.
+
+| | `alert`, 2fcc68b38 | `alert`, 5c029b44b | `missing`, both commits |
+| --- | --- | --- | --- |
+| from its deploy to live, s | 21.0, 18.7, 18.6 | 15.2, 15.8, 16.4 | 3.8 to 4.5 |
+| the run's clock when it was deployed, s | 13, 12, 12 | 10, 10, 11 | 6 |
+| a twin's node's CPU for each stored fact until it was live, µs | 4.56, 3.77, 3.81 | 3.52, 3.51, 3.68 | 1.02 to 1.20 |
+| the tally nodes' heap afterwards, MiB | 341, 321, 386 | 250, 252, 268 | 46 to 57 |
+| their disk, MiB | 513, 518, 586 | 499, 483, 518 | 187 to 275 |
+| bytes off the hub for each fact | 27 | 27 | 13 |
+
+So it is live a sixth sooner, in a quarter less heap, and still costs over three times the CPU of `missing`. Most of the time gained is planning, in a cold JVM. The backfill gained little.
+
 ## What stands in the way
 
 **Its nine stages share one core,** since a program is worked on by one thread at a time. At the full size it gained about 2 hours of history in 15 s, beside 3,000 live programs.
