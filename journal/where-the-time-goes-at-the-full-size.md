@@ -101,6 +101,12 @@ At five times the rate `missing` waited 72 ms at the median and 399 at p99, and 
 
 **Our mistake.** The complete alert had shown no progress for ten minutes, and its description gave 16 minutes more. So we removed it, to measure the waits. The same call showed that it had just begun to move, with three minutes to go. Its time to be live is therefore not known.
 
+## The third question for more machines
+
+The second run never saw the complete alert live, and checked none of its answers. It also left a killed tally node that was no full copy after 170 s, which no smaller fleet has shown.
+**Does the complete alert go live beside the rest, are its answers right, what does a node that comes back wait for, and what do the changes to keys, deploying and the tail gain at this size?**
+The fleet and its layout are those of the second run, so that the two compare. A rehearsal on 18 small machines goes first.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
