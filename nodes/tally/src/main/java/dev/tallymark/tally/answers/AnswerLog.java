@@ -245,24 +245,13 @@ final class AnswerLog {
     if (lastWriteOffRound == 0) {
       return List.of();
     }
+    List<Integer> read = planned().streams();
+    Stream<Integer> streams =
+        read.isEmpty()
+            ? IntStream.range(0, planned().genesis().schema().streams().size()).boxed()
+            : read.stream();
     return lostSites.apply(
-        Need.of(
-            streamsOf(planned())
-                .map(stream -> new Need.Part(stream, through, Depots.ALL))
-                .toList()));
-  }
-
-  /** The numbers of the streams whose closes its progress waits for, in any version that runs. */
-  Stream<Integer> awaitedStreams() {
-    return Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
-        .flatMap(AnswerLog::streamsOf);
-  }
-
-  private static Stream<Integer> streamsOf(Planned run) {
-    List<Integer> read = run.streams();
-    return read.isEmpty()
-        ? IntStream.range(0, run.genesis().schema().streams().size()).boxed()
-        : read.stream();
+        Need.of(streams.map(stream -> new Need.Part(stream, through, Depots.ALL)).toList()));
   }
 
   boolean isRemoved() {

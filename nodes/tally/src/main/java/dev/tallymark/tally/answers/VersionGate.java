@@ -4,7 +4,6 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Depots;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.FirstTotals.Report;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * theirs. So the order of messages picks neither a key's total, nor the version that a row bears.
  *
  * <p>Totals wait, and so do rows that catch up, and a state's first. So does a row that has waited
- * for every depot to close all of the program's streams past the change, since the earlier versions
- * then need no further close. All others pass at once: they must not wait for a silent depot (I5).
+ * for every depot to close past the change, since the earlier versions then need no further close.
+ * All others pass at once: they must not wait for a silent depot (I5).
  */
 final class VersionGate {
   private static final int WAITING = 17;
@@ -161,12 +160,8 @@ final class VersionGate {
         : null;
   }
 
-  private boolean hasWaitedForAll(Entry answer, long time) {
-    List<Integer> closed =
-        answer.tuple().need().parts().stream()
-            .filter(part -> part.through() >= time && !(part.depots() instanceof Depots.Named))
-            .map(Need.Part::stream)
-            .toList();
-    return !closed.isEmpty() && log.awaitedStreams().allMatch(closed::contains);
+  private static boolean hasWaitedForAll(Entry answer, long time) {
+    return answer.tuple().need().parts().stream()
+        .anyMatch(part -> part.through() >= time && !(part.depots() instanceof Depots.Named));
   }
 }
