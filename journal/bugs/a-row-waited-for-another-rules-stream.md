@@ -6,12 +6,11 @@
 
 **Cause.** `VersionGate` holds a row for the old version if that needs no further close. It took every depot's close of one stream for that, but the progress needs all of the program's streams.
 
-**Fix.** The row's need must cover each stream that a running version reads.
+**It is still open.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads` is its known bug. On the wall clock a depot closes all its streams together, so the wait shows only where they are closed apart.
 
-**Test.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads`, with a mutant.
-
-**Cost.** If two versions give such a row, nodes may differ in its `version`, as for [a streamed row](m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row). The same proof holds, with a stream in place of a depot: the old version may yet give the row by a fact of the other stream.
-A progress for each output would keep the agreement where the streams belong to different outputs. We did not build that.
+**A fix that we took back.** At bc3c0eb57 a row was held only if its need covered each stream that a running version reads. But if two versions give any other row, nodes may then differ in its `version`, as for [a streamed row](m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row).
+That made a guarantee narrower, and seed 10000044 failed on it, with the row of a tick that read three streams. We would have had to teach the checker that excuse.
+A progress for each output would end the wait, and keep the agreement, where the streams belong to different outputs. We did not build that.
 
 ## Beside it
 
