@@ -12,7 +12,7 @@ In 330 of those 345, the replaced member knew of the change within 300 ms. So ne
 ## What was built
 
 - **A member gives the spare up if its silent partner is heard before the fence,** and the spare is so much slower that it would be relieved again at once. The protocol already allowed that. A long stall costs no more than before.
-- **A recruit syncs once.** It synced the last chunk, and then its standing, which had to queue behind that. That is why adopting took two syncs of 125 ms.
+- **A recruit asks for one sync,** where it asked for one after the last chunk and one after its standing. We took that for the cause of the 255 ms. **It gained nothing that we could measure:** on quiet cores adopting took one sync before too.
 
 | option | why not |
 | --- | --- |
@@ -34,4 +34,45 @@ In virtual time a member stalls 50 ms before a close, the spare's syncs take 125
 
 That is the gain of the first change by itself, since the simulated disk showed no gain from the second. With syncs of 6 s, a pause of up to 2.8 s now delays a close by under 250 ms more than itself. One such pause had stopped a real site for 22 s.
 
-**Cost.** The session has ended by the time that the spare is given up, so the site's flows are opened again, as after a failover. The table does not include that round trip.
+The table leaves out that the session has ended by the time that the spare is given up, so the site's flows are opened again.
+
+### On quiet cores
+
+Before (1884d5e62) and after (e2ce1cc6a) ran in turn, three times each, beside four other fleets on cores of their own. `lab/bench/waits_under_faults.py`, with an added pause of 300 ms, made each fault 50 ms before a close, in the order shown.
+Lines took 40 ms each way, with an office, 200 scans a second and 50 other programs. One "before" of each fleet ended with an exception at its start, whose text we did not keep. All checked answers were right, and no scan was late. Waits are from a close to its progress, in ms, and were 54 to 67 when calm.
+
+| the spare's syncs take 125 ms | before | after |
+| --- | --- | --- |
+| the owner stalls for 300 ms | 804, 355 | 60, 364, 67 |
+| the replica does | 311, 309 | **483, 495, 512** |
+| the owner pauses for 2 s | 824, 1,188 | **1,607, 1,098, 1,355** |
+| the replica does | 562, 683 | 807, 556, 752 |
+| the owner stalls again | 1,266, 951 | 469, 468, 491 |
+
+**Only the last row compares like with like:** in each of its runs the recruiting began about 165 ms after the close was due. A member's patience grows with the delays that it has seen, and the earlier faults left other machines in the two commits' pairs.
+So in the second row no recruiting began before, as far as the logs show, and in the third it began 50 to 70 ms later after. Two stalls of the first row evidently missed the close. We did not show that the worse rows have no other cause.
+
+- **Giving the spare up costs about 170 ms more than never recruiting it,** for the new flows and the grace. So a longer patience would be better still for stalls this short, at the price of the long ones.
+- **Dropping the second question to the catalog may have been wrong.** In all three "after" runs of the third row, 230 to 245 ms passed before the fence, where a sync and a round trip would explain that.
+
+## Where a failover with a quick spare spends its time
+
+These are the same runs' other fleet, of two depots, with pauses of 2 s. Neither change touches this path.
+
+| step, from the nodes' logs | ms |
+| --- | ---: |
+| the close is due, the pings go unanswered, and the catalog commits | 142 to 154 |
+| the spare adopts the log | 6 to 19 |
+| the fence, and the change of the pair | 87 to 101 |
+| the new pair reconciles | 10 to 39 |
+| until the subscriber has the progress: the replica was lost, and the close is in the log already | about 50 |
+| the owner was lost, and the grace comes first | about 90 |
+
+| wait | before | after |
+| --- | --- | --- |
+| the replica pauses | 323, 330, 325, 309 | 318, 301, 317, 300, 328, 304 |
+| the owner does | 366, 351 | 342, 350, 370 |
+| the owner does, as the run's first fault | 923, 946 | 445, 429, 633 |
+
+**So calm + 250 is missed: by up to 25 ms for a replica, and by 35 to 60 for an owner.** The pings and one round trip are 240 ms of it, and all syncs together under 30. The first fault came some 15 s after a burst of deploys, and its worst cases began recruiting 490 to 680 ms late, probably since the patience had grown.
+Less patience would make more needless changes at the full size, where nearly all stalls are short. The grace [cannot be skipped](an-overdue-close-skips-the-grace.md). So we left this path as it is.

@@ -47,3 +47,34 @@ We ran both kinds of scanner in virtual time, at a site of three whose machines 
 The benchmark now prints, for a depot's first refusals, when the batch was due, how late it left and how long the site took.
 
 Holding closes for a node that is silent would save such a scanner. It would also make every alert wait out each pause, which a spare is there to prevent.
+
+## The waits on quiet cores
+
+Before (1884d5e62) and after (e2ce1cc6a) ran in turn, three times each, with five fleets side by side on cores of their own. Our limit of 105 s ended five of these 18 runs, all in the first turn. The rest checked their answers, found them right, and had no punctual scan refused. Waits are in ms.
+
+```sh
+bin/tallymark bench --real --seed 11 --programs missing --pauses none --thin-sites 0 --depots 6 --analysts 30 \
+  --depots-named 600 --speed 600 --rate 1000 --history 25 --warmup 10 --seconds 30
+```
+
+| about 460 alerts in 30 closes, with the slow machine | before | after |
+| --- | --- | --- |
+| p50 | 341, 318 | 73, 73, 79 |
+| p99 | 395, 447 | 98, 99, 97 |
+
+That difference is the benchmark's token. **The target of 60 is missed.** These waits include the benchmark's call that closes.
+
+```sh
+bin/tallymark bench --real --seed SEED --programs missing --depots 6 --analysts 200 --depots-named 600 --history 0 --warmup 8 --seconds 40
+```
+
+| on the wall clock, with the slow machine, the thin line and the pauses | before: seeds 11, 229, 11, 561 | after: 11, 683, 11, 775 |
+| --- | --- | --- |
+| close to progress, p50 | 52, 52, 52, 47 | 52, 53, 54, 56 |
+| the worst of 40 closes | 62, **874**, 70, 77 | 61, 64, **620**, 71 |
+| at the median close: the last site has committed | 7, 7, 7, 7 | 7, 7, 8, 8 |
+| the seals are in effect | 46, 47, 47, 41 | 46, 47, 47, 48 |
+| the critical twin has decided | 47, 48, 48, 42 | 47, 48, 49, 49 |
+
+So on the wall clock the slow machine never delayed the usual close, which is about 12 ms above the longest line. The two long waits were in a site's commit, and we take them for a paused member.
+**These runs have no alerts, and too few closes for a p99.** A first try with 25 hours of history gave no figures: its backfill outlasted our limit of 170 s in all six runs, probably on the thin line.
