@@ -102,6 +102,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A fact's identity is its place in the log](a-facts-identity-is-its-place-in-the-log.md)
 - [A twin pays for cache misses, so the operators are built to have few](a-twin-pays-for-cache-misses-so-operators-count-them.md)
 - [A row keeps a sketch of its next row](a-row-keeps-a-sketch-of-its-next-row.md): what programs cost over history, and why the last ones are last.
+- [The tail of a backfill is bookkeeping and work that was not due](the-tail-is-bookkeeping-and-work-that-was-not-due.md): and longer turns gain nothing.
 - [Live rows are appended on the twin's own thread](live-rows-are-appended-on-one-thread.md)
 - [A key is one record, behind a directory that is also a filter](a-key-is-one-record-behind-a-directory-that-filters.md)
 - [History is gathered into large batches, and their keys are joined with the index in order](history-is-indexed-in-large-sorted-batches.md): where a backfill's time went.

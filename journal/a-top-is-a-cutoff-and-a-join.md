@@ -19,7 +19,11 @@
 | `tallymark eval` | 1.85, 1.71, 1.56, 1.75 |
 | the same for a rule that selects no row, in turn with it | 1.19, 1.06, 1.12, 1.28 |
 
-So the first questions and `eval` took over a second there, most of it to start and warm up the JVM. We have no figures from a quiet machine.
+So the first questions and `eval` took over a second there, most of it to start and warm up the JVM.
+
+**On a quiet machine `eval` still misses the second.** With 40,000 scans of one day, six runs took 1.72 to 1.84 s, and 6.3 s of CPU, most of it in the optimizing compiler.
+With only the quick compiler they took 1.26 to 1.48 s, which large files would pay for. With a class cache from an earlier run they took 1.27 to 1.41. We built neither, and did not try the two together.
+In a profile on a busy machine, the engine had 23% of the main thread. Most of the rest was reading the command line and compiling the program, in cold code.
 
 **Cost.** A group's rows all go to one shard, and wait there as candidates. Each shard could first send only its own best ten. That is not built.
 

@@ -21,7 +21,7 @@ The flag "only the new rows" travels down beside the bounds, because a relation 
   Nor does it stop a wrong row that another rule has used.
 - So the guard is a comparison in the rule that has the window. Every derived row is then a row of the true model, and the rest of the planner, the depots and the twins know nothing of `start`.
 
-A guard has the start in it, so programs with guards share less. It is therefore left out wherever the facts that are read imply it. None of the eleven examples needs one.
+A guard has the start in it, so programs with guards share less. It is therefore left out wherever the facts that are read imply it. None of the eleven examples needs one. [A join of facts keeps it](the-tail-is-bookkeeping-and-work-that-was-not-due.md).
 Only `moved_while_held` is rewritten at all: it reads all of `customs`, and a filter keeps it from shipping all of `scan` as well.
 
 **Ticks** have their own origin in the plan. With one origin for ticks and facts, a program that reads everything would have made every tick since 1970.
