@@ -242,6 +242,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Disks, backups and upgrades
 
+- [An office that loses both disks cannot come back](an-office-that-loses-both-disks-cannot-come-back.md): open.
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
