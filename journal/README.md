@@ -341,6 +341,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The promise check and the changed tests after resharding](the-promise-check-and-the-changed-tests-after-resharding.md)
 - [Trials from outside of resharding, deadlines and erasing](trials-from-outside-of-resharding-deadlines-and-erasing.md)
 - [Trials from outside of batches, sketches and copies](trials-from-outside-of-batches-sketches-and-copies.md)
+- [Trials from outside of sweeps, rejoins and spares](trials-from-outside-of-sweeps-rejoins-and-spares.md)
 
 ## Measuring
 - [Quiet figures after the second speed work](quiet-figures-after-the-second-speed-work.md): real alerts, faults, a slow machine and the peak.
