@@ -4,6 +4,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Changes to programs and tables
 
+- [One rule with no bound widens the catch-up of its whole output](one-unbounded-rule-widens-an-outputs-catch-up.md): open. Seed 1410493 gives true rows that are not owed.
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
 - [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
