@@ -107,6 +107,11 @@ The second run never saw the complete alert live, and checked none of its answer
 **Does the complete alert go live beside the rest, are its answers right, what does a node that comes back wait for, and what do the changes to keys, deploying and the tail gain at this size?**
 The fleet and its layout are those of the second run, so that the two compare. A rehearsal on 18 small machines goes first.
 
+## The fourth question for more machines
+
+In the third run the complete alert caught up just after the benchmark had stopped listening, so its answers are still unchecked. And a starved client spoiled the waits.
+**Are its answers right over two billion facts, and what does `missing` wait at 600 sites when the client is healthy?** The fleet stays the same. It gets 200 analysts' programs in place of 3,000, so that the run is short, and the better of two machines as its client.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
