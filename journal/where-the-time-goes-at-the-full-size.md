@@ -107,6 +107,34 @@ The second run never saw the complete alert live, and checked none of its answer
 **Does the complete alert go live beside the rest, are its answers right, what does a node that comes back wait for, and what do the changes to keys, deploying and the tail gain at this size?**
 The fleet and its layout are those of the second run, so that the two compare. A rehearsal on 18 small machines goes first.
 
+## The third run, at a8939c19f
+
+It had the second run's seed, programs and layout, and ran once, for 245 core-hours. `missing` had a subscriber at two nodes, and the benchmark's scanners tried a second node after 200 ms.
+**None of the 11,908 sampled answers was wrong. Again none of them was the complete alert's.** The hosts were the worst so far: they took 20% of the tally nodes' time, over 40% at three of them, and 59% of the client's.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| loading the history | 356 s | not counted | 131, 199, 356 s | | a slow machine, and then the hub |
+| deploying | 63 s | 1 s | | depots 60, 11, 10, 0.6, 19; tally nodes 27, 16, 24, 0.3, 33 | 45 s of it are the analysts' |
+| `missing` is live, from its deploy | 227 s | 10 s | | | |
+| **all but the complete alert are live** | **723 s** | **68 s** | 452, 476, 723 s | up to the 90%: tally nodes 38, 17, 20, 0.5, 25; depots 24, 9, 13, 0.7, 54; hub 13, 3, 12, 0.6, 71. In the tail: tally nodes 32, 13, 17, 0.7, 37 | more work: `losses_by_period`, then `moved_while_held` |
+| **the complete alert has caught up** | **1,400 to 1,450 s** | | | from 723 to 1,030 s: tally nodes 19, 12, 24, 0.8, 45 | waiting for one shard, whose twins both lost about 45% to their hosts, and whose workers used under one core |
+
+| a close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
+| --- | ---: | --- | ---: |
+| calm: the owner begins it | 0 | 2, 9, 22 | 88 |
+| calm: it is committed and sealed | 4 | 12, 36, 63 | 328 |
+| calm: the subscriber of `missing` has it | 48 | 163 | 1,432 |
+| at the peak: it is committed | 4 | 14, 36, 115 | 443 |
+| at the peak: the critical twin has decided | 45 | 116, 142, 142 | 807 |
+| at the peak: the subscriber has it | 48 | 269 | 6,087 |
+
+- **This run shows no gain in the backfill.** Half and nine in ten were live at the very same times as before. A fact cost a twin's node 5.4 µs where it had cost 5.9, on other processors. Joining with the index fell from 30% of the samples to 20%.
+- **The waits at the subscriber measure the client.** At the peak it got under three cores, and sent batches up to 4 s late. 2.6 of 24 million punctual facts were refused as late, while every site went on committing its closes. Its second tries may have added to its own load: we cannot tell that apart.
+- **The complete alert waits more than it computes.** Once the rest was live it gained about half an hour in 15 s. It has one core of each twin at most, its shards go in step, and the twin's thread spends half of its time on the closes of 3,000 other programs. It had 11 GB of state, and gave 130,100 alerts just after the benchmark had stopped listening.
+- **A node that comes back waits for a checkpoint, and that waits for every program to pause.** The killed node served after 23 s, and had caught up after 40. The emptied one served after 81 s, had its 19 GB after 98, and had caught up after 127. Neither was a full copy after 310 s. Each was then writing one last large program, which we take for the complete alert. We did not wait for the end.
+- **Memory** peaked at 82%.
+
 ## The fourth question for more machines
 
 In the third run the complete alert caught up just after the benchmark had stopped listening, so its answers are still unchecked. And a starved client spoiled the waits.
@@ -118,6 +146,7 @@ In the third run the complete alert caught up just after the benchmark had stopp
 | --- | --- | --- |
 | all live in 300 s | CPU for each row, above all for keys, and then single programs on one core | about 5 µs a fact at a node, which is over 300 s of all eight cores. The tail after the 90% is 213 s |
 | a p99 of 100 ms | One of 1,200 members stalls at more than one close in a hundred. A stall costs its length, or a change of the pair, which takes 285 ms at least | the slowest owner has not even begun the close after 424 ms at p99 |
+| an emptied node is a full copy in 120 s | The copy takes about 100 s. Then a checkpoint needs every program at a pause, and one that is far behind does not pause | 2 programs were left after 169 s of saving |
 | half of the calm cores | The depots are two thirds of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
 
 Three cures for the wait were weighed against these figures, and none was built.

@@ -189,6 +189,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M15: a kept late fact was refused when it was sent again](m15-a-kept-late-fact-was-refused-when-sent-again.md)
 - [Slow voters stopped a failover](slow-voters-stopped-a-failover.md)
 - [A spare that heard nothing was recruited for ever](a-deaf-spare-was-recruited-for-ever.md)
+- [An emptied spare is not sent its only chunk again](an-emptied-spare-was-not-sent-its-only-chunk-again.md), which is open
 - [A depot's holiday puts off changes of reports on ticks](a-holiday-puts-off-changes-of-tick-reports.md)
 - [On a slow line, a depot never learned what the twins had saved](a-slow-line-voided-what-twins-had-saved.md)
 - [A write-off had a program planned over and over](a-write-off-had-a-program-planned-over-and-over.md)
