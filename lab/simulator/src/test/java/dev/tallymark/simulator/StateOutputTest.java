@@ -270,6 +270,35 @@ class StateOutputTest {
   }
 
   @Test
+  @KnownBug("the changes that were still waiting")
+  void aChangeKeepsTheRowsThatAreDatedBeforeItAndFinalAfterIt() {
+    String source =
+        """
+        .state o(p: symbol)
+        .output o
+        +o(p) @ t :- scan{parcel: p, at: t, status: "arrive"},
+                     !{ scan{parcel: p, at: u, status: "void"}, t < u, u <= t + 5s }.
+        -o(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
+        """;
+    Deployment kept = fleet.deploy("kept", source);
+    Deployment edited = fleet.deploy("edited", source);
+    scan("brief", 1_000, "arrive");
+    scan("brief", 2_000, "delivered");
+    close(3_000);
+
+    assertThat(replace(edited, source.replace("void", "undone")))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(20_000);
+
+    List<List<Object>> both =
+        List.of(List.of("brief", 1_000L, "insert"), List.of("brief", 2_000L, "delete"));
+    assertThat(fleet.rows(kept)).containsExactlyInAnyOrderElementsOf(both);
+    assertThat(fleet.rows(edited))
+        .as("the changes that were still waiting")
+        .containsExactlyInAnyOrderElementsOf(both);
+  }
+
+  @Test
   void aDeletionThatIsCertainStillWaitsForItsTime() {
     Deployment cases = fleet.deploy("cases", WRITTEN_OFF);
     scan("a", 1_000, "arrive");
