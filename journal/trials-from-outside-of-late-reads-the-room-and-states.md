@@ -20,7 +20,7 @@ All three are in the known issues.
 | 28 everyday readers, deployed under a retention | none | 25 passed. Two were the tick above, and one had a need with no bound. A first retention passed once its reader was bounded |
 | The room for 56 days, in two runs. Its retention was 7 days at the deploy, then 30, and 3 at the end | kills of tally nodes and of an office member | All 1,330 alerts at each node, through edits. `cases` was replaced twice after expiry, and deployed again with a start. `current` was the model's at each reading, and empty at the end |
 | States with a time in their key: 180 edits in two runs, with lifetimes, waits, a lateness and starts, and 4 days kept | kills of one and of all tally nodes | Changes alternated. They were the model's, apart from the span of the lateness before each edit, which this judge passes over |
-| Waits for the tick after a deadline: 122 edits of the period, grace, filter, bound and lateness | the same | No row was false, lost or repeated. 23 more were refused. Those that we read named a column that an expired wait had not kept |
+| Waits for the tick after a deadline: 122 edits of the period, grace, filter, bound and lateness | the same | No row was false, lost or repeated. 23 more were refused: 22 for a column that an expired wait had not kept, and one edit of the lateness |
 | Ten zones from a table, through the ends of summer time in 2026. Havana, Cairo and the Azores change at midnight, and Troll by two hours | the same | 295 daily counts and about 2,000 local times a run were those of Python's `zoneinfo` |
 
 **The search** takes any 8 bytes of a value of 32 random letters, and unpacks Zstandard. It also computes the **tokens** of blinded keys and values with the fleet's key, which no earlier search did.
