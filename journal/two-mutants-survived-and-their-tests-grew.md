@@ -1,6 +1,6 @@
 # Two mutants survived, and their tests grew with the heap and the program
 
-Both survived after changes that touched neither the mutated line nor its test.
+Both survived after changes that touched neither the mutated line nor its test. So did the later ones, which follow them here.
 
 ## A lone engine keeps the room that a wide entry made it take
 
@@ -31,3 +31,21 @@ A heap size given to the depot, as a tally node has one, would keep the test's c
 | 70 relations with one test each, from the beginning | refused | planned |
 
 **Decision.** The code stays. `PlansOfChangesTest` has the first and the last of these too, and the mutant names both.
+
+## A stage takes a cut before its requests for links are answered
+
+**Cause.** The test needed a race, and with 6 links and 1 ms a message the mutant no longer loses it. Which change moved the timing was not traced.
+
+| Links for each shard | A message takes | With the mutant | Without it |
+|---|---|---|---|
+| 6 | 1 ms | passes | passes |
+| 6 | 20, 100, or 1 to 60 ms | an answer after its progress | passes |
+| 30 | 1 ms | an answer after its progress | passes |
+
+**Decision.** The old case stays. A second one in `FetchedLinksTest` has 30 links and 20 ms, either of which is enough. The mutant names that and a test of `LinkGateTest`, which depends on no timing.
+
+## Needs are derived before equal variables are made one
+
+**Cause.** `Bounds` now drops a bound that only adds to another, so `u = t, t + n <= u` no longer shows the fault. With the earlier `Bounds`, the mutant fails that program in 22 of 40 seeds, and with today's in none.
+
+**Decision.** The mutant still gives false answers. Of 11 other inequalities, two show it, each in 17 of 40 seeds: `t + t + n <= u + u` and `t + n <= u + u - t`. `ComputedWaitsTest` has both beside the old one. Without the mutant all 12 pass.

@@ -14,12 +14,16 @@ class ComputedWaitsTest {
 
   @Test
   void aNegationWaitsAsLongAsTheCandidatesBeneathIt() {
-    judge(
-        """
-        .decl still(p: symbol, t: time, n: number)
-        still(p, t, n) :- scan{parcel: p, at: t, weight: n}, !{ move{at: u}, u = t, t + n <= u }.
-        out(p, t) :- scan{parcel: p, at: t, weight: n}, !still(p, t, n).
-        """);
+    // The last two give a shorter wait before u and t are made one than after.
+    for (String test : List.of("t + n <= u", "t + t + n <= u + u", "t + n <= u + u - t")) {
+      judge(
+          """
+          .decl still(p: symbol, t: time, n: number)
+          still(p, t, n) :- scan{parcel: p, at: t, weight: n}, !{ move{at: u}, u = t, %s }.
+          out(p, t) :- scan{parcel: p, at: t, weight: n}, !still(p, t, n).
+          """
+              .formatted(test));
+    }
   }
 
   @Test

@@ -93,8 +93,22 @@ class FetchedLinksTest {
 
   @Test
   void progressWaitsForAShardThatHasNotHeardTheDepot() {
+    cutOffEachShardInTurn(Weather.CALM, DEPTH);
+  }
+
+  /** The close reaches every shard while most of the chain is still to be asked for. */
+  @Test
+  void progressWaitsForRequestsThatAreStillUnderWay() {
+    cutOffEachShardInTurn(new Weather(20, 20, 0, 0, 0, 0), 5 * DEPTH);
+  }
+
+  /**
+   * Each time a chain of links and its close arrive together, and progress must follow them all.
+   */
+  private void cutOffEachShardInTurn(Weather weather, int depth) {
     fleet = new ScriptedFleet(2, 2 * SHARDS, SHARDS);
     Deployment around = deploy(AROUND);
+    fleet.world.network().setWeather(weather);
     Tally.Subscription subscription =
         fleet.tally("t0").node().subscribe(around, Optional.empty(), () -> {});
     var heard = new ArrayList<Tally.Event>();
@@ -102,7 +116,7 @@ class FetchedLinksTest {
     for (List<String> twins : fleet.genesis().fleet().shards()) {
       Runnable heal = fleet.world.network().cut(twins, ScriptedFleet.site("d000"));
       long at = (level + 1) * HOUR;
-      for (int end = level + DEPTH; level < end; level++) {
+      for (int end = level + depth; level < end; level++) {
         fleet.pack("P/" + level, "P/" + (level + 1), "d000", at);
       }
       fleet.close(at, "d000", "d001");
