@@ -347,6 +347,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 
 ## Measuring
 - [Quiet figures after the second speed work](quiet-figures-after-the-second-speed-work.md): real alerts, faults, a slow machine and the peak.
+- [Flink still takes less CPU, and twice the shards backfill only 1.3 times as fast](flink-still-takes-less-cpu-and-two-shards-gain-a-quarter.md): every run of both, on quiet cores.
 - [The calm wait did not fall, and a storm of alerts is 3.5 times quicker](the-calm-wait-did-not-fall.md)
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
 - [Two billion facts](two-billion-facts.md): what only the full size showed.
