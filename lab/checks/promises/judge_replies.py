@@ -133,8 +133,9 @@ class ReplyJudge(Judge):
 
     def is_streamed_by_the_later(self, program, row, numbers):
         """A row that needs no close does not wait for the earlier versions, so a node may have it from the later one first."""
-        later = [program.versions[number] for number in sorted(set(numbers.values()))[1:]]
-        return all(any(not way.needs for way in program.timeline.derivations(row, version.after, version.through, catch_up=False)) for version in later)
+        later = [program.versions.get(number) for number in sorted(set(numbers.values()))[1:]]
+        return all(version and any(not way.needs for way in program.timeline.derivations(row, version.after, version.through, catch_up=False))
+                   for version in later)
 
     def honest_progress(self):
         """These programs read every depot's scans, so a `progress` that has passed a silent one was a guess, even if no answer was lost by it."""
