@@ -109,8 +109,15 @@ class ReplyJudge(Judge):
             if not any(reply.get("incomplete") for reply in replies):
                 listed = {self.alert.row(held["row"]) for reply in replies for held in reply.get("held", ())}
                 lacking = [row for stamp, row in self.alert.timeline.owed if stamp <= watch["after"] and row[1] != watch["silent"] and row not in listed
-                           and history.heard(watch["silent"], "scan", stamp) >= watch["t"]]
+                           and history.heard(watch["silent"], "scan", stamp) >= watch["t"] and not self.may_lie_in_kafka(row, watch)]
                 self.expect(not lacking, "A10", "held lacks a row that waits only for the silent depot", self.at(watch), watch["silent"], len(lacking), lacking[:3])
+
+    def may_lie_in_kafka(self, row, watch):
+        """A scan that was written to Kafka is surely at its depot only once that has closed so far."""
+        _, depot, at = row
+        closes = [behind["through"] for call in self.of["waiting"] if watch["begun"] - 10000 <= call["t"] <= watch["begun"]
+                  for behind in call["reply"].get("depots", ()) if behind["depot"] == depot]
+        return " C1" in self.fed_by(depot) and any(time_or(through, -inf) < at for through in closes)
 
     def whole_pages(self):
         """Pages are read once every node's stream has reached the end."""
