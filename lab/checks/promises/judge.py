@@ -239,13 +239,18 @@ class Judge:
             return all(COMPARISONS[sign](row[program.columns.index(column)], value) for column, sign, value in conditions)
 
         lacking = [row for stamp, row in program.timeline.owed
-                   if expired < stamp <= time_or(pages["through"], -inf) and row not in have and is_wanted(row) and self.is_owed(program, row, pages)]
+                   if expired < stamp <= time_or(pages["through"], -inf) and row not in have and is_wanted(row) and self.is_owed(program, row, pages)
+                   and not self.may_have_expired(program, row, expired)]
         self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, conditions, lacking[:3])
         self.expect(all(map(is_wanted, have)), "A11", "a page has a row that its conditions rule out", program.name, conditions)
         # The rows that subscribers got have been judged with their labels.
         streamed = {program.row(event["row"]) for connection in self.connections[program.name] for event in connection["events"] if event["kind"] == "answer"}
         false = [row for row in have - streamed if not program.timeline.derivations(row)]
         self.expect(not false, "B2 A11", "a page has a false answer", program.name, false[:3])
+
+    def may_have_expired(self, program, row, expired):
+        """A row that some version was free to give by then ages from then, and does not come again for a later derivation."""
+        return expired > program.timeline.start and program.timeline.final_by(row, expired, None)
 
     def is_owed(self, program, row, progress):
         """Only a write-off can release the fleet from an answer."""
@@ -290,7 +295,8 @@ class Judge:
                     progress = event["through"]
                     due = bisect.bisect_left(owed, (progress + 1,))
                     lacking = [(stamp, row) for stamp, row in owed[checked:due]
-                               if row not in have and not (expired > -inf and stamp <= expired) and self.is_owed(program, row, event)]
+                               if row not in have and not (expired > -inf and stamp <= expired) and self.is_owed(program, row, event)
+                               and not self.may_have_expired(program, row, expired)]
                     self.expect(not lacking, "B2 A1" + " A3" * resumed, "progress came without an answer that it covers" + self.aftermath(program),
                                 self.at(event), *where, "through", progress, len(lacking), lacking[:3])
                     if progress > furthest:
