@@ -340,6 +340,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Trials from outside of waits, pairs, answers, states and joins](trials-from-outside-of-waits-pairs-answers-and-joins.md)
 - [The promise check and the changed tests after resharding](the-promise-check-and-the-changed-tests-after-resharding.md)
 - [Six changed checks are laxer, and one was made strict again](six-changed-checks-are-laxer.md): a verdict for each file, and the promises that are weaker.
+- [The promise check of formats 10 found no loss and no wrong answer, and did not pass](the-promise-check-of-formats-10.md)
 - [Trials from outside of resharding, deadlines and erasing](trials-from-outside-of-resharding-deadlines-and-erasing.md)
 - [Trials from outside of late reads, the room and states](trials-from-outside-of-late-reads-the-room-and-states.md)
 - [Trials from outside of batches, sketches and copies](trials-from-outside-of-batches-sketches-and-copies.md)
