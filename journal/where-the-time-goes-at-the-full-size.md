@@ -118,7 +118,7 @@ It had the second run's seed, programs and layout, and ran once, for 245 core-ho
 | deploying | 63 s | 1 s | | depots 60, 11, 10, 0.6, 19; tally nodes 27, 16, 24, 0.3, 33 | 45 s of it are the analysts' |
 | `missing` is live, from its deploy | 227 s | 10 s | | | |
 | **all but the complete alert are live** | **723 s** | **68 s** | 452, 476, 723 s | up to the 90%: tally nodes 38, 17, 20, 0.5, 25; depots 24, 9, 13, 0.7, 54; hub 13, 3, 12, 0.6, 71. In the tail: tally nodes 32, 13, 17, 0.7, 37 | more work: `losses_by_period`, then `moved_while_held` |
-| **the complete alert has caught up** | **1,400 to 1,450 s** | | | from 723 to 1,030 s: tally nodes 19, 12, 24, 0.8, 45 | waiting for one shard, whose twins both lost about 45% to their hosts, and whose workers used under one core |
+| **the complete alert has caught up** | **1,400 to 1,450 s** | | | from 723 to 1,030 s: tally nodes 19, 12, 24, 0.8, 45 | waiting: no twin's workers used a whole core. One shard's twins both lost about 45% to their hosts |
 
 | a close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
 | --- | ---: | --- | ---: |
@@ -131,7 +131,7 @@ It had the second run's seed, programs and layout, and ran once, for 245 core-ho
 
 - **This run shows no gain in the backfill.** Half and nine in ten were live at the very same times as before. A fact cost a twin's node 5.4 µs where it had cost 5.9, on other processors. Joining with the index fell from 30% of the samples to 20%.
 - **The waits at the subscriber measure the client.** At the peak it got under three cores, and sent batches up to 4 s late. 2.6 of 24 million punctual facts were refused as late, while every site went on committing its closes. Its second tries may have added to its own load: we cannot tell that apart.
-- **The complete alert waits more than it computes.** Once the rest was live it gained about half an hour in 15 s. It has one core of each twin at most, its shards go in step, and the twin's thread spends half of its time on the closes of 3,000 other programs. It had 11 GB of state, and gave 130,100 alerts just after the benchmark had stopped listening.
+- **The complete alert waits more than it computes.** Once the rest was live it gained about half an hour in 15 s. We blamed the slowest shard and the other programs' closes, which the next run showed to be wrong, or not all. It had 11 GB of state, and gave 130,100 alerts just after the benchmark had stopped listening.
 - **A node that comes back waits for a checkpoint, and that waits for every program to pause.** The killed node served after 23 s, and had caught up after 40. The emptied one served after 81 s, had its 19 GB after 98, and had caught up after 127. Neither was a full copy after 310 s. Each was then writing one last large program, which we take for the complete alert. We did not wait for the end.
 - **Memory** peaked at 82%.
 
@@ -140,12 +140,37 @@ It had the second run's seed, programs and layout, and ran once, for 245 core-ho
 In the third run the complete alert caught up just after the benchmark had stopped listening, so its answers are still unchecked. And a starved client spoiled the waits.
 **Are its answers right over two billion facts, and what does `missing` wait at 600 sites when the client is healthy?** The fleet stays the same. It gets 200 analysts' programs in place of 3,000, so that the run is short, and the better of two machines as its client.
 
+## The fourth run, at 2a58139b0
+
+It had `--programs missing,alert --analysts 200`, and ran once, for 190 core-hours. **It did not answer its first question:** the complete alert was still 10.8 hours behind after 1,070 s. None of 1,031 other sampled answers was wrong.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| `missing` is live, from its deploy | 215 s | 10 s | | | it shares the cores with the other lane |
+| **all but the complete alert are live** | **332 s** | **68 s** | 323, 325, 332 s | tally nodes 39, 20, 15, 0.4, 25; depots 25, 10, 12, 0.6, 52 | no tail: all waited for the same rows |
+| the complete alert | over 1,070 s | | | from 360 to 770 s: tally nodes 15, 13, 19, 0.3, 52 | waiting, probably for checkpoints |
+
+| a close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
+| --- | ---: | --- | ---: |
+| calm: the owner begins it | 0 | 2, 12, 34 | 114 |
+| calm: it is committed and sealed | 4 | 16, 44, 108 | 425 |
+| calm: the critical twin has decided | 45 | 124, 211, 211 | 543 |
+| **calm: the subscriber of `missing` has it** | **48** | **184** | **665** |
+| at the peak, with a tally node and the hub's owner killed | 48 | 224 | 1,689 |
+
+- **The complete alert stands still for minutes at a time:** at 40.1 hours behind for 90 s, and at 19.2 for 120 s, while the workers used a tenth of a core. In one profile six of eight twins were saving a program. It has 13 GB of state in all, and a returning twin wrote such a program at 4 to 8 MB/s.
+  So we take it that a program rests while a twin saves it, and that the shards then wait for each other. That is an inference, and nothing tested it. Fewer other programs did not help.
+- **One twin's thread spent a fifth of its time** in `ReadWindowReview.slowestSender`.
+- **The client was healthy, and no punctual scan of 21 million was refused.** So the refusals of the earlier runs were very likely the benchmark's.
+- **The hosts took 34% and 61% from the two twins of one shard,** and those two were the last at most closes. They took 14% from the depots, where the slowest site needed 108 ms at the median close. In the second run that was 4% and 59 ms.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
 | --- | --- | --- |
 | all live in 300 s | CPU for each row, above all for keys, and then single programs on one core | about 5 µs a fact at a node, which is over 300 s of all eight cores. The tail after the 90% is 213 s |
 | a p99 of 100 ms | One of 1,200 members stalls at more than one close in a hundred. A stall costs its length, or a change of the pair, which takes 285 ms at least | the slowest owner has not even begun the close after 424 ms at p99 |
+| the complete alert is live in 300 s | Probably the saving of its state, which is slow and holds it still | it stood still for 90 and 120 s on idle cores |
 | an emptied node is a full copy in 120 s | The copy takes about 100 s. Then a checkpoint needs every program at a pause, and one that is far behind does not pause | 2 programs were left after 169 s of saving |
 | half of the calm cores | The depots are two thirds of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
 
