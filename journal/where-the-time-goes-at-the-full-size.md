@@ -158,7 +158,7 @@ It had `--programs missing,alert --analysts 200`, and ran once, for 190 core-hou
 | **calm: the subscriber of `missing` has it** | **48** | **184** | **665** |
 | at the peak, with a tally node and the hub's owner killed | 48 | 224 | 1,689 |
 
-- **The complete alert stands still for minutes at a time:** at 40.1 hours behind for 90 s, and at 19.2 for 120 s, while the workers used a tenth of a core. In one profile six of eight twins were saving a program. It has 13 GB of state in all, and a returning twin wrote such a program at 4 to 8 MB/s.
+- **The complete alert stands still for minutes at a time:** at 40.1 hours behind for 90 s, and at 19.2 for 120 s, while the workers used a tenth of a core. In one profile six of eight twins were saving a program. It has 13 GB of state in all, and a returning twin wrote such a program at 4 to 12 MB/s.
   So we take it that a program rests while a twin saves it, and that the shards then wait for each other. That is an inference, and nothing tested it. Fewer other programs did not help.
 - **One twin's thread spent a fifth of its time** in `ReadWindowReview.slowestSender`.
 - **The client was healthy, and no punctual scan of 21 million was refused.** So the refusals of the earlier runs were very likely the benchmark's.
