@@ -314,6 +314,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 
 ## Testing
 - [The checks after the first speed work of formats 10](the-checks-after-the-first-speed-work-of-formats-10.md)
+- [The last checks of formats 10 found two losses, and are not all passed](the-last-checks-of-formats-10.md)
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.
 - [Programs written from the reference](programs-written-from-the-reference.md): what random programs cannot show.
 - [What the simulator found](what-the-simulator-found.md): how it judges a run, and the bugs.

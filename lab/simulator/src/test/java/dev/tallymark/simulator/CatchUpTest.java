@@ -111,6 +111,23 @@ class CatchUpTest {
   }
 
   @Test
+  void aRowOfTablesAloneThatWaitsForTheStartReachesAnEmptiedNode() {
+    String listed = "o(\"listed\", 0).";
+    Deployment program = ann.deploy("p", MISSING.formatted(2) + listed, StartPoint.at(20 * HOUR));
+    close(5);
+    fleet.world.run(60_000);
+
+    fleet.tally("t2").wipe();
+    fleet.tally("t2").start();
+    fleet.world.run(60_000);
+    close(30);
+
+    for (String node : List.of("t0", "t1", "t2")) {
+      assertThat(ann.rowsAt(node, program)).as(node).containsExactly("listed v1");
+    }
+  }
+
+  @Test
   void aNewTotalWaitsUntilTheOldVersionHasGivenAllOfItsOwn() {
     itWaitsThrough("nothing");
   }

@@ -555,9 +555,14 @@ final class AnswerLog {
     return true;
   }
 
-  /** Those that wait at another node, which may not have heard of the newest version. */
+  /**
+   * Those that wait at another node, which may not have heard of the newest version. The gate knows
+   * only of successors, so an answer from tables alone is left to {@link #giveEarlyAnswers}.
+   */
   void addParkedCopies(List<Entry> copies) {
-    copies.stream().filter(copy -> !gate.wasOverridden(copy.version())).forEach(this::offer);
+    copies.stream()
+        .filter(copy -> copy.tuple.stamp() == Time.NEVER || !gate.wasOverridden(copy.version()))
+        .forEach(this::offer);
     tail.write();
     wake();
   }
