@@ -2,7 +2,7 @@
 
 All checks are model-written. They ran once, at 2a58139b0, side by side on 32 cores at a load of 120 to 320, of which the host took up to 40%.
 **One condition of the product changed afterwards,** for [a loss](bugs/an-emptied-node-lost-rows-of-tables-alone.md) that they found. Only `bin/test` runs on that. [The other loss](bugs/a-change-loses-a-states-waiting-rows.md) is open.
-The promise check, the forgeries and the run of a hundred depots have an entry of their own.
+The promise check, the forgeries and the run of a hundred depots have [an entry of their own](the-promise-check-of-formats-10.md).
 
 ## The reproductions of known bugs
 
@@ -25,7 +25,7 @@ They ran without their controls.
 
 ## The simulator
 
-**3,500 new seeds ran, and not 10,000:** a seed costs about 3 CPU-seconds, and the other checks had the cores. They were 500 each from 410000, 1410000, 7410000, 8410000, 10410000, 20410000 and 60410000. Seven failed.
+**3,500 new seeds ran, and not 10,000:** a seed costs about 3 CPU-seconds, and the other checks had the cores. They were 500 each from 410000, 1410000, 7410000, 8410000, 10410000, 20410000 and 60410000. Eight failed.
 
 | seed | cause |
 | --- | --- |
@@ -34,6 +34,7 @@ They ran without their controls.
 | 1410493 | [true rows catch up that are not owed](bugs/one-unbounded-rule-widens-an-outputs-catch-up.md) |
 | 8410199 | A row catches up that the judge does not allow. **Not traced** |
 | 8410282 | Nodes differ in a row's `version`. **Not traced.** The row waits for only some depots, for which the guarantees allow that |
+| 8410477 | A row waited for longer than its need. **Not traced.** [The open wait at the gate](bugs/a-row-waited-for-another-rules-stream.md) would do that |
 | 10410188 | It ran out of its 120 s. Alone it passed, after 470 CPU-seconds, and each look at its stack showed the planner at work |
 | 7410123 | It ran out of its 120 s, in the planner. **Not replayed** |
 
