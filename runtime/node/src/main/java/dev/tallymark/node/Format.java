@@ -7,10 +7,10 @@ package dev.tallymark.node;
  */
 public record Format(int version, int oldest) {
   /** Everything in a data directory. */
-  public static final Format STORE = new Format(10, 1);
+  public static final Format STORE = new Format(11, 1);
 
   /** Everything that nodes say to each other. */
-  public static final Format WIRE = new Format(10, 10);
+  public static final Format WIRE = new Format(11, 11);
 
   public boolean reads(long stored) {
     return oldest <= stored && stored <= version;
