@@ -171,6 +171,7 @@ public final class Bounds {
       int sign = call.functor() == Functor.MAX ? 1 : -1;
       List<Linear> signed = arguments.stream().map(argument -> argument.times(sign)).toList();
       signed.forEach(argument -> assume(argument, 0, self.times(sign)));
+      introduceClamp(self.times(sign), call, sign);
       if (!known) {
         add(
             new Inference(
@@ -195,6 +196,22 @@ public final class Bounds {
     } else if (call.functor() == Functor.BUCKET) {
       assume(self, 0, arguments.getFirst());
       assume(arguments.getFirst().minus(self), 1, arguments.getLast());
+    }
+  }
+
+  /**
+   * {@code max(low, min(high, x))} never exceeds {@code high}, if {@code low} does not. The edge of
+   * a period in a zone from a table has this form.
+   */
+  private void introduceClamp(Linear signed, Term.Call extreme, int sign) {
+    Functor opposite = extreme.functor() == Functor.MAX ? Functor.MIN : Functor.MAX;
+    for (Term argument : extreme.arguments()) {
+      if (argument instanceof Term.Call inner && inner.functor() == opposite) {
+        inner.arguments().stream()
+            .map(limit -> Linear.of(limit).times(sign))
+            .filter(limit -> Order.atMost(signed, limit))
+            .forEach(limit -> assume(signed, 0, limit));
+      }
     }
   }
 

@@ -56,6 +56,27 @@ class LookBackTest {
         .containsEntry(stream, from.equals("everything") ? Time.NEVER : time(from));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "w = start_of(t, 'day', z), n = count : { scan{at: u}, w <= u, u <= end_of(w, 'day', z) }",
+        "w = start_of(t, 'day', z), n = count : { scan{at: u}, w <= u, u <= end_of(t, 'day', z) }",
+        "w = start_of(t, 'day', z), n = count : { scan{at: u}, start_of(u, 'day', z) = w }",
+        "w = end_of(t, 'day', z), n = count : { scan{at: u}, end_of(u, 'day', z) = w }",
+        "w = end_of(t, 'day', z), n = count : { scan{at: u}, start_of(w, 'day', z) <= u, u <= w }"
+      })
+  void aDayInAZoneFromATableReadsBackAFewDays(String count) {
+    String text =
+        """
+        .decl zone(depot: symbol, name: symbol)
+        zone("d000", "Europe/London").
+        .decl daily(depot: symbol, day: time, scans: number) .output daily
+        daily(d, w, n) :- scan{depot: d, at: t}, zone(d, z), %s."""
+            .formatted(count.replace('\'', '"'));
+
+    assertThat(readsFrom(text).get("scan")).isBetween(START - 7 * 24 * HOUR, START - 24 * HOUR);
+  }
+
   /** A guard has the start in it, and so would keep the plan from sharing work with its like. */
   @ParameterizedTest
   @ValueSource(
