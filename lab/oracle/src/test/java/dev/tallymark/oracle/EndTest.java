@@ -18,6 +18,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.ValuelessWaits;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -59,6 +60,11 @@ class EndTest {
   void programsWhoseWindowsAreBounded() {
     run(200, seed -> RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed));
     assertThat(exact.get()).as("exact, with answers on both sides").isGreaterThan(5);
+  }
+
+  @Test
+  void programsWhoseWaitsHaveNoValueForSomeRows() {
+    run(100, ValuelessWaits::of);
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.ValuelessWaits;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Time;
 import java.util.Comparator;
@@ -58,6 +59,11 @@ class SplitByTimeTest {
   @Test
   void programsWhoseWindowsAreBounded() {
     run(100, seed -> RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed));
+  }
+
+  @Test
+  void programsWhoseWaitsHaveNoValueForSomeRows() {
+    run(60, ValuelessWaits::of);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.ValuelessWaits;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -67,6 +68,11 @@ class StartTest {
     // A look-back that always took everything would pass the rest.
     assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 5);
     assertThat(rewritten.get()).as("with a guard or a filter").isGreaterThan(cases / 10);
+  }
+
+  @Test
+  void programsWhoseWaitsHaveNoValueForSomeRows() {
+    run(100, ValuelessWaits::of);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tallymark.oracle.random.LayeredPrograms;
 import dev.tallymark.oracle.random.NearMisses;
 import dev.tallymark.oracle.random.OddPrograms;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.ValuelessWaits;
 import dev.tallymark.oracle.random.Variants;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import java.util.List;
@@ -34,6 +35,11 @@ class UnusualProgramsTest {
   @Test
   void whoseWindowsAndDepotsAreComputed() {
     run(150, OddPrograms::of);
+  }
+
+  @Test
+  void whoseWaitsHaveNoValueForSomeRows() {
+    Campaign.run(300, ValuelessWaits::of, UnusualProgramsTest::layout);
   }
 
   @Test

@@ -356,8 +356,7 @@ public final class ArrangedReads {
   }
 
   private static boolean hasLeastLength(Term clock, List<Term> deadlines) {
-    return deadlines.stream()
-        .allMatch(time -> Order.excess(Linear.of(clock), Linear.of(time)) != Order.UNBOUNDED);
+    return deadlines.stream().allMatch(time -> excess(clock, time, List.of()) != Order.UNBOUNDED);
   }
 
   private long plannedLag(Atom arranged) {
@@ -396,9 +395,9 @@ public final class ArrangedReads {
     return delays.stream().max(Comparator.comparingLong(Delay::millis));
   }
 
-  /** How far the clock can be after a time, also by a test such as {@code at >= recorded - 6h}. */
+  /** How far the clock can be after a wait, also by a test such as {@code at >= recorded - 6h}. */
   private static long excess(Term clock, Term time, List<Comparison> tests) {
-    long least = Order.excess(Linear.of(clock), Linear.of(time));
+    long least = Order.excessOverWait(Linear.of(clock), Linear.of(time));
     for (Comparison test : tests) {
       if (test.operator() == Literal.Operator.GREATER_OR_EQUAL
           && test.left() instanceof Variable earlier
@@ -407,7 +406,7 @@ public final class ArrangedReads {
           && arguments.getFirst().equals(clock)
           && arguments.getLast() instanceof Term.Numeric lateness) {
         var latest = new Term.Call(Functor.ADD, List.of(earlier, lateness), Type.TIME);
-        least = Math.min(least, Order.excess(Linear.of(latest), Linear.of(time)));
+        least = Math.min(least, Order.excessOverWait(Linear.of(latest), Linear.of(time)));
       }
     }
     return least;

@@ -51,6 +51,14 @@ public final class Order {
     }
   }
 
+  /**
+   * The same where {@code b} is the time of a wait. One with no value is the earliest of all, so it
+   * has no least length, whatever a {@code max} around it seems to say.
+   */
+  public static long excessOverWait(Linear a, Linear b) {
+    return PartialCalls.haveValuesWith(List.of(b), List.of(a)) ? excess(a, b) : UNBOUNDED;
+  }
+
   /** Whether the least of {@code a} is at most the least of {@code b}; that of none is for ever. */
   public static boolean leastAtMost(List<Linear> a, List<Linear> b) {
     return b.stream().allMatch(high -> a.stream().anyMatch(low -> atMost(low, high)));

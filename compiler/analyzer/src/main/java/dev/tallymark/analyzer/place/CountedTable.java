@@ -288,7 +288,8 @@ record CountedTable(
     return !waits.isEmpty()
         && waits.stream()
             .flatMap(wait -> wait.through().stream())
-            .allMatch(time -> time.equals(end) || Order.atMost(latestEnd, Linear.of(time)));
+            .allMatch(
+                time -> time.equals(end) || Order.excessOverWait(latestEnd, Linear.of(time)) <= 0);
   }
 
   /** The last millisecond of the window that starts then. */

@@ -36,6 +36,18 @@ class ArrangedReadsTest {
   }
 
   @Test
+  void aWaitThatMayHaveNoValueHoldsNoCandidateBack() {
+    String rule =
+        "out(p, t) :- scan{parcel: p, at: t, route: z}, !{ scan{parcel: p, at: u}, t < u, u <= %s }.";
+
+    assertThat(reads(rule.formatted("end_of(t + 1d, \"day\", \"Asia/Tokyo\")")))
+        .anyMatch(read -> read.delay().isPresent());
+    assertThat(reads(rule.formatted("end_of(t + 1d, \"day\", z)")))
+        .isNotEmpty()
+        .allMatch(read -> read.delay().isEmpty());
+  }
+
+  @Test
   void aWitnessThatIsJoinedWithATableIsTestedAsAPairAndNotAsAMember() {
     List<ArrangedRead> reads =
         reads(

@@ -16,6 +16,7 @@ import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.ValuelessWaits;
 import dev.tallymark.oracle.random.Variants;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -71,6 +73,31 @@ class ArrangementsTest {
         } else {
           trial.run();
         }
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
+      }
+    }
+  }
+
+  @Test
+  void candidatesWhoseWaitsHaveNoValue() {
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 60);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      var layout =
+          new Layout.Fleet(
+              1 + random.nextInt(2), seed % 3 == 0 ? LocalWork.ALL_ON_SHARDS : LocalWork.ON_SHARDS);
+      List<String> programs =
+          Stream.generate(() -> ValuelessWaits.program(random))
+              .filter(
+                  text ->
+                      Compiler.compile(SCHEMA, new Source("p", text), layout).value().isPresent())
+              .limit(2)
+              .toList();
+      Case subject = Variants.inHours(RandomCases.lengthyAround(String.join("\n", programs), seed));
+      try {
+        new SharedTwinTrial(subject, programs, layout, random).runWithEarlyRefutations();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
       }
