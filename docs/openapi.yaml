@@ -434,7 +434,7 @@ paths:
       operationId: setReaders
       tags: [tokens]
       summary: 'Restrict a program to groups, or open it'
-      description: Takes its author's token.
+      description: Takes its author's token. That author's importers of it lose the same readers. If others' importers have readers who would be shut out, the reply is 409, with their names in `programs`.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IfMatch'}
@@ -752,6 +752,41 @@ paths:
           description: 'The estimate.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Estimate'}}}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/drafts/programs/{name}:
+    post:
+      operationId: rehearseProgram
+      tags: [programs]
+      summary: 'Say what putting a program would do, and change nothing'
+      description: Takes an analyst's token. A text that the real call would refuse gets that call's refusal.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: handover, in: query, description: 'As for replacing a program.', schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Rehearsal'}}}
+      responses:
+        '200':
+          description: 'It would be taken.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rehearsed'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/drafts/modules/{name}:
+    post:
+      operationId: rehearseModule
+      tags: [programs]
+      summary: 'Say what putting a module would do, and change nothing'
+      description: Takes an analyst's token. A text that the real call would refuse gets that call's refusal.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Rehearsal'}}}
+      responses:
+        '200':
+          description: 'It would be taken.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rehearsed'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/drafts/analysis:
@@ -1266,12 +1301,31 @@ components:
       description: 'The groups that may read something. Null is everybody.'
       type: [array, 'null']
       items: {type: string}
+    Rehearsal:
+      type: object
+      required: [source]
+      properties:
+        source: {type: string}
+        imports:
+          type: array
+          description: 'Modules and programs to suppose put first, each after those that it imports. One with an output is a program.'
+          items: {type: object, required: [name, source], properties: {name: {type: string}, source: {type: string}}}
+    Rehearsed:
+      type: object
+      required: [action]
+      properties:
+        action: {type: string, enum: [unchanged, deploy, replace]}
+        imports:
+          type: object
+          description: 'For each name that a program imports, its `kind`, and what it `was` in the running version.'
+          additionalProperties: {type: object, properties: {kind: {type: string, enum: [module, program]}, was: {type: string, enum: [module, program]}}}
     Restriction:
       type: object
       required: [name, groups]
       properties:
         name: {type: string}
         groups: {$ref: '#/components/schemas/Groups'}
+        restricted_importers: {type: array, items: {type: string}, description: 'The programs that this call has restricted with it.'}
     WithheldProgram:
       description: 'A program that the caller may not read.'
       type: object
@@ -1295,7 +1349,7 @@ components:
         imports: {type: array, items: {type: string}, description: 'The modules that it imports.'}
         imported_by: {type: array, items: {type: string}, description: 'The modules that import it.'}
         dependents: {type: array, items: {type: string}, description: 'The programs that import it, also through another module.'}
-        outdated: {type: array, items: {type: string}, description: 'Those of them that have an earlier version.'}
+        outdated: {type: array, items: {type: string}, description: 'Those of them that have another text of it.'}
         diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
     Diagnostic:
       type: object

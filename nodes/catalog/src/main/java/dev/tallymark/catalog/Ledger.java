@@ -149,6 +149,7 @@ final class Ledger {
         switch (proposal.rules()) {
           case FORMAT_2 -> Transition.withHistoryCounted(before, change, reign);
           case FORMAT_3 -> Transition.withoutStamps(before, change, reign);
+          case FORMAT_10 -> Transition.withoutImportRules(before, change, reign);
           case CURRENT -> Transition.of(before, change, reign);
         };
     fleet = transition.fleet();

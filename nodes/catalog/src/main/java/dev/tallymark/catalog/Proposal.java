@@ -17,6 +17,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
   enum Rules {
     FORMAT_2,
     FORMAT_3,
+    FORMAT_10,
     CURRENT
   }
 

@@ -34,7 +34,8 @@ final class Nodes {
 
   /** The calls that have a node plan programs, which can take longer than any other reply. */
   private static final Pattern PLANNED =
-      Pattern.compile("(PUT /v1/(programs|statics)/[^/?]+|POST /v1/programs/.+/restore)(\\?.*)?");
+      Pattern.compile(
+          "(PUT /v1/(programs|statics)/[^/?]+|POST /v1/(programs/.+/restore|drafts/programs/.+))(\\?.*)?");
 
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.

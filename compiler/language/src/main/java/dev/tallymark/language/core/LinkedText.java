@@ -1,8 +1,10 @@
 package dev.tallymark.language.core;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -24,6 +26,16 @@ public record LinkedText(String text) {
 
   /** The module's text begins at {@code start}, after a heading that begins at {@code heading}. */
   public record Section(String module, int version, int heading, int start) {}
+
+  /**
+   * What a section is. Its version is only a label: a table raises a program's, and a program that
+   * is deleted and deployed again begins at 1.
+   */
+  public record Import(String name, String text) {
+    public static Import of(String name, String qualifiedText) {
+      return new Import(name, withoutHeadings("\n" + qualifiedText).substring(1));
+    }
+  }
 
   /** What an author wrote. A comment in it that looks like a heading becomes an ordinary one. */
   public static String withoutHeadings(String written) {
@@ -71,15 +83,26 @@ public record LinkedText(String text) {
     return sectionsBefore(text.length());
   }
 
-  /** Each with its heading. */
-  public List<String> sectionTexts() {
-    var texts = new ArrayList<String>();
-    int end = rules().length();
-    for (Section section : sections().reversed()) {
-      texts.add(text.substring(section.heading, end));
-      end = section.heading;
+  /** Each section with its version, in the order of the text. */
+  public SequencedMap<Import, Integer> imported() {
+    var found = new LinkedHashMap<Import, Integer>();
+    List<Section> all = sections();
+    for (int i = 0; i < all.size(); i++) {
+      Section section = all.get(i);
+      int end = i + 1 < all.size() ? all.get(i + 1).heading : rules().length();
+      found.put(new Import(section.module, text.substring(section.start, end)), section.version);
     }
-    return texts.reversed();
+    return found;
+  }
+
+  public Optional<Import> imported(String name) {
+    return imported().keySet().stream().filter(one -> one.name.equals(name)).findFirst();
+  }
+
+  /** Whether the program and all that it imports read the same in both. */
+  public boolean hasSameTextsAs(LinkedText other) {
+    return ownText().equals(other.ownText())
+        && imported().keySet().equals(other.imported().keySet());
   }
 
   private List<Section> sectionsBefore(int end) {

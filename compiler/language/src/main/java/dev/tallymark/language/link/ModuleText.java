@@ -41,8 +41,13 @@ public record ModuleText(String source, List<Integer> ownNames, List<String> imp
                     source.text(), OwnNames.offsetsIn(tree), Parser.imports(source.text()))));
   }
 
+  /** As a program has it that imports it under this name. */
+  public LinkedText.Import importedAs(String module) {
+    return LinkedText.Import.of(module, qualifiedBy(module));
+  }
+
   /** With the module's name before each of its own. */
-  String qualifiedBy(String module) {
+  private String qualifiedBy(String module) {
     var text = new StringBuilder();
     int copied = 0;
     for (int offset : ownNames) {

@@ -53,6 +53,12 @@ public final class Parser {
         : List.of();
   }
 
+  /** Whether a text has an output, which makes it a program and no module. */
+  public static boolean hasOutput(String text) {
+    return text.contains(".output")
+        && tokensOf(text).stream().anyMatch(token -> token.getText().equals(".output"));
+  }
+
   static List<Token> tokensToParse(String text) {
     return FieldColons.split(new ListTokenSource(QualifiedNames.join(tokensOf(text))));
   }

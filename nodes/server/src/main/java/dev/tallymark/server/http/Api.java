@@ -232,6 +232,9 @@ public final class Api {
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
     routes.add("POST", "/v1/drafts/estimate", gate.forAnalysts(programs::estimate));
     routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));
+    var rehearsals = new RehearsalCalls(supervisor, bodies, drafts, modules, programs, versions);
+    routes.add("POST", "/v1/drafts/modules/:name", gate.forAnalysts(rehearsals::module));
+    routes.add("POST", "/v1/drafts/programs/:name", gate.forAnalysts(rehearsals::program));
     var console = new ConsolePages();
     routes.add("GET", "/", console::page);
     routes.add("GET", "/assets/:file", console::asset);

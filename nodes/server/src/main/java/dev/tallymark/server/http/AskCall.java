@@ -70,7 +70,7 @@ final class AskCall {
           var written = new Source("question.dl", ProgramCalls.decode(bytes));
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
 
-          ModuleCalls.linkQuestion(
+          Linking.linkQuestion(
               session,
               written,
               options,

@@ -3,8 +3,6 @@ package dev.tallymark.server.http;
 import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Modules;
-import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.CompileGuard;
 import dev.tallymark.server.FairExecutor;
@@ -17,10 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Analyses and trials of drafts. Each kind has one thread, so that analysts at their keyboards take
@@ -42,26 +39,25 @@ final class DraftCalls {
   }
 
   void analysis(Exchange exchange) {
-    bodies.whole(
+    withBody(
         exchange,
         ProgramCalls.MAX_SOURCE_BYTES,
-        bytes ->
-            run(
-                exchange,
-                analyses,
-                (drafts, poll) -> drafts.analysis(ProgramCalls.decode(bytes), poll).toString()));
+        bytes -> {
+          Source linked = link(exchange, ProgramCalls.decode(bytes));
+          reply(exchange, analyses, poll -> new Drafts(genesis).analysis(linked, poll).toString());
+        });
   }
 
   void trial(Exchange exchange) {
     TimeRule times = exchange.timeRule();
-    bodies.whole(
+    withBody(
         exchange,
         MAX_TRIAL_BYTES,
-        bytes ->
-            run(
-                exchange,
-                trials,
-                (drafts, poll) -> drafts.trial(Bodies.parseObject(bytes), times, poll)));
+        bytes -> {
+          JsonNode request = Bodies.parseObject(bytes);
+          Source linked = link(exchange, Drafts.sourceOf(request));
+          reply(exchange, trials, poll -> new Drafts(genesis).trial(linked, request, times, poll));
+        });
   }
 
   /**
@@ -84,39 +80,24 @@ final class DraftCalls {
   }
 
   /** The schema, a table or a module may have just changed at another node. */
-  private void run(
-      Exchange exchange, FairExecutor thread, BiFunction<Drafts, Runnable, String> json) {
-    var session = new Session<>(exchange, supervisor);
-    ProgramCalls.current(
-        session,
-        () -> {
-          Modules modules = ModuleCalls.modules(session);
-          ReadRights rights = exchange.reads().rights();
-          var programs = ProgramCalls.programs(session);
-          UnaryOperator<Source> linker =
-              draft -> {
-                Source linked =
-                    ModuleCalls.link(
-                        modules,
-                        draft,
-                        name ->
-                            Optional.ofNullable(programs.get(name))
-                                .flatMap(
-                                    held -> {
-                                      rights.objectionTo(held).ifPresent(ReadGuard::refuse);
-                                      return ImportedPrograms.of(held);
-                                    }));
-                rights.objectionToRules(linked.text()).ifPresent(ReadGuard::refuse);
-                return linked;
-              };
-          exchange.reply(
-              "application/json",
-              start(
-                      exchange,
-                      thread,
-                      poll -> Buffer.buffer(json.apply(new Drafts(genesis, linker), poll) + "\n"))
-                  .map(body -> body.orElseGet(Buffer::buffer)));
-        });
+  private void withBody(Exchange exchange, int limit, Consumer<byte[]> then) {
+    bodies.whole(
+        exchange,
+        limit,
+        bytes ->
+            ProgramCalls.current(new Session<>(exchange, supervisor), () -> then.accept(bytes)));
+  }
+
+  private Source link(Exchange exchange, String draft) {
+    return Linking.link(new Session<>(exchange, supervisor), new Source("draft.dl", draft));
+  }
+
+  private static void reply(
+      Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
+    exchange.reply(
+        "application/json",
+        start(exchange, thread, poll -> Buffer.buffer(json.apply(poll) + "\n"))
+            .map(body -> body.orElseGet(Buffer::buffer)));
   }
 
   /** The result is empty if the caller has left. */

@@ -29,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -47,16 +46,13 @@ final class Drafts {
 
   private final Genesis genesis;
   private final Schema schema;
-  private final UnaryOperator<Source> linker;
 
-  Drafts(Genesis genesis, UnaryOperator<Source> linker) {
-    this.linker = linker;
+  Drafts(Genesis genesis) {
     this.genesis = genesis.snapshot();
     schema = this.genesis.schema();
   }
 
-  ObjectNode analysis(String text, Runnable poll) {
-    Source source = linker.apply(new Source("draft.dl", text));
+  ObjectNode analysis(Source source, Runnable poll) {
     Result<Examiner.Accepted> result =
         CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
             .then(Examiner.Accepted::asNew);
@@ -86,15 +82,20 @@ final class Drafts {
     return json;
   }
 
-  String trial(JsonNode request, TimeRule times, Runnable poll) {
+  /** The text that a trial is to run. */
+  static String sourceOf(JsonNode request) {
     if (!request.path("source").isString() || !MEMBERS.containsAll(request.propertyNames())) {
       throw new Problem(
           400, "A trial takes `source`, and may have `facts`, `since` and `through`.");
     }
+    return request.get("source").stringValue();
+  }
+
+  /** {@code source} is the request's, with its imports. */
+  String trial(Source source, JsonNode request, TimeRule times, Runnable poll) {
     long since = time(request, "since", Time.NEVER, times);
     long through = time(request, "through", Time.FOR_EVER, times);
     List<Trial.Fact> facts = facts(request.path("facts"), times);
-    Source source = linker.apply(new Source("draft.dl", request.get("source").stringValue()));
     Plan plan = plan(source, since, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(

@@ -52,6 +52,8 @@ public final class Exchange {
   private int holds;
   private long heldNanos;
   private @Nullable ObjectNode remarks;
+  private @Nullable Rehearsal rehearsal;
+  private @Nullable ObjectNode rehearsalsReply;
 
   private ReplyMemory.@Nullable Hold hold;
   private Future<?> lastPiece = Future.succeededFuture();
@@ -106,6 +108,27 @@ public final class Exchange {
   }
 
   /** Only for one of the {@link ResourceRoutes}. */
+  /** From here on, this call changes nothing. */
+  void rehearse(Rehearsal supposed) {
+    rehearsal = supposed;
+  }
+
+  Optional<Rehearsal> rehearsal() {
+    return Optional.ofNullable(rehearsal);
+  }
+
+  void endRehearsalWith(ObjectNode reply) {
+    rehearsalsReply = reply;
+  }
+
+  /** For a handler that has met no refusal. If this is true, the call has had its reply. */
+  boolean endsAsRehearsal() {
+    if (rehearsal != null) {
+      reply(200, requireNonNull(rehearsalsReply));
+    }
+    return rehearsal != null;
+  }
+
   ConditionalCall conditional() {
     return requireNonNull(conditional);
   }

@@ -1,137 +1,35 @@
 package dev.tallymark.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.language.link.Linker;
 import dev.tallymark.language.link.ModuleText;
-import dev.tallymark.language.parse.Parser;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Groups;
+import dev.tallymark.node.fleet.ImportRules;
 import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.node.fleet.RuleModule;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.question.Ask;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Storing, reading and removing modules, and linking them into the programs that calls bring. */
+/** Storing, reading and removing modules. */
 record ModuleCalls(
     Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies, DraftCalls drafts) {
   private static final int MAX_SOURCE_BYTES = 128 << 10;
   private static final Pattern NAME = Pattern.compile("[a-zA-Z]\\w{0,63}");
-
-  /**
-   * With the newest versions of its modules, as this node knows them. Throws if the caller may not
-   * read what the rules do.
-   */
-  static Source link(Session<Tally> session, Source program) {
-    Source linked =
-        link(
-            modules(session),
-            program,
-            name ->
-                Optional.ofNullable(ProgramCalls.programs(session).get(name))
-                    .flatMap(
-                        held -> {
-                          session.exchange().reads().requireProgram(held);
-                          return ImportedPrograms.of(held);
-                        }));
-    session.exchange().reads().requireRules(linked);
-    return linked;
-  }
-
-  static Source link(
-      Modules modules, Source program, Function<String, Optional<Linker.Found>> programs) {
-    Source linked = modules.link(program, programs);
-    String rules = new LinkedText(linked.text()).rules();
-    if (rules.length() > program.text().length()
-        && rules.getBytes(UTF_8).length > ProgramCalls.MAX_SOURCE_BYTES) {
-      throw new Problem(
-          413,
-          "With its modules, the program has over %d KiB. Import fewer, or split the largest."
-              .formatted(ProgramCalls.MAX_SOURCE_BYTES >> 10));
-    }
-    return linked;
-  }
-
-  /**
-   * A program shows its readers the rules that it imports. So it may come to import a restricted
-   * one only while it has no other readers than that has.
-   *
-   * @param held the program as it is so far, if there is one. Its readers then count
-   * @param readers those of a new program
-   */
-  static void requireNoOtherReaders(
-      Session<Tally> session, String text, Optional<Deployment> held, Optional<Groups> readers) {
-    Restrictions restrictions =
-        session.ask(machines -> machines.catalog().current().revisions().restrictions());
-    Optional<Groups> shownTo = held.map(it -> restrictions.readersOf(it.name())).orElse(readers);
-    for (String name : Parser.imports(text)) {
-      if (!restrictions.admitsAll(name, shownTo)
-          && !modules(session).byName().containsKey(name)
-          && held.stream()
-              .flatMap(it -> new LinkedText(it.source()).sections().stream())
-              .noneMatch(section -> section.module().equals(name))) {
-        throw new Problem(
-            403,
-            "This would show the rules of `%s` to others than its readers. Nothing was changed. Give this program those readers, or some of them. To share the rules, open it afterwards."
-                .formatted(name));
-      }
-    }
-  }
-
-  /** The very text of the program with this name keeps the versions that it was deployed with. */
-  static Source linkAs(String name, Session<Tally> session, Source program) {
-    if (!(ProgramCalls.programs(session).get(name) instanceof Deployment held)) {
-      return link(session, program);
-    }
-    session.exchange().reads().requireProgram(held);
-    return new LinkedText(held.source()).ownText().equals(program.text())
-        ? new Source(program.name(), held.source())
-        : link(session, program);
-  }
-
-  /** Only a question that names a module or a program waits to hear of the newest versions. */
-  static void linkQuestion(
-      Session<Tally> session, Source question, Ask.Options options, Consumer<Source> then) {
-    Runnable link =
-        () -> {
-          options
-              .about()
-              .map(name -> ProgramCalls.programs(session).get(name))
-              .ifPresent(session.exchange().reads()::requireProgram);
-          then.accept(
-              options
-                  .schemaOf()
-                  .map(name -> linkAs(name, session, question))
-                  .orElseGet(() -> link(session, question)));
-        };
-    if (options.schemaOf().isEmpty()
-        && options.about().isEmpty()
-        && Parser.imports(question.text()).isEmpty()) {
-      link.run();
-    } else {
-      ProgramCalls.current(session, link);
-    }
-  }
 
   /** A stored source, as a description shows it. */
   static ObjectNode sourceAndImports(String stored) {
@@ -141,13 +39,17 @@ record ModuleCalls(
         .set("imports", Json.tree(linked.imports()));
   }
 
-  void put(Exchange exchange) {
-    String name = exchange.path("name");
+  static String validName(String name) {
     if (!NAME.matcher(name).matches() || ModuleText.parse(importerOf(name)).value().isEmpty()) {
       throw new Problem(
           400,
           "A module's name is up to 64 letters, digits and `_`. It starts with a letter, and is no keyword.");
     }
+    return name;
+  }
+
+  void put(Exchange exchange) {
+    String name = validName(exchange.path("name"));
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
@@ -158,9 +60,15 @@ record ModuleCalls(
         });
   }
 
-  private void checkAndPut(Session<Tally> session, String name, Source source) {
+  void checkAndPut(Session<Tally> session, String name, Source source) {
     Exchange exchange = session.exchange();
     requireAuthor(session);
+    if (!session.ask(it -> ImportRules.isFreeForModule(it.catalog().current(), name))) {
+      throw new Problem(
+          409,
+          "`%s` is the name of a program, and an import could not tell the two apart. Nothing was changed. Choose another name, or delete that program first. A program has an `.output`."
+              .formatted(name));
+    }
     Modules held = modules(session);
     String by = exchange.bearer().name();
     boolean admin = exchange.bearer().isAdmin();
@@ -172,7 +80,7 @@ record ModuleCalls(
           Result<Examiner.Accepted> checked =
               CompilingExaminer.compile(
                   genesis.snapshot(),
-                  link(held.after(put), importerOf(name), _ -> Optional.empty()),
+                  Linking.link(held.after(put), importerOf(name), _ -> Optional.empty()),
                   StartPoint.BEGINNING,
                   poll);
           var _ = Drafts.accepted(checked);
@@ -182,9 +90,12 @@ record ModuleCalls(
             propose(
                 session,
                 checked.orElseThrow(),
-                "Either a module has just been changed by someone else, or there is no room. "
+                "Either somebody has just changed a module or taken the name, or there is no room. "
                     + Modules.LIMITS,
                 outcome -> {
+                  if (exchange.endsAsRehearsal()) {
+                    return;
+                  }
                   boolean isNew =
                       outcome == Catalog.Outcome.CHANGED && !held.byName().containsKey(name);
                   exchange.reply(
@@ -227,7 +138,9 @@ record ModuleCalls(
             return;
           }
           requireAuthor(session);
-          requireUnused(describe(session, _ -> true));
+          // Where a program has the name too, the importers are to have that from now on.
+          boolean hasHeir = ProgramCalls.programs(session).containsKey(name);
+          requireUnused(describe(session, _ -> !hasHeir));
           propose(
               session,
               new Change.RemoveModule(name, exchange.bearer().name(), exchange.bearer().isAdmin()),
@@ -288,12 +201,15 @@ record ModuleCalls(
     json.set("imported_by", Json.tree(all.importersOf(name)));
     ArrayNode dependents = json.putArray("dependents");
     ArrayNode outdated = json.putArray("outdated");
+    LinkedText.Import newest = module.text().importedAs(name);
     for (Deployment program : ProgramCalls.programs(session).values()) {
       if (!QuestionName.isQuestion(program.name())
-          && new LinkedText(program.source()).imports().get(name) instanceof Integer version
+          && new LinkedText(program.source()).imported(name).orElse(null)
+              instanceof LinkedText.Import has
+          && !ImportRules.isProgram(has)
           && isShown.test(program)) {
         dependents.add(program.name());
-        if (version != module.version()) {
+        if (!has.equals(newest)) {
           outdated.add(program.name());
         }
       }

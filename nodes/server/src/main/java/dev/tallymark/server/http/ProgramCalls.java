@@ -243,6 +243,15 @@ final class ProgramCalls {
   }
 
   void put(Exchange exchange) {
+    put(exchange, bodyOf(exchange));
+  }
+
+  private Consumer<Consumer<byte[]>> bodyOf(Exchange exchange) {
+    return then -> bodies.whole(exchange, MAX_SOURCE_BYTES, then);
+  }
+
+  /** {@code body} hands the source to what it is given. */
+  void put(Exchange exchange, Consumer<Consumer<byte[]>> body) {
     String name = exchange.path("name");
     if (!NAME.matcher(name).matches()) {
       throw new Problem(
@@ -262,17 +271,17 @@ final class ProgramCalls {
     Optional<Groups> readers = GroupsJson.readersInQuery(exchange);
     withSourceAndStart(
         exchange,
+        body,
         given,
         (bytes, startPoint) -> {
           var session = new Session<>(exchange, supervisor);
-          Source source =
-              ModuleCalls.linkAs(name, session, new Source(name + ".dl", decode(bytes)));
+          Source source = Linking.linkAs(name, session, new Source(name + ".dl", decode(bytes)));
           var change =
               new Change.AddProgram(
                       name, source.text(), Time.NEVER, given.isPresent(), exchange.bearer().name())
                   .withReaders(readers);
           Optional<Deployment> known = named(session);
-          ModuleCalls.requireNoOtherReaders(session, decode(bytes), known, readers);
+          Linking.requireAllowed(session, name, source.text(), readers);
           // The same call again must succeed, however full the program has made the fleet.
           FleetProfile fleet =
               known.isPresent()
@@ -319,12 +328,13 @@ final class ProgramCalls {
     Optional<LocalWork> localWork = localWork(exchange);
     withSourceAndStart(
         exchange,
+        bodyOf(exchange),
         given,
         (bytes, startPoint) -> {
           FleetProfile fleet = profile(exchange, Priority.NORMAL);
           examine(
               exchange,
-              ModuleCalls.link(
+              Linking.link(
                   new Session<>(exchange, supervisor), new Source("draft.dl", decode(bytes))),
               startPoint,
               localWork,
@@ -339,11 +349,12 @@ final class ProgramCalls {
    * changed.
    */
   private void withSourceAndStart(
-      Exchange exchange, Optional<StartPoint> given, BiConsumer<byte[], StartPoint> then) {
+      Exchange exchange,
+      Consumer<Consumer<byte[]>> body,
+      Optional<StartPoint> given,
+      BiConsumer<byte[], StartPoint> then) {
     long began = System.nanoTime();
-    bodies.whole(
-        exchange,
-        MAX_SOURCE_BYTES,
+    body.accept(
         bytes -> {
           var session = new Session<>(exchange, supervisor);
           current(
@@ -450,6 +461,7 @@ final class ProgramCalls {
               change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = named(session).orElse(null);
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
+            Linking.requireAllowed(session, change.name(), change.source(), change.readers());
             if (!generation(session).equals(change.options().lane().generation())) {
               throw Problem.unavailable(
                   "the fleet was resharded while the program was planned. Nothing was changed");
@@ -461,6 +473,9 @@ final class ProgramCalls {
           }
           if (outcome == Catalog.Outcome.REFUSED) {
             throw holdsAnother(change.name());
+          }
+          if (exchange.endsAsRehearsal()) {
+            return;
           }
           if (program == null || !program.source().equals(change.source())) {
             throw new Problem(409, "The program was added, but somebody has already removed it.");

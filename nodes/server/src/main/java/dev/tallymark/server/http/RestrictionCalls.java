@@ -4,21 +4,26 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Groups;
+import dev.tallymark.node.fleet.ImportRules;
 import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The readers of programs, and the grants on streams and static relations. */
 record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies) {
   private static final int MAX_BODY_BYTES = 8 << 10;
+  private static final int IMPORTERS_NAMED = 20;
 
   void getReaders(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
@@ -34,8 +39,34 @@ record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bo
               ProgramCalls.namedEvenIfUnreadable(session)
                   .orElseThrow(() -> ProgramCalls.noSuchProgram(session));
           ProgramCalls.requireAuthor(exchange, program);
-          propose(session, new Change.SetReaders(program.origin(), groups), groups);
+          var change = new Change.SetReaders(program.origin(), groups);
+          Fleet fleet = session.ask(machines -> machines.catalog().current());
+          requireNoImporters(ImportRules.importersInTheWay(fleet, change));
+          ObjectNode reply = json(program.name(), groups);
+          List<String> importers =
+              ImportRules.importersThatFollow(fleet, change).stream()
+                  .map(Deployment::name)
+                  .toList();
+          if (!importers.isEmpty()) {
+            reply.set("restricted_importers", Json.tree(importers));
+            exchange.remarks().set("restricted_importers", Json.tree(importers));
+          }
+          propose(session, change, reply);
         });
+  }
+
+  private static void requireNoImporters(List<Deployment> inTheWay) {
+    if (!inTheWay.isEmpty()) {
+      throw new Problem(
+              409,
+              "Programs that import it, or once did, would go on showing its rules to others: %s. Nothing was changed. Their authors or the admin must first give them these readers, or some of them, or delete them."
+                  .formatted(
+                      inTheWay.stream()
+                          .limit(IMPORTERS_NAMED)
+                          .map(one -> "%s's `%s`".formatted(one.author(), one.name()))
+                          .collect(Collectors.joining(", "))))
+          .with("programs", Json.tree(inTheWay.stream().map(Deployment::name).toList()));
+    }
   }
 
   void listGrants(Exchange exchange) {
@@ -57,7 +88,10 @@ record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bo
     withGroups(
         exchange,
         (session, groups) ->
-            propose(session, new Change.SetGrant(relation(exchange), groups), groups));
+            propose(
+                session,
+                new Change.SetGrant(relation(exchange), groups),
+                json(relation(exchange), groups)));
   }
 
   /** Adding a program again must not seem to have restricted it. */
@@ -103,13 +137,13 @@ record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bo
         });
   }
 
-  private static void propose(Session<Tally> session, Change change, Optional<Groups> groups) {
-    session.exchange().remarks().set("groups", GroupsJson.json(groups));
+  private static void propose(Session<Tally> session, Change change, ObjectNode reply) {
+    session.exchange().remarks().set("groups", reply.get("groups"));
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
           switch (outcome) {
-            case CHANGED, ALREADY_SO -> reply(session.exchange(), groups);
+            case CHANGED, ALREADY_SO -> session.exchange().reply(200, reply);
             case UNKNOWN -> throw Problem.noQuorum();
             case REFUSED ->
                 throw new Problem(409, "Nothing was changed, since another change came between.");

@@ -43,9 +43,11 @@ final class Session<R> {
   }
 
   private Machines<R> asCaller(Machines<R> own) {
+    Catalog real = own.catalog();
+    Catalog used = exchange.rehearsal().map(rehearsal -> rehearsal.over(real)).orElse(real);
     return exchange
         .caller()
-        .map(caller -> new CallerCatalog(own.catalog(), caller, exchange.ifConditional()))
+        .map(caller -> new CallerCatalog(used, caller, exchange.ifConditional()))
         .map(catalog -> new Machines<>(catalog, own.role()))
         .orElse(own);
   }

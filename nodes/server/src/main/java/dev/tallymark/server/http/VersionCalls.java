@@ -80,9 +80,10 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
    * It takes the newest schema. Only if that refuses an earlier version's text, that version's
    * does.
    */
-  private void replace(Session<Tally> session, Deployment program, String source) {
-    Source named = ModuleCalls.link(session, new Source(program.name() + ".dl", source));
-    ModuleCalls.requireNoOtherReaders(session, source, Optional.of(program), Optional.empty());
+  void replace(Session<Tally> session, Deployment program, String source) {
+    Source named =
+        Linking.link(session, new Source(program.name() + ".dl", source), Optional.of(program));
+    Linking.requireAllowed(session, program.name(), named.text(), Optional.empty());
     examine(
         session,
         program,
@@ -198,9 +199,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     // journal/a-change-stops-the-old-version.md.
     boolean handover = flag(exchange, "handover", true);
     boolean same = source.equals(program.source());
-    exchange.conditional().requireTagIfNameIsReused(program);
+    exchange.ifConditional().ifPresent(call -> call.requireTagIfNameIsReused(program));
     if (!same) {
-      exchange.conditional().requireCurrent();
+      exchange.ifConditional().ifPresent(ConditionalCall::requireCurrent);
     }
     boolean forced = ProgramCalls.isForced(exchange);
     FleetProfile fleet =
@@ -240,7 +241,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                       program.name(),
                       accepted.guesses(),
                       () -> propose(session, request, accepted.analysis()));
-          if (accepted.guesses().equals(Guesses.NONE)) {
+          if (accepted.guesses().equals(Guesses.NONE) && exchange.rehearsal().isEmpty()) {
             replace.run();
             return;
           }
@@ -257,6 +258,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   }
 
   private void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {
+    if (session.exchange().endsAsRehearsal()) {
+      return;
+    }
     if (!analysis.path("guesses").isEmpty()) {
       session.exchange().remarks().set("guesses", analysis.get("guesses"));
     }
@@ -264,6 +268,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         (machines, then) ->
             machines.role().replacements().replace(machines.catalog(), request, then),
         outcome -> {
+          if (outcome instanceof ReplaceOutcome.Refused) {
+            Linking.requireAllowed(session, request.name(), request.source(), Optional.empty());
+          }
           ReplaceOutcome.Done done =
               ReplaceProblems.requireDone(session.exchange(), outcome, "start");
           if (!(ProgramCalls.programs(session).get(request.name()) instanceof Deployment now)) {

@@ -57,12 +57,11 @@ class DraftsTest {
                   List.of(List.of("t0")),
                   new TreeMap<>(),
                   new TreeMap<>(),
-                  Retention.FOR_EVER)),
-          Modules.NONE::link);
+                  Retention.FOR_EVER)));
 
   @Test
   void anAnalysisSaysWhatEachRelationReads() {
-    JsonNode analysis = drafts.analysis(QUIET, () -> {});
+    JsonNode analysis = drafts.analysis(linked(QUIET), () -> {});
     assertThat(analysis.at("/outputs/quiet/coordination").asString()).isEqualTo("fleet");
     assertThat(analysis.at("/relations/0/reads").toString()).isEqualTo("[\"scan\",\"region\"]");
   }
@@ -70,7 +69,7 @@ class DraftsTest {
   @Test
   void aDiagnosticHasItsPlace() {
     String source = QUIET.replace("region", "regoin");
-    JsonNode analysis = drafts.analysis(source, () -> {});
+    JsonNode analysis = drafts.analysis(linked(source), () -> {});
     JsonNode first = analysis.at("/diagnostics/0");
     assertThat(analysis.get("accepted").asBoolean()).isFalse();
     assertThat(source.substring(first.get("start").asInt(), first.get("end").asInt()))
@@ -122,28 +121,33 @@ class DraftsTest {
             .mapToObj(i -> ", count : { scan{parcel: p, at: u}, u > " + i + " } >= strlen(p)")
             .collect(Collectors.joining());
     String source = ".decl out(p: symbol) .output out out(p) :- scan{parcel: p}" + counts + ".";
-    assertThat(drafts.analysis(source, () -> {}).get("diagnostics").findValuesAsString("code"))
+    assertThat(
+            drafts.analysis(linked(source), () -> {}).get("diagnostics").findValuesAsString("code"))
         .isEmpty();
   }
 
   @Test
   void aRuleThatNodesWouldTakeLongToStartIsRefused() {
-    assertThat(drafts.analysis(selfJoin(20), () -> {}).get("accepted").asBoolean()).isTrue();
-    assertThat(drafts.analysis(selfJoin(150), () -> {}).at("/diagnostics/0/code").asString())
+    assertThat(drafts.analysis(linked(selfJoin(20)), () -> {}).get("accepted").asBoolean())
+        .isTrue();
+    assertThat(
+            drafts.analysis(linked(selfJoin(150)), () -> {}).at("/diagnostics/0/code").asString())
         .isEqualTo("too-large");
   }
 
   @Test
   void aDraftThatNobodyWaitsForIsCancelled() {
     var abandoned = new CompileGuard(() -> true);
-    assertThatThrownBy(() -> drafts.analysis(selfJoin(150), abandoned))
+    assertThatThrownBy(() -> drafts.analysis(linked(selfJoin(150)), abandoned))
         .isInstanceOf(CancellationException.class);
     String endless = ".decl out(x: number) .output out out(x) :- x = range(0, 1000000000), x < 0.";
     assertThatThrownBy(
-            () ->
-                drafts.trial(
-                    Json.object().put("source", endless), TimeRule.MILLISECONDS, abandoned))
+            () -> drafts.trial(linked(endless), Json.object(), TimeRule.MILLISECONDS, abandoned))
         .isInstanceOf(CancellationException.class);
+  }
+
+  private static Source linked(String text) {
+    return Modules.NONE.link(new Source("draft.dl", text));
   }
 
   private static String selfJoin(int atoms) {
@@ -162,6 +166,9 @@ class DraftsTest {
     var request = Json.object().put("source", source).put("through", through);
     return Json.MAPPER.readTree(
         drafts.trial(
-            request.set("facts", Json.MAPPER.readTree(facts)), TimeRule.MILLISECONDS, () -> {}));
+            linked(source),
+            request.set("facts", Json.MAPPER.readTree(facts)),
+            TimeRule.MILLISECONDS,
+            () -> {}));
   }
 }

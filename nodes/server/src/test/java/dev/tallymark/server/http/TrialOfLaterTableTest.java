@@ -89,8 +89,9 @@ class TrialOfLaterTableTest {
 
   private static String trial(Genesis genesis, String source, long... times) {
     var scans = LongStream.of(times).mapToObj(at -> Map.of("depot", "d000", "at", at)).toList();
-    return new Drafts(genesis, Modules.NONE::link)
+    return new Drafts(genesis)
         .trial(
+            Modules.NONE.link(new Source("draft.dl", source)),
             Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))),
             TimeRule.MILLISECONDS,
             () -> {});

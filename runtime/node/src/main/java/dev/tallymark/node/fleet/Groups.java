@@ -21,6 +21,10 @@ public record Groups(SortedSet<String> names) {
     return names.stream().anyMatch(bearer.groups().names::contains);
   }
 
+  Groups sharedWith(Groups other) {
+    return of(names.stream().filter(other.names::contains).toList());
+  }
+
   public void write(Out out) {
     new TaggedFields()
         .put(1, names, (all, o) -> o.list(all, (name, each) -> each.text(name)))

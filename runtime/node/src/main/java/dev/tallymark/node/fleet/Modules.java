@@ -31,14 +31,14 @@ public record Modules(SortedMap<String, RuleModule> byName) {
     return link(program, _ -> Optional.empty());
   }
 
-  /** The same, where a name that is no module's may be a program's. */
+  /** The same, where those of its own imports that {@code programs} finds are programs. */
   public Source link(Source program, Function<String, Optional<Linker.Found>> programs) {
-    return Linker.link(
-        program,
-        name ->
-            Optional.ofNullable(byName.get(name))
-                .map(module -> new Linker.Found(module.version(), module.text()))
-                .or(() -> programs.apply(name)));
+    return Linker.link(program, name -> programs.apply(name).or(() -> find(name)), this::find);
+  }
+
+  private Optional<Linker.Found> find(String name) {
+    return Optional.ofNullable(byName.get(name))
+        .map(module -> new Linker.Found(module.version(), module.text()));
   }
 
   /** The modules that import this one directly. */
@@ -52,6 +52,11 @@ public record Modules(SortedMap<String, RuleModule> byName) {
   /** Unchecked. A module keeps its first author. */
   public Modules after(Change.PutModule put) {
     return after(put, 0);
+  }
+
+  /** The same version of the fleet with these modules, for a rehearsal. */
+  public Fleet supposedIn(Fleet fleet) {
+    return fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(this));
   }
 
   private Modules after(Change.PutModule put, int removedVersion) {

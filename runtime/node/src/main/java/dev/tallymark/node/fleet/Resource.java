@@ -70,8 +70,13 @@ public record Resource(String key) {
               .toList();
       case Change.PutModule put -> List.of(module(put.name()));
       case Change.RemoveModule _ -> List.of(FREE_MODULE_NAMES);
-      case Change.SetReaders set ->
-          after.withOrigin(set.origin()).map(one -> program(one.name())).toList();
+      case Change.SetReaders _ ->
+          after
+              .revisions()
+              .restrictions()
+              .withOtherReadersThan(before.revisions().restrictions())
+              .map(Resource::program)
+              .toList();
       case Change.SetGrant set -> List.of(grant(set.relation()));
       case Change.Retain _ -> List.of(RETENTION);
       case Change.ExtendSchema _ -> List.of(SCHEMA);

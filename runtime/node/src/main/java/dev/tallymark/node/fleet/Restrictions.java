@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Catalog.Outcome;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * Which groups may read what. Whatever is not listed is open. {@link ReadRights} applies them.
@@ -23,6 +24,13 @@ public record Restrictions(SortedMap<String, Groups> readers, SortedMap<String, 
   public boolean admitsAll(String program, Optional<Groups> groups) {
     return !(readers.get(program) instanceof Groups admitted)
         || groups.filter(asked -> admitted.names().containsAll(asked.names())).isPresent();
+  }
+
+  /** The names of the programs whose readers differ. */
+  Stream<String> withOtherReadersThan(Restrictions other) {
+    return Stream.concat(readers.keySet().stream(), other.readers.keySet().stream())
+        .distinct()
+        .filter(name -> !readersOf(name).equals(other.readersOf(name)));
   }
 
   public Optional<Groups> grantOn(String relation) {

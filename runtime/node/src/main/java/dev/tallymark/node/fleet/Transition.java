@@ -35,7 +35,16 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
   public static Transition of(Fleet fleet, Change change, long reign) {
-    Transition next = withoutStamps(fleet, change, reign);
+    Transition next = ImportRules.enforce(fleet, change, withoutStamps(fleet, change, reign));
+    return stamped(fleet, change, next, reign);
+  }
+
+  /** For a log of formats 4 to 10, whose changes knew no {@link ImportRules}. */
+  public static Transition withoutImportRules(Fleet fleet, Change change, long reign) {
+    return stamped(fleet, change, withoutStamps(fleet, change, reign), reign);
+  }
+
+  private static Transition stamped(Fleet fleet, Change change, Transition next, long reign) {
     return next.outcome == Outcome.CHANGED
         ? changed(ChangeStamps.stamped(fleet, change, next.fleet, reign))
         : next;

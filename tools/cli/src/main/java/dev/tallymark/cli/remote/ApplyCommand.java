@@ -6,15 +6,18 @@ import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +45,11 @@ public final class ApplyCommand extends RemoteCommand {
     DELETE,
     REFUSED,
     /** It imports something that was refused. */
-    SKIPPED
+    SKIPPED;
+
+    boolean isChange() {
+      return this == DEPLOY || this == REPLACE;
+    }
   }
 
   @Parameters(paramLabel = "DIR", description = "The folder. Those inside it are not read.")
@@ -57,15 +64,29 @@ public final class ApplyCommand extends RemoteCommand {
   @Option(names = "--prune", description = "Deletes your other programs, with their answers.")
   private boolean prune;
 
+  // As `deploy --no-handover`, which says why it is off.
+  @Option(
+      names = "--no-handover",
+      description =
+          "In each program that is replaced, nothing catches up on the rows that the old version"
+              + " was waiting on.")
+  private boolean noHandover;
+
+  /** What is to be done with each file, and then what was done. */
   private final Map<String, Action> actions = new HashMap<>();
+
   private final ObjectNode report = Json.object();
   private final ArrayNode steps = report.putArray("steps");
   private volatile Exit exit = Exit.DONE;
 
-  /** As the fleet had them before, by name. */
-  private Map<String, JsonNode> modules = Map.of();
+  /** By name, each after those that it imports. */
+  private final Map<String, RuleFolder.Entry> files = new LinkedHashMap<>();
 
+  /** As the fleet had them before, by name. */
   private Map<String, JsonNode> programs = Map.of();
+
+  /** The programs that {@code --prune} would delete. */
+  private List<String> unwanted = List.of();
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
@@ -73,136 +94,181 @@ public final class ApplyCommand extends RemoteCommand {
     if (entries.isEmpty()) {
       throw Failure.usage(folder + " has no file NAME.dl with a module or a program.");
     }
+    entries.forEach(entry -> files.put(entry.name(), entry));
     Calls tally = fleet.asAnalyst();
-    modules = byName(tally.get("/v1/modules").path("modules"));
     programs = byName(tally.get("/v1/programs").path("programs"));
-    for (List<RuleFolder.Entry> batch : RuleFolder.inBatches(entries, FILES_AT_ONCE)) {
-      List<Action> done = Together.each(batch, entry -> apply(entry, fleet));
-      for (int i = 0; i < batch.size(); i++) {
-        actions.put(batch.get(i).name(), done.get(i));
-        tell(done.get(i), batch.get(i).kind(), batch.get(i).name());
-      }
+    if (prune) {
+      unwanted = ownWithNoFile(tally);
     }
-    Set<String> wanted =
-        entries.stream()
-            .filter(entry -> !entry.isModule())
-            .map(RuleFolder.Entry::name)
-            .collect(Collectors.toSet());
+    List<List<RuleFolder.Entry>> batches = RuleFolder.inBatches(entries, FILES_AT_ONCE);
+    for (List<RuleFolder.Entry> batch : batches) {
+      take(batch, entry -> check(entry, fleet));
+    }
+    for (List<RuleFolder.Entry> batch : batches) {
+      if (!plan) {
+        take(batch, entry -> put(entry, fleet));
+      }
+      batch.forEach(entry -> tell(actionOn(entry.name()), entry.kind(), entry.name()));
+    }
     if (prune && exit == Exit.DONE) {
-      deleteAllBut(actions.keySet(), fleet);
+      deleteUnwanted(fleet);
     } else if (prune) {
       note("Nothing is deleted, since not every file was taken.");
     }
     if (waits && !plan && exit == Exit.DONE) {
-      awaitLive(wanted, tally);
+      awaitLive(
+          entries.stream().filter(entry -> !entry.isModule()).map(RuleFolder.Entry::name).toList(),
+          tally);
     }
     show(report.put("plan", plan), () -> {});
     return exit;
   }
 
-  private Action apply(RuleFolder.Entry entry, Fleet fleet)
+  private void take(List<RuleFolder.Entry> batch, Together.Job<RuleFolder.Entry, Action> step)
       throws IOException, InterruptedException {
-    if (entry.imports().stream()
-        .map(actions::get)
-        .anyMatch(done -> done == Action.REFUSED || done == Action.SKIPPED)) {
+    List<Action> outcomes = Together.each(batch, entry -> attempt(entry, step));
+    for (int i = 0; i < batch.size(); i++) {
+      actions.put(batch.get(i).name(), outcomes.get(i));
+    }
+  }
+
+  private Action attempt(RuleFolder.Entry entry, Together.Job<RuleFolder.Entry, Action> step)
+      throws IOException, InterruptedException {
+    if (actionOn(entry.name()) != Action.REFUSED
+        && entry.imports().stream()
+            .map(this::actionOn)
+            .anyMatch(done -> done == Action.REFUSED || done == Action.SKIPPED)) {
       return Action.SKIPPED;
     }
-    if (entry.isModule()
-        && programs.containsKey(entry.name())
-        && !modules.containsKey(entry.name())) {
-      note(
-          entry.file()
-              + " has no .output, but a program of that name runs. Delete that first, if this is to be a module.");
-      exit = Exit.NO;
-      return Action.REFUSED;
-    }
     try {
-      return entry.isModule() ? putModule(entry, fleet.asAnalyst()) : putProgram(entry, fleet);
+      return step.run(entry);
     } catch (Refused e) {
-      Failure failure = Failure.ofCall(e);
-      note(
-          entry.file()
-              + ": "
-              + String.valueOf(failure.getMessage())
-                  .replaceAll("--> [\\w-]+\\.dl:", "--> " + entry.name() + ".dl:"));
-      exit = failure.exit();
-      return Action.REFUSED;
+      return refuse(
+          entry.file(),
+          String.valueOf(Failure.ofCall(e).getMessage())
+              .replace("`handover=false`", "`--no-handover`"));
     }
   }
 
-  private Action putModule(RuleFolder.Entry entry, Calls tally)
-      throws IOException, InterruptedException {
-    String path = ModuleCommand.path(entry.name());
-    boolean exists = modules.containsKey(entry.name());
-    if (exists && tally.get(path).path("source").asString().equals(entry.text())) {
-      return Action.UNCHANGED;
-    }
-    if (!plan) {
-      tally.call("PUT", path, entry.text());
-    }
-    return exists ? Action.REPLACE : Action.DEPLOY;
+  private Action refuse(Object subject, String why) {
+    note(subject + ": " + why);
+    exit = Exit.NO;
+    return Action.REFUSED;
   }
 
-  private Action putProgram(RuleFolder.Entry entry, Fleet fleet)
+  private Action actionOn(String name) {
+    return actions.getOrDefault(name, Action.UNCHANGED);
+  }
+
+  /** Has the fleet rehearse the file, as if the changes to its imports had been made. */
+  private Action check(RuleFolder.Entry entry, Fleet fleet)
       throws IOException, InterruptedException {
-    Calls tally = fleet.asAnalyst();
-    String path = program(entry.name());
-    boolean exists = programs.containsKey(entry.name());
-    if (exists) {
-      JsonNode running = tally.get(path);
-      if (running.path("source").asString().equals(entry.text())
-          && areCurrent(entry.imports(), running.path("imports"), tally)) {
-        return Action.UNCHANGED;
+    String path =
+        "/v1/drafts/%ss/%s%s"
+            .formatted(entry.kind(), segment(entry.name()), noHandover ? "?handover=false" : "");
+    ObjectNode body = Json.object().put("source", entry.text());
+    ArrayNode imports = body.putArray("imports");
+    changedImports(entry)
+        .forEach(one -> imports.addObject().put("name", one.name()).put("source", one.text()));
+    JsonNode reply;
+    try {
+      reply = fleet.asAnalyst().call("POST", path, body.toString());
+    } catch (Refused e) {
+      // It takes the admin to change a critical program, but not to find it unchanged.
+      if (e.status() != 403 || entry.isModule() || !isCritical(entry.name())) {
+        throw e;
+      }
+      reply = fleet.asAdminIfKnown().call("POST", path, body.toString());
+    }
+    for (String name : entry.imports()) {
+      if (objectionToImport(name, reply.path("imports").path(name)).orElse(null)
+          instanceof String objection) {
+        return refuse(entry.file(), objection);
       }
     }
-    if (!plan) {
-      (exists ? ProgramsCommand.asOwnerOf(entry.name(), fleet) : tally)
-          .call("PUT", path + (exists ? "?replace=true" : ""), entry.text())
+    return Action.valueOf(reply.path("action").asString().toUpperCase(Locale.ROOT));
+  }
+
+  /** Also those that it imports through others. */
+  private List<RuleFolder.Entry> changedImports(RuleFolder.Entry entry) {
+    var reached = new HashSet<>(entry.imports());
+    var wanted = new ArrayDeque<>(entry.imports());
+    while (wanted.poll() instanceof String name) {
+      if (files.get(name) instanceof RuleFolder.Entry imported) {
+        imported.imports().stream().filter(reached::add).forEach(wanted::add);
+      }
+    }
+    return files.values().stream()
+        .filter(file -> reached.contains(file.name()) && actionOn(file.name()).isChange())
+        .toList();
+  }
+
+  /** {@code linked} says what the fleet takes the name for, and what the running program has. */
+  private Optional<String> objectionToImport(String name, JsonNode linked) {
+    String kind = linked.path("kind").asString("");
+    if (unwanted.contains(name) && kind.equals("program")) {
+      return Optional.of(
+          "it imports `%s`, which has no file, so --prune would delete that.".formatted(name));
+    }
+    if (kind.isEmpty()) {
+      return Optional.empty();
+    }
+    if (files.get(name) instanceof RuleFolder.Entry file) {
+      return Optional.of(
+              "the fleet would give it the %s `%s`, and not the %s in %s. Delete that %1$s, or rename the file."
+                  .formatted(kind, name, file.kind(), file.file()))
+          .filter(_ -> !kind.equals(file.kind()));
+    }
+    String was = linked.path("was").asString(kind);
+    return Optional.of(
+            "it imports the %s `%s`, but that name is now a %s's. If you want those rules, take them once with `tallymark deploy --replace`."
+                .formatted(was, name, kind))
+        .filter(_ -> !kind.equals(was));
+  }
+
+  private Action put(RuleFolder.Entry entry, Fleet fleet) throws IOException, InterruptedException {
+    Action action = actionOn(entry.name());
+    if (action.isChange() && entry.isModule()) {
+      fleet.asAnalyst().call("PUT", ModuleCommand.path(entry.name()), entry.text());
+    } else if (action.isChange()) {
+      String query =
+          action == Action.DEPLOY ? "" : "?replace=true" + (noHandover ? "&handover=false" : "");
+      asOwnerOf(entry.name(), fleet)
+          .call("PUT", program(entry.name()) + query, entry.text())
           .path("warnings")
           .forEach(warning -> note("warning: " + entry.name() + ": " + warning.asString()));
-    } else if (entry.imports().isEmpty()
-        || actions.values().stream().allMatch(Action.UNCHANGED::equals)) {
-      // The fleet can check it only against the imports that it has.
-      tally.call("POST", "/v1/drafts/estimate", entry.text());
     }
-    return exists ? Action.REPLACE : Action.DEPLOY;
+    return action;
   }
 
-  /** Whether a program has the newest versions of these, and of the modules that they import. */
-  private boolean areCurrent(List<String> imports, JsonNode held, Calls tally)
-      throws IOException, InterruptedException {
-    for (String name : imports) {
-      if (actions.getOrDefault(name, Action.UNCHANGED) != Action.UNCHANGED) {
-        return false;
-      }
-      boolean isModule = modules.containsKey(name);
-      if (!isModule && !programs.containsKey(name)) {
-        // A program goes on with the text of one that has been deleted.
-        continue;
-      }
-      JsonNode newest = tally.get(isModule ? ModuleCommand.path(name) : program(name));
-      List<String> further =
-          isModule
-              ? newest.path("imports").valueStream().map(JsonNode::asString).toList()
-              : List.of();
-      if (held.path(name).asInt() != newest.path("version").asInt(1)
-          || !areCurrent(further, held, tally)) {
-        return false;
-      }
-    }
-    return true;
+  private Calls asOwnerOf(String name, Fleet fleet) {
+    return isCritical(name) ? fleet.asAdminIfKnown() : fleet.asAnalyst();
   }
 
-  private void deleteAllBut(Set<String> wanted, Fleet fleet)
-      throws IOException, InterruptedException {
-    String caller = fleet.asAnalyst().get("/v1/me").path("name").asString();
-    for (Map.Entry<String, JsonNode> other : programs.entrySet()) {
-      String name = other.getKey();
-      if (!wanted.contains(name) && other.getValue().path("author").asString().equals(caller)) {
+  private boolean isCritical(String name) {
+    return programs.get(name) instanceof JsonNode program
+        && ProgramsCommand.needsAdmin(program.path("priority").asString(""));
+  }
+
+  private List<String> ownWithNoFile(Calls tally) throws IOException, InterruptedException {
+    String caller = tally.get("/v1/me").path("name").asString();
+    Set<String> named = RuleFolder.names(folder);
+    return programs.entrySet().stream()
+        .filter(one -> one.getValue().path("author").asString().equals(caller))
+        .map(Map.Entry::getKey)
+        .filter(name -> !named.contains(name) && !files.containsKey(name))
+        .toList();
+  }
+
+  private void deleteUnwanted(Fleet fleet) throws IOException, InterruptedException {
+    for (String name : unwanted) {
+      try {
         if (!plan) {
-          delete(ProgramsCommand.asOwnerOf(name, fleet), program(name));
+          delete(asOwnerOf(name, fleet), program(name));
         }
         tell(Action.DELETE, "program", name);
+      } catch (Refused e) {
+        tell(refuse(name, String.valueOf(Failure.ofCall(e).getMessage())), "program", name);
       }
     }
   }

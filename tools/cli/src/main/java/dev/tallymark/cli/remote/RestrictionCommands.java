@@ -56,6 +56,12 @@ public final class RestrictionCommands {
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
       JsonNode reply = getOrPut(fleet.asAnalyst(), program(name) + "/readers", choice.body(groups));
+      if (reply.has("restricted_importers")) {
+        note(
+            "These import it and show its rules, so they are restricted with it: "
+                + names(reply.path("restricted_importers"))
+                + ".");
+      }
       return show(reply, () -> say(describe(reply)));
     }
   }

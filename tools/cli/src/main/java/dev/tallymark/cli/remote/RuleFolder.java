@@ -12,14 +12,18 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The modules and programs in a folder. A file with no output is a module. */
 final class RuleFolder {
+  private static final String FILES = "[!.]*.dl";
+
   record Entry(String name, Path file, String text, boolean isModule, List<String> imports) {
     String kind() {
       return isModule ? "module" : "program";
@@ -34,7 +38,7 @@ final class RuleFolder {
       throw Failure.usage(folder + " is not a folder.");
     }
     var byName = new TreeMap<String, Entry>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "[!.]*.dl")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
       for (Path file : files) {
         entryOf(file).ifPresent(entry -> byName.put(entry.name, entry));
       }
@@ -46,6 +50,19 @@ final class RuleFolder {
           .forEach(entry -> add(entry, byName, new ArrayList<>(), ordered));
     }
     return List.copyOf(ordered.values());
+  }
+
+  /** The name of every file, whatever it holds. */
+  static Set<String> names(Path folder) throws IOException {
+    var names = new HashSet<String>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
+      files.forEach(file -> names.add(nameOf(file)));
+    }
+    return names;
+  }
+
+  private static String nameOf(Path file) {
+    return String.valueOf(file.getFileName()).replaceFirst("\\.dl$", "");
   }
 
   /** In the same order. No file of a batch imports another of it. */
@@ -69,17 +86,11 @@ final class RuleFolder {
         parsed
             .value()
             .orElseThrow(() -> new Failure(Exit.NO, Diagnostics.render(parsed.diagnostics())));
-    boolean isSchema =
-        tree.all(Statement.Declaration.class).stream()
-            .anyMatch(
-                one ->
-                    one.keyword() != Statement.Keyword.DECL
-                        && one.keyword() != Statement.Keyword.STATE);
-    return isSchema
+    return isSchema(tree)
         ? Optional.empty()
         : Optional.of(
             new Entry(
-                String.valueOf(file.getFileName()).replaceFirst("\\.dl$", ""),
+                nameOf(file),
                 file,
                 text,
                 tree.all(Statement.Io.class).stream()
@@ -87,6 +98,18 @@ final class RuleFolder {
                 tree.all(Statement.Import.class).stream()
                     .map(one -> one.module().text())
                     .toList()));
+  }
+
+  /** A file with anything else besides is for the fleet to refuse, and is never passed over. */
+  private static boolean isSchema(Tree tree) {
+    List<Statement.Declaration> declared = tree.all(Statement.Declaration.class);
+    return !declared.isEmpty()
+        && declared.stream()
+            .map(Statement.Declaration::keyword)
+            .noneMatch(word -> word == Statement.Keyword.DECL || word == Statement.Keyword.STATE)
+        && tree.all(Statement.Clause.class).isEmpty()
+        && tree.all(Statement.Import.class).isEmpty()
+        && tree.all(Statement.Io.class).isEmpty();
   }
 
   private static void add(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +79,77 @@ class ApplyIT {
       assertThat(apply(cluster, folder, 1)).anyMatch(it -> it.contains("d.dl:1"));
       tally.insist("GET", "/v1/modules/z", "").includes("{\"version\": 2}");
     }
+  }
+
+  @Test
+  void thePlanIsWhatHappensAndAnImportIsItsText(@TempDir Path temp) throws Exception {
+    Path folder = Files.createDirectory(temp.resolve("rules"));
+    String base = ".decl o(p: symbol) .output o o(p) :- scan{parcel: p, depot: d}, region(d, _)%s.";
+    String top = ".import mid " + importing("base", "o");
+    Files.writeString(folder.resolve("base.dl"), base.formatted(""));
+    Files.writeString(folder.resolve("mid.dl"), importing("base", "o"));
+    Files.writeString(folder.resolve("top.dl"), top);
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Node tally = cluster.node("t0");
+      apply(cluster, folder, 0);
+
+      // The same version, with another text.
+      tally.insist("DELETE", "/v1/programs/base", "").is(204);
+      Files.writeString(folder.resolve("base.dl"), base.formatted(", p != \"X\""));
+      tally.insist("PUT", "/v1/programs/base", base.formatted(", p != \"X\"")).is(201);
+      assertThat(planAndApply(cluster, folder, 0))
+          .containsExactly("unchanged program base", "replace program mid", "replace program top");
+
+      // Another version, with the same text.
+      cluster.closeAll(10);
+      tally.as(cluster.adminToken()).insist("PUT", "/v1/statics/region", "d000\tmoved\n").is(200);
+      Files.writeString(folder.resolve("top.dl"), top + " // a remark");
+      assertThat(planAndApply(cluster, folder, 0, "--no-handover"))
+          .containsExactly(
+              "unchanged program base", "unchanged program mid", "replace program top");
+      assertThat(apply(cluster, folder, 0)).allMatch(it -> it.startsWith("unchanged"));
+
+      // The plan knows what a new module holds, and that a version keeps its columns.
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(1));
+      Files.writeString(folder.resolve("slip.dl"), importing("z", "nothing"));
+      Files.writeString(folder.resolve("top.dl"), ".decl o(n: number) .output o o(1).");
+      assertThat(planAndApply(cluster, folder, 1))
+          .contains("deploy module z", "refused program slip", "refused program top");
+      Files.delete(folder.resolve("slip.dl"));
+
+      Files.writeString(folder.resolve("top.dl"), importing("z", "valid"));
+      assertThat(planAndApply(cluster, folder, 0, "--no-handover")).contains("replace program top");
+      assertThat(tally.get("/v1/programs/top/versions").json().get("versions").valueStream())
+          .last()
+          .matches(version -> !version.get("handover").asBoolean());
+
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(1) + " .output valid");
+      assertThat(planAndApply(cluster, folder, 1))
+          .contains("refused program z", "skipped program top");
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(1));
+
+      // Neither a program with a file is pruned, nor one that a file imports.
+      Files.writeString(folder.resolve("top.dl"), ".static vip(p: symbol) " + top);
+      assertThat(planAndApply(cluster, folder, 1, "--prune")).contains("refused program top");
+      Files.writeString(folder.resolve("top.dl"), ".static vip(p: symbol)");
+      assertThat(planAndApply(cluster, folder, 0, "--prune")).noneMatch(it -> it.contains("top"));
+      Files.delete(folder.resolve("base.dl"));
+      assertThat(planAndApply(cluster, folder, 1, "--prune")).contains("refused program mid");
+      tally.insist("GET", "/v1/programs/top", "").is(200);
+      tally.insist("GET", "/v1/programs/base", "").is(200);
+    }
+  }
+
+  /** The steps, which must be those of the plan. */
+  private static List<String> planAndApply(
+      Cluster cluster, Path folder, int status, String... options) throws Exception {
+    Predicate<String> isStep = line -> line.matches("\\w+ (module|program) \\w+");
+    String[] planning =
+        Stream.concat(Stream.of(options), Stream.of("--plan")).toArray(String[]::new);
+    List<String> planned =
+        apply(cluster, folder, status, planning).stream().filter(isStep).toList();
+    assertThat(apply(cluster, folder, status, options)).filteredOn(isStep).isEqualTo(planned);
+    return planned;
   }
 
   private static String importing(String name, String relation) {

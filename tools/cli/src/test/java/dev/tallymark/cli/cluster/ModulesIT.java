@@ -135,6 +135,40 @@ class ModulesIT {
     admin.insist("PUT", "/v1/programs/shown/readers", "{\"groups\": null}").is(200);
     admin.insist("PUT", "/v1/programs/shown?replace=true", shown + " s(2).").is(200);
     tally.insist("GET", "/v1/programs/shown", "").is(200);
+
+    // Opening it shared the rules of that day, and no later ones.
+    admin.insist("PUT", "/v1/programs/hidden?replace=true", hidden + " h(178).").is(200);
+    admin.insist("PUT", "/v1/programs/shown?replace=true", shown + " s(2).").is(403);
+    assertThat(tally.insist("GET", "/v1/programs/shown/versions", "").is(200).text())
+        .doesNotContain("h(178)");
+  }
+
+  @Test
+  void aRestrictionNamesTheImportersInItsWay() throws Exception {
+    Node admin = tally.as(cluster.adminToken());
+    String importer = ".import plain .decl s(x: number) .output s s(x) :- plain.h(x).";
+    String finance = "{\"groups\": [\"finance\"]}";
+    admin.insist("PUT", "/v1/programs/plain", ".decl h(x: number) .output h h(1).").is(201);
+    admin.insist("PUT", "/v1/programs/mine", importer).is(201);
+    tally.insist("PUT", "/v1/programs/theirs", importer).is(201);
+
+    admin
+        .insist("PUT", "/v1/programs/plain/readers", finance)
+        .is(409)
+        .includes("{\"programs\": [\"theirs\"]}");
+    tally.insist("PUT", "/v1/programs/theirs/readers", finance).is(200);
+    admin
+        .insist("PUT", "/v1/programs/plain/readers", finance)
+        .is(200)
+        .includes("{\"restricted_importers\": [\"mine\"]}");
+    tally.insist("GET", "/v1/programs/mine", "").is(403);
+
+    tally.insist("POST", "/v1/drafts/analysis", importer).is(403);
+    Shell.eventually(
+        "the draft's line in the audit log",
+        () ->
+            Files.readAllLines(cluster.dir().resolve("logs/t0.audit.jsonl")).stream()
+                .anyMatch(line -> line.contains("drafts/analysis") && line.contains("\"plain\"")));
   }
 
   @Test

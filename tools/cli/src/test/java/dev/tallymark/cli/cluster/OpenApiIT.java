@@ -139,6 +139,8 @@ class OpenApiIT {
     api.call(tally, "POST", "/v1/drafts/estimate?start=5", program("missing"), 200);
     api.call(tally, "POST", "/v1/drafts/analysis", "p(x) :- q(x).", 200);
     var trial = Json.object().put("source", program("missing"));
+    api.call(tally, "POST", "/v1/drafts/programs/other", trial.toString(), 200);
+    api.call(tally, "POST", "/v1/drafts/modules/few", "{\"source\": \".decl n(x: number)\"}", 200);
     trial.putObject("facts").putArray("scan").add(Json.MAPPER.readTree(scan("P1", "d000", 1)));
     assertThat(
             api.call(tally, "POST", "/v1/drafts/trial", trial.toString(), 200)
