@@ -1,6 +1,6 @@
 # A sum adds up facts, and a stored text says which meaning it has
 
-It replaces the refusals in [the entry on short sums](a-short-sum-is-refused-and-a-skipped-result-is-told.md). Nothing here was timed.
+It replaces the refusals in [the entry on short sums](a-short-sum-is-refused-and-a-skipped-result-is-told.md). Nothing here was timed. The mark in the text [has since been dropped](bugs/w61-sums-were-short.md).
 
 ## The problem
 A sum over several atoms counted facts once if they agreed in the columns that it named ([W53](bugs/w53-two-sales-of-250-added-up-to-250.md)).

@@ -64,7 +64,22 @@ public final class Language {
         tree.statements().stream().filter(one -> !(one instanceof Statement.Clause)).toList());
   }
 
+  /** What has become of the sums in a text that a build before formats 11 planned. */
+  public static Sums.Stored storedSums(Schema schema, Source source) {
+    var findings = new Findings();
+    return Parser.parse(source, findings)
+        .flatMap(tree -> Imports.check(tree, schema, findings))
+        .map(tree -> written(schema, tree, findings))
+        .map(written -> Sums.stored(written, new LinkedText(source.text()).hasMarkOfSums()))
+        .orElse(Sums.Stored.THE_SAME);
+  }
+
   private static Program program(Schema schema, Tree tree, Findings findings) {
+    Program written = Sums.overEveryFact(written(schema, tree, findings), findings);
+    return InputUnions.expand(LateUnions.expand(written, Lateness.check(tree, written, findings)));
+  }
+
+  private static Program written(Schema schema, Tree tree, Findings findings) {
     Declarations declarations = Declarations.ofProgram(schema, tree, findings);
     List<Directive> directives = Directives.check(tree, declarations, findings);
     Clauses.Lowered lowered = Clauses.lower(tree, declarations, findings);
@@ -74,13 +89,8 @@ public final class Language {
             .map(Directive::relation)
             .distinct()
             .toList();
-    Program written =
-        StateOutputs.expand(
-            new Program(schema, lowered.relations(), lowered.rules(), outputs, directives),
-            declarations);
-    if (new LinkedText(tree.source().text()).sumsEveryFact()) {
-      written = Sums.overEveryFact(written, findings);
-    }
-    return InputUnions.expand(LateUnions.expand(written, Lateness.check(tree, written, findings)));
+    return StateOutputs.expand(
+        new Program(schema, lowered.relations(), lowered.rules(), outputs, directives),
+        declarations);
   }
 }

@@ -20,6 +20,7 @@ class UnclearSumsTest {
       """
       .stream sale(item: symbol, shop: symbol owner, at: time clock, pence: number)
       .stream scan(shop: symbol owner, route: symbol, parcel: symbol blinded, status: symbol, at: time clock) late 1h
+      .reference fee(item: symbol key, kind: symbol key, at: time clock, pence: number)
       .static region(shop: symbol, name: symbol)
       .static tariff(item: symbol, pence: number)
       """;
@@ -31,6 +32,8 @@ class UnclearSumsTest {
       .decl r(g: symbol) .output r
       r(g) :- region(_, g),
       """;
+
+  private static final String MARK = "\n//\0sums count every fact";
 
   private static Source linked(String text) {
     return Linker.link(new Source("r.dl", text), _ -> Optional.empty());
@@ -94,10 +97,30 @@ class UnclearSumsTest {
   }
 
   @Test
-  void theMarkOfTheMeaningIsNoPartOfWhatTheAuthorSees() {
+  void aStoredSumIsComparedWithWhatItsOwnBuildCounted() {
+    String regional = "9 < sum m : { sale{shop: d, pence: m}, region(d, _) }.";
+    String fees = "9 < sum m : { sale{item: i, at: t}, fee{item: i, pence: m} @ t }." + MARK;
+
+    assertThat(stored(regional)).isEqualTo(Sums.Stored.SHORT);
+    assertThat(stored(regional + MARK)).isEqualTo(Sums.Stored.THE_SAME);
+    assertThat(stored("9 < sum m : { sale{pence: m} }.")).isEqualTo(Sums.Stored.THE_SAME);
+    assertThat(stored(fees)).isEqualTo(Sums.Stored.SHORT);
+    assertThat(stored(fees.replace("pence:", "kind: g, pence:"))).isEqualTo(Sums.Stored.THE_SAME);
+    assertThat(stored(fees.replace("sale{", "early{"))).isEqualTo(Sums.Stored.UNCLEAR);
+  }
+
+  private static Sums.Stored stored(String body) {
+    return Language.storedSums(
+        Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow(),
+        new Source("r.dl", RULES + body));
+  }
+
+  @Test
+  void theMarkOfFormats10IsNoPartOfWhatTheAuthorSees() {
     String unfinished = ".decl r(n: number)\nr(n) :- n = sum 1 : { r(_) }";
-    assertThat(new LinkedText(linked(unfinished).text()).ownText()).isEqualTo(unfinished);
-    assertThat(Diagnostics.render(Language.parse(linked(unfinished)).diagnostics()))
+    var stored = new Source("r.dl", unfinished + MARK);
+    assertThat(new LinkedText(stored.text()).ownText()).isEqualTo(unfinished);
+    assertThat(Diagnostics.render(Language.parse(stored).diagnostics()))
         .isEqualTo(
             Diagnostics.render(Language.parse(new Source("r.dl", unfinished)).diagnostics()));
   }

@@ -78,7 +78,7 @@ class SumsOverFactsTest {
   }
 
   @Test
-  void aCountAndAStoredVersionKeepTheirMeaning() {
+  void aCountTakesEqualValuesForOne() {
     long different =
         sales.stream()
             .filter(Sale::isInARegion)
@@ -87,7 +87,6 @@ class SumsOverFactsTest {
             .count();
     String body = " : { sale{shop: d, at: t}, t < 9, region(d, _) }";
     assertThat(total(linked("count" + body))).isEqualTo(different);
-    assertThat(total(program("sum 1" + body))).isEqualTo(different);
   }
 
   private void assertTotal(String sum, ToLongFunction<Sale> value) {

@@ -99,6 +99,12 @@ final class Plans {
         : plans.computeIfAbsent(program.id(), _ -> Planned.of(withItsPlan(program), genesis));
   }
 
+  /** Whether the run, if it has to start again, cannot just get another plan. */
+  boolean needsANewVersion(Deployment run) {
+    return !run.canBePlannedAgain()
+        || of(run).unusable().filter(Planned.Unusable::needsANewVersion).isPresent();
+  }
+
   /** A salvaged catalog has only the digest of a catch-up, which its own text does not give. */
   private Deployment withItsPlan(Deployment run) {
     Fleet fleet = latest;
@@ -180,9 +186,8 @@ final class Plans {
     for (Deployment program : troubled.stream().flatMap(Deployment::restartable).toList()) {
       of(program)
           .unusable()
-          .map(Planned.Unusable::replacement)
-          .filter(plan -> plan.isPresent() || !program.canBePlannedAgain())
-          .ifPresent(plan -> replacements.put(program.id(), plan));
+          .filter(one -> one.replacement().isPresent() || needsANewVersion(program))
+          .ifPresent(one -> replacements.put(program.id(), one.replacement()));
     }
     boolean someAreUnusable =
         troubled.stream().flatMap(Deployment::runs).anyMatch(run -> !of(run).knowsOutputs());

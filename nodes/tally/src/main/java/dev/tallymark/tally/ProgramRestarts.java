@@ -58,7 +58,7 @@ final class ProgramRestarts {
 
   /** For a program whose plan this node cannot run, and that cannot just start again. */
   void replan(Deployment program) {
-    if (!program.canBePlannedAgain()) {
+    if (plans.needsANewVersion(program)) {
       mend(program, () -> {});
       return;
     }

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,7 +68,15 @@ public final class ArrangedReads {
 
   private final List<Watched> watched;
 
+  /** How far a time can be after a wait. */
+  private final ToLongBiFunction<Linear, Linear> overWait;
+
   private ArrangedReads(Schema schema, Stage stage) {
+    this(schema, stage, Order::excessOverWait);
+  }
+
+  private ArrangedReads(Schema schema, Stage stage, ToLongBiFunction<Linear, Linear> overWait) {
+    this.overWait = overWait;
     this.schema = schema;
     this.stage = stage;
     steps = stage.strata().stream().flatMap(List::stream).toList();
@@ -85,11 +94,25 @@ public final class ArrangedReads {
   }
 
   public static List<ArrangedRead> of(Schema schema, Stage stage) {
-    var analysis = new ArrangedReads(schema, stage);
+    return new ArrangedReads(schema, stage).reads();
+  }
+
+  /** Whether builds before formats 11 held candidates back for a wait that may have no value. */
+  public static boolean wereDelayedOtherwise(Schema schema, Stage stage) {
+    return !new ArrangedReads(schema, stage, Order::excess)
+        .delays()
+        .equals(new ArrangedReads(schema, stage).delays());
+  }
+
+  private List<ArrangedRead> reads() {
     return stage.tables().stream()
         .filter(table -> table.arranged().isPresent())
-        .map(analysis::read)
+        .map(this::read)
         .toList();
+  }
+
+  private List<List<?>> delays() {
+    return reads().stream().<List<?>>map(one -> List.of(one.delay(), one.variableWait())).toList();
   }
 
   /** When the rows of an arranged table are spent. */
@@ -355,7 +378,7 @@ public final class ArrangedReads {
         .map(wait -> new Watched(wait, delay, witness, pending, back.getAsLong()));
   }
 
-  private static boolean hasLeastLength(Term clock, List<Term> deadlines) {
+  private boolean hasLeastLength(Term clock, List<Term> deadlines) {
     return deadlines.stream().allMatch(time -> excess(clock, time, List.of()) != Order.UNBOUNDED);
   }
 
@@ -396,8 +419,8 @@ public final class ArrangedReads {
   }
 
   /** How far the clock can be after a wait, also by a test such as {@code at >= recorded - 6h}. */
-  private static long excess(Term clock, Term time, List<Comparison> tests) {
-    long least = Order.excessOverWait(Linear.of(clock), Linear.of(time));
+  private long excess(Term clock, Term time, List<Comparison> tests) {
+    long least = overWait.applyAsLong(Linear.of(clock), Linear.of(time));
     for (Comparison test : tests) {
       if (test.operator() == Literal.Operator.GREATER_OR_EQUAL
           && test.left() instanceof Variable earlier
@@ -406,7 +429,7 @@ public final class ArrangedReads {
           && arguments.getFirst().equals(clock)
           && arguments.getLast() instanceof Term.Numeric lateness) {
         var latest = new Term.Call(Functor.ADD, List.of(earlier, lateness), Type.TIME);
-        least = Math.min(least, Order.excessOverWait(Linear.of(latest), Linear.of(time)));
+        least = Math.min(least, overWait.applyAsLong(Linear.of(latest), Linear.of(time)));
       }
     }
     return least;

@@ -19,10 +19,8 @@ public record LinkedText(String text) {
   private static final String MARK = "\n//\0module ";
   private static final Pattern HEADING = Pattern.compile(MARK + "(\\w+) (\\d{1,9})\n");
 
-  /** Ends a text whose sums count every fact. Those stored before formats 10 lack it. */
+  /** Formats 10 put this at the end of each text that might have a sum. */
   private static final String SUMS = "\n//\0sums count every fact";
-
-  private static final Pattern MAY_HAVE_SUMS = Pattern.compile("\\b(sum|mean)\\b");
 
   /** The module's text begins at {@code start}, after a heading that begins at {@code heading}. */
   public record Section(String module, int version, int heading, int start) {}
@@ -42,18 +40,13 @@ public record LinkedText(String text) {
     return written.replace(MARK, MARK.replace('\0', ' ')).replace(SUMS, SUMS.replace('\0', ' '));
   }
 
-  /** The text of a new program, which keeps today's meaning for as long as it is stored. */
-  public LinkedText withMeaning() {
-    return MAY_HAVE_SUMS.matcher(text).find() ? new LinkedText(text + SUMS) : this;
-  }
-
-  public boolean sumsEveryFact() {
+  public boolean hasMarkOfSums() {
     return text.endsWith(SUMS);
   }
 
-  /** The program and its modules, without the mark of their meaning. */
+  /** The program and its modules, without that mark. */
   public String rules() {
-    return sumsEveryFact() ? text.substring(0, text.length() - SUMS.length()) : text;
+    return hasMarkOfSums() ? text.substring(0, text.length() - SUMS.length()) : text;
   }
 
   public static String section(String module, int version, String qualifiedText) {

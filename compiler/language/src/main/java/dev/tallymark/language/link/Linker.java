@@ -58,7 +58,6 @@ public final class Linker {
     var text = new StringBuilder(LinkedText.withoutHeadings(program.text()));
     versions.forEach(
         (one, version) -> text.append(LinkedText.section(one.name(), version, one.text())));
-    var linked = new LinkedText(text.toString());
-    return new Source(program.name(), linked.withMeaning().text());
+    return new Source(program.name(), text.toString());
   }
 }

@@ -1,7 +1,6 @@
 package dev.tallymark.language.rules;
 
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Span;
@@ -235,10 +234,7 @@ final class Expansion {
             names.like(aggregate.fold().name().toLowerCase(Locale.ROOT)), aggregate.span());
     var fold = new Item.Fold(result, aggregate.fold(), target, body, oneAtom, aggregate.span());
     boolean distinct = aggregate.fold() == Literal.Fold.COUNT && target.isPresent();
-    boolean countsFacts =
-        Sums.adds(aggregate.fold())
-            && new LinkedText(aggregate.span().source().text()).sumsEveryFact();
-    if (!oneAtom && !fold.hasWitnesses() && !distinct && !countsFacts) {
+    if (!oneAtom && !fold.hasWitnesses() && !distinct && !Sums.adds(aggregate.fold())) {
       warnOfWildcards(fold);
     }
     beside.add(fold);

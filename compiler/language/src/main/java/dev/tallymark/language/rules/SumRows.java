@@ -13,31 +13,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Whose rows a {@code sum} or {@code mean} adds up: the facts of each stream's atom that gives its
- * value, or else those of its only stream's atom, if the value is a constant or comes from tables.
- * The other atoms only have to hold.
+ * value, or else those of its only stream's atom, if the value is a constant or comes from tables
+ * and references. A reference that gives the value counts once for each key. The other atoms only
+ * have to hold.
  */
 final class SumRows {
+  /** What an atom reads. */
+  enum Kind {
+    STREAM,
+    /** A relation that follows from a stream or a tick. */
+    DERIVED,
+    TABLE,
+    /** A reference, by its whole key. */
+    LOOKUP,
+    /** A reference, by less than its whole key. */
+    KEYS
+  }
+
   private final Aggregate sum;
-  private final Predicate<Atom> isStream;
-  private final Predicate<Atom> isTable;
-  private final Predicate<Atom> isOneRow;
+  private final Function<Atom, Kind> kinds;
   private final List<Atom> atoms = new ArrayList<>();
 
   /** The local variables that the value is computed from. */
   private final Set<Variable> value = new HashSet<>();
 
-  /** {@code isOneRow} holds for an atom whose named columns decide all the others. */
-  SumRows(
-      Aggregate sum, Predicate<Atom> isStream, Predicate<Atom> isTable, Predicate<Atom> isOneRow) {
-    this.isOneRow = isOneRow;
+  SumRows(Aggregate sum, Function<Atom, Kind> kinds) {
     this.sum = sum;
-    this.isStream = isStream;
-    this.isTable = isTable;
+    this.kinds = kinds;
     var equals = new HashMap<Term, List<Term>>();
     for (Literal literal : sum.body()) {
       if (literal instanceof Atom atom) {
@@ -72,17 +80,29 @@ final class SumRows {
   /** An atom of which several rows may still count as one, though they may be meant to add up. */
   Optional<Atom> doubtful() {
     List<Atom> counted = countedAtoms();
-    boolean looksTablesUp = !atoms.stream().allMatch(isTable);
+    boolean countsFacts = counted.stream().anyMatch(is(Kind.STREAM));
+    boolean looksTablesUp = !atoms.stream().allMatch(is(Kind.TABLE, Kind.LOOKUP));
     boolean hasGiver = atoms.stream().anyMatch(this::givesValue);
     return atoms.stream()
-        .filter(isOneRow.negate())
         .filter(atom -> leftOut(atom).findAny().isPresent() && !counted.contains(atom))
         .filter(
             atom ->
-                isTable.test(atom)
-                    ? !looksTablesUp && (givesValue(atom) || !hasGiver)
-                    : givesValue(atom) || counted.isEmpty())
+                switch (kinds.apply(atom)) {
+                  case STREAM, DERIVED -> givesValue(atom) || !countsFacts;
+                  case TABLE -> !looksTablesUp && (givesValue(atom) || !hasGiver);
+                  case LOOKUP -> false;
+                  case KEYS -> true;
+                })
         .findFirst();
+  }
+
+  /** Whether formats 10 counted the keys of a reference alone, beside rows that may be several. */
+  boolean onceCountedOnlyKeys() {
+    return countedAtoms().stream().anyMatch(is(Kind.KEYS))
+        && givers().stream().noneMatch(is(Kind.STREAM))
+        && atoms.stream()
+            .filter(is(Kind.STREAM, Kind.DERIVED))
+            .anyMatch(atom -> leftOut(atom).findAny().isPresent());
   }
 
   Stream<Variable> leftOut(Atom atom) {
@@ -94,19 +114,25 @@ final class SumRows {
   }
 
   private List<Atom> countedAtoms() {
-    List<Atom> streams = atoms.stream().filter(isStream).toList();
-    List<Atom> givers = streams.stream().filter(this::givesValue).toList();
-    if (!givers.isEmpty()) {
-      // A value that two streams are joined on does not say whose facts are meant.
-      boolean isJoinedOn =
-          value.stream()
-              .anyMatch(one -> givers.stream().filter(atom -> binds(atom, one)).count() > 1);
-      return isJoinedOn ? List.of() : givers;
+    List<Atom> givers = givers();
+    // A value that two atoms are joined on does not say whose rows are meant.
+    if (value.stream()
+        .anyMatch(one -> givers.stream().filter(atom -> binds(atom, one)).count() > 1)) {
+      return List.of();
     }
-    return streams.size() == 1 && valueIsOfTables() ? streams : List.of();
+    List<Atom> streams = atoms.stream().filter(is(Kind.STREAM)).toList();
+    List<Atom> subjects =
+        streams.isEmpty() ? atoms.stream().filter(is(Kind.KEYS)).toList() : streams;
+    return subjects.size() == 1 && valueIsLookedUp()
+        ? Stream.concat(givers.stream(), subjects.stream()).distinct().toList()
+        : givers;
   }
 
-  private boolean valueIsOfTables() {
+  private List<Atom> givers() {
+    return atoms.stream().filter(is(Kind.STREAM, Kind.KEYS)).filter(this::givesValue).toList();
+  }
+
+  private boolean valueIsLookedUp() {
     return sum.body().stream()
         .filter(
             literal ->
@@ -114,7 +140,11 @@ final class SumRows {
                     ? givesValue(atom)
                     : literal instanceof Aggregate inner && value.contains(inner.result()))
         .flatMap(SumRows::atomsIn)
-        .allMatch(isTable);
+        .noneMatch(is(Kind.STREAM, Kind.DERIVED));
+  }
+
+  private Predicate<Atom> is(Kind... wanted) {
+    return atom -> List.of(wanted).contains(kinds.apply(atom));
   }
 
   private boolean givesValue(Atom atom) {

@@ -20,6 +20,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +32,15 @@ import java.util.stream.Stream;
  */
 public final class Sums {
   private static final String CODE = "uncounted-wildcard";
+
+  /** How the sums of a text that an earlier build planned compare with today's. */
+  public enum Stored {
+    THE_SAME,
+    /** Some sum counts more facts today. */
+    SHORT,
+    /** Some sum is refused today, and its author was never warned. */
+    UNCLEAR
+  }
 
   private final Program program;
 
@@ -73,6 +84,42 @@ public final class Sums {
     return new Sums(program).doubts(Diagnostic::error);
   }
 
+  /**
+   * @param written as it is before {@link #overEveryFact}
+   * @param isOfFormats10 if not, its sums counted only the columns that they name
+   */
+  public static Stored stored(Program written, boolean isOfFormats10) {
+    var sums = new Sums(written);
+    List<SumRows> changed =
+        usedRules(written).stream()
+            .flatMap(rule -> sums(rule.body()))
+            .map(sums::rowsOf)
+            .filter(
+                rows -> isOfFormats10 ? rows.onceCountedOnlyKeys() : !rows.alsoCounted().isEmpty())
+            .toList();
+    if (isOfFormats10 && changed.stream().anyMatch(rows -> rows.doubtful().isPresent())) {
+      return Stored.UNCLEAR;
+    }
+    return changed.isEmpty() ? Stored.THE_SAME : Stored.SHORT;
+  }
+
+  private static List<Rule> usedRules(Program program) {
+    Map<String, List<Rule>> unused =
+        program.rules().stream()
+            .collect(
+                Collectors.groupingBy(
+                    rule -> rule.head().relation(), HashMap::new, Collectors.toList()));
+    var used = new ArrayList<Rule>();
+    var open = new ArrayDeque<>(program.outputs());
+    while (open.poll() instanceof String name) {
+      for (Rule rule : Objects.requireNonNullElse(unused.remove(name), List.<Rule>of())) {
+        used.add(rule);
+        rule.body().stream().flatMap(SumRows::atomsIn).map(Atom::relation).forEach(open::add);
+      }
+    }
+    return used;
+  }
+
   static boolean adds(Literal.Fold fold) {
     return fold == Literal.Fold.SUM || fold == Literal.Fold.MEAN;
   }
@@ -102,27 +149,27 @@ public final class Sums {
 
   private SumRows rowsOf(Aggregate sum) {
     CompileBudget.spend(sum.body().size() * (1 + sum.over().size()));
-    return new SumRows(
-        sum,
-        this::isStream,
-        atom -> !changing.contains(atom.relation()) || isLookup(atom),
-        this::isLookup);
+    return new SumRows(sum, this::kindOf);
   }
 
-  private boolean isStream(Atom atom) {
-    return relationOf(atom).kind() instanceof Relation.Stream && !isLookup(atom);
+  private SumRows.Kind kindOf(Atom atom) {
+    if (relationOf(atom).isReference()) {
+      return namesWholeKey(atom) ? SumRows.Kind.LOOKUP : SumRows.Kind.KEYS;
+    }
+    if (relationOf(atom).kind() instanceof Relation.Stream) {
+      return SumRows.Kind.STREAM;
+    }
+    return changing.contains(atom.relation()) ? SumRows.Kind.DERIVED : SumRows.Kind.TABLE;
   }
 
-  /** A reference is a table where its whole key is named. Otherwise each of its keys counts. */
-  private boolean isLookup(Atom atom) {
-    return relationOf(atom).isReference()
-        && Reference.of(relationOf(atom)).key().stream()
-            .map(atom.arguments()::get)
-            .noneMatch(
-                term ->
-                    term instanceof Variable one
-                        && Names.isWildcard(one.name())
-                        && !Names.isCopy(one.name()));
+  private boolean namesWholeKey(Atom read) {
+    return Reference.of(relationOf(read)).key().stream()
+        .map(read.arguments()::get)
+        .noneMatch(
+            term ->
+                term instanceof Variable one
+                    && Names.isWildcard(one.name())
+                    && !Names.isCopy(one.name()));
   }
 
   private Relation relationOf(Atom atom) {
@@ -167,7 +214,7 @@ public final class Sums {
             "two rows with equal values count as one")
         .note(
             "every fact counts only of a stream's atom that gives the value, or of the only"
-                + " stream's atom if the value is a constant or comes from a table")
+                + " stream's atom if the value is a constant or comes from a table or a reference")
         .help(
             ("to count every row, give a variable to each column: `%s`. To count equal values"
                     + " once, derive them first, by `%s :- ...` with this body, and take the `%s`"
@@ -184,9 +231,14 @@ public final class Sums {
     return rowsOf(sum)
         .leftOut(atom)
         .map(variable -> columns.get(atom.arguments().indexOf(variable)))
-        .filter(column -> !relationOf(atom).isReference() || !Reference.ADDED.contains(column))
+        .filter(column -> !relationOf(atom).isReference() || isKey(atom, column))
         .map(column -> column + ": _" + column + (taken.contains("_" + column) ? "2" : ""))
         .collect(Collectors.joining(", ", LateUnions.writtenName(atom.relation()) + "{..., ", "}"));
+  }
+
+  private boolean isKey(Atom read, String column) {
+    Relation reference = relationOf(read);
+    return Reference.of(reference).key().contains(reference.columnNames().indexOf(column));
   }
 
   private static String writtenVariables(Aggregate sum) {

@@ -34,6 +34,7 @@ public final class Evaluator {
   private final Map<List<Subgoal>, List<Scoping.Turn>> orders = new IdentityHashMap<>();
 
   private final LateFacts late;
+  private final SummedRows summed;
 
   public Evaluator(Tree schema, Tree program) {
     late = new LateFacts(schema, program);
@@ -45,6 +46,7 @@ public final class Evaluator {
             this::columns, this::isTime, name -> ReferenceTable.of(declarations.get(name)));
     program.all(Statement.Clause.class).forEach(c -> clauses.addAll(flattener.clauses(c)));
     components = components();
+    summed = new SummedRows(new Relations(declarations, clauses, late));
   }
 
   public boolean isReference(String relation) {
@@ -72,7 +74,7 @@ public final class Evaluator {
     var ticks = new Solver.Ticks(since, horizon);
     var budget = new Budget(Long.MAX_VALUE);
     Function<String, Rows> model = settle(inputs, ticks, budget);
-    var solver = new Solver(model, model, ticks, budget, orders);
+    var solver = new Solver(model, model, summed, ticks, budget, orders);
     return new Derivations(new Relations(declarations, clauses, late), inputs, solver, this::row);
   }
 
@@ -111,6 +113,7 @@ public final class Evaluator {
         new Solver(
             name -> derived.getOrDefault(name, settled.apply(name)),
             name -> assumed.getOrDefault(name, settled.apply(name)),
+            summed,
             ticks,
             budget,
             orders);

@@ -22,6 +22,7 @@ final class Solver {
 
   private final Function<String, Rows> derived;
   private final Function<String, Rows> assumed;
+  private final SummedRows summed;
   private final Ticks ticks;
   private final Budget budget;
   private final Map<List<Subgoal>, List<Turn>> orders;
@@ -30,11 +31,13 @@ final class Solver {
   Solver(
       Function<String, Rows> derived,
       Function<String, Rows> assumed,
+      SummedRows summed,
       Ticks ticks,
       Budget budget,
       Map<List<Subgoal>, List<Turn>> orders) {
     this.derived = derived;
     this.assumed = assumed;
+    this.summed = summed;
     this.ticks = ticks;
     this.budget = budget;
     this.orders = orders;
@@ -120,9 +123,13 @@ final class Solver {
     var members = new LinkedHashSet<Map<String, Object>>();
     for (List<Subgoal> branch : fold.body()) {
       long atoms = branch.stream().filter(Solver::countsAsAnAtom).count();
+      Set<String> added = summed.columnsOf(fold, branch, turn.outer());
       for (Map<String, Object> solution : beneath(turn, branch, bindings)) {
         var member = new HashMap<>(solution);
-        member.keySet().removeIf(name -> atoms > 1 && name.startsWith(Flattener.WILDCARD));
+        member
+            .keySet()
+            .removeIf(
+                name -> atoms > 1 && name.startsWith(Flattener.WILDCARD) && !added.contains(name));
         members.add(member);
       }
     }
@@ -164,7 +171,7 @@ final class Solver {
   List<Map<String, Object>> beneath(Turn turn, List<Subgoal> branch, Map<String, Object> bindings) {
     var outer = new HashMap<>(bindings);
     outer.keySet().retainAll(turn.outer());
-    return new Solver(assumed, assumed, ticks, budget, orders)
+    return new Solver(assumed, assumed, summed, ticks, budget, orders)
         .solve(branch, outer, turn.witnesses());
   }
 

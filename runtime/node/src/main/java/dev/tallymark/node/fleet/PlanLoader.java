@@ -46,17 +46,28 @@ final class PlanLoader {
     }
     Optional<StoredPlan> stored = program.options().plan();
     Optional<Plan> plan = stored.flatMap(one -> one.decode(genesis.schema()));
-    if (plan.isPresent() && stored.orElseThrow().isTrusted()) {
+    Optional<String> fault =
+        stored
+            .filter(one -> !one.isAfterFormats10())
+            .flatMap(_ -> EarlierFaults.in(genesis.schema(), source, plan));
+    if (fault.isEmpty() && plan.isPresent() && stored.orElseThrow().isTrusted()) {
       return runnable(plan.get(), program.outline().get());
     }
-    Planned anew = plannedAgain(plan);
+    Planned anew =
+        fault
+            .map(reason -> unusable(reason, Optional.empty(), shardStages(plan)))
+            .orElseGet(() -> plannedAgain(plan));
     // Its twins may still hold answers of the old plan, which must not block their lane.
     return plan.map(old -> anew.knowing(runnable(old, program.outline().get()).outputsBySend()))
         .orElse(anew);
   }
 
+  private static OptionalInt shardStages(Optional<Plan> stored) {
+    return stored.stream().mapToInt(old -> old.stages().size() - 1).findAny();
+  }
+
   private Planned plannedAgain(Optional<Plan> untrusted) {
-    OptionalInt shardStages = untrusted.stream().mapToInt(old -> old.stages().size() - 1).findAny();
+    OptionalInt shardStages = shardStages(untrusted);
     if (!canPlanFrom(program.startPoint())) {
       return unusable(Planned.Unusable.OTHER_VERSION, Optional.empty(), shardStages);
     }

@@ -46,6 +46,11 @@ public record Planned(
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
     static final String REFUSED = "this version of Tallymark refuses it";
+
+    /** A run of the same version could give a second total for a key that has had a short one. */
+    public boolean needsANewVersion() {
+      return reason.startsWith(OTHER_VERSION + EarlierFaults.AS_A_NEW_VERSION);
+    }
   }
 
   private static final int RECENT_KEPT = 8;

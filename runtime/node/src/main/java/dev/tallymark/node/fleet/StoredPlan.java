@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredPlan {
   /** The flags are stored above the schema's revision. Formats 7 to 9 used the top three. */
-  private static final int REVISION_BITS = (1 << 25) - 1;
+  private static final int REVISION_BITS = (1 << 24) - 1;
 
+  private static final int IS_AFTER_FORMATS_10 = 1 << 24;
   private static final int EXCLUDES_DEPOTS = 1 << 25;
   private static final int AWAITS_BOUNDS = 1 << 26;
   private static final int HAS_PRESENT_STAMPS = 1 << 27;
@@ -54,7 +55,8 @@ public final class StoredPlan {
   static StoredPlan ofThisBuild(byte[] encoded, Plan plan) {
     byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
     int flags =
-        HAS_PRESENT_STAMPS
+        IS_AFTER_FORMATS_10
+            | HAS_PRESENT_STAMPS
             | (plan.awaitsBounds() ? AWAITS_BOUNDS : 0)
             | (excludesDepots(plan) ? EXCLUDES_DEPOTS : 0);
     return new StoredPlan(digestOf(encoded), plan.schema().revision(), flags, marked);
@@ -118,6 +120,11 @@ public final class StoredPlan {
   /** False for a plan of formats 1 to 9, whose planner may have stamped some rows later. */
   boolean hasPresentStamps() {
     return (flags & HAS_PRESENT_STAMPS) != 0;
+  }
+
+  /** If not, it may have one of the {@link EarlierFaults}. */
+  boolean isAfterFormats10() {
+    return (flags & IS_AFTER_FORMATS_10) != 0;
   }
 
   /** How long it is before it is compressed, or 0 if only the digest is here. */

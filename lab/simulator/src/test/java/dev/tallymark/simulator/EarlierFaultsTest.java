@@ -1,0 +1,108 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** The runs of earlier builds that would go on giving wrong answers, and those that would not. */
+class EarlierFaultsTest {
+  private static final String HOURLY =
+      """
+      .decl o(hour: time, n: number) .output o
+      o(w, n) :- scan{at: s}, w = bucket(s, 1h),
+                 n = sum 1 : { scan{depot: d, at: t}, route_stop("r", d), w <= t, t < w + 1h }.
+      """;
+
+  private static final String QUIET =
+      """
+      .decl o(parcel: symbol) .output o
+      o(p) :- scan{parcel: p, at: t, route: z},
+              !{ scan{parcel: p, at: u}, t < u, u <= end_of(t + 1d, "day", z) }.
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void aShortSumBeginsAgainAsANewVersion() {
+    Deployment program = deployWithShortSum(HOURLY);
+    scanTwoAtOnce(HOUR);
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of(HOUR, 2L));
+    assertThat(ann.now("p").tenure().version()).isEqualTo(2);
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
+  }
+
+  @Test
+  void oneWhoseFactsAreGoneIsSuspendedAndSaysWhy() {
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    Deployment program = deployWithShortSum(HOURLY.replace("w <= t, ", ""));
+    scanTwoAtOnce(HOUR);
+    fleet.close(9 * HOUR, "d000", "d001");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    scanTwoAtOnce(10 * HOUR);
+    fleet.close(20 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", program)).isEmpty();
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p")))
+        .get()
+        .asString()
+        .contains("counts equal facts only once", "expired");
+  }
+
+  @Test
+  void aRunThatHeldRowsBackForAWaitWithNoValueBeginsAgain() {
+    Deployment program = ann.deploy("p", QUIET, EarlierPlanner.compile(fleet.genesis(), QUIET));
+    fleet.scan("P", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+
+    assertThat(ann.now("p").tenure().version()).isEqualTo(2);
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void allOthersKeepTheirRuns() {
+    List<String> earlier =
+        List.of(
+            HOURLY.replace("route_stop(\"r\", d), ", ""),
+            HOURLY + "\n//\0sums count every fact",
+            HOURLY.replace(" o(", " unused(").replace("\no(", "\nunused(").replace(".output o", "")
+                + ScriptedFleet.QUIET,
+            QUIET.replace(", z)", ", \"UTC\")"));
+    for (String text : earlier) {
+      ann.deploy("p" + earlier.indexOf(text), text, EarlierPlanner.compile(fleet.genesis(), text));
+    }
+    ann.deploy("sum", HOURLY);
+    ann.deploy("zone", QUIET);
+    var before = fleet.catalog.fleet().programs();
+    fleet.world.run(30_000);
+
+    assertThat(fleet.catalog.fleet().programs()).isEqualTo(before).hasSize(6);
+    assertThat(before.values())
+        .allMatch(program -> fleet.tally("t0").node().suspended(program).isEmpty());
+  }
+
+  /** A count takes facts that agree in its variables for one, as those sums did. */
+  private Deployment deployWithShortSum(String text) {
+    CompiledProgram plan = EarlierPlanner.compile(fleet.genesis(), text.replace("sum 1", "count"));
+    fleet.catalog.apply(new Change.AddProgram("p", text, 0, true).with(plan));
+    return ann.now("p");
+  }
+
+  private void scanTwoAtOnce(long at) {
+    fleet.scan("A" + at, "d000", at, "arrive");
+    fleet.scan("B" + at, "d000", at, "arrive");
+  }
+}

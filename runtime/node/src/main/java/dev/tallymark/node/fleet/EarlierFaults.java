@@ -1,0 +1,47 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.Sums;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Finds the runs of formats 1 to 10 that would give wrong answers if they went on as they are. */
+final class EarlierFaults {
+  static final String AS_A_NEW_VERSION = " as a new version: ";
+
+  private static final String BEGINS_AGAIN = Planned.Unusable.OTHER_VERSION + AS_A_NEW_VERSION;
+  private static final Pattern MAY_HAVE_SUMS = Pattern.compile("\\b(sum|mean)\\b");
+
+  private EarlierFaults() {}
+
+  /** Why the run must not go on. Its plan is empty if that cannot be read here. */
+  static Optional<String> in(Schema schema, Source source, Optional<Plan> plan) {
+    Sums.Stored sums =
+        MAY_HAVE_SUMS.matcher(source.text()).find()
+            ? Language.storedSums(schema, source)
+            : Sums.Stored.THE_SAME;
+    return switch (sums) {
+      case SHORT ->
+          Optional.of(BEGINS_AGAIN + "a `sum` or `mean` in its plan counts equal facts only once");
+      case UNCLEAR ->
+          Optional.of(
+              Planned.Unusable.REFUSED
+                  + ": a `sum` or `mean` over a reference counts rows once if they differ only in"
+                  + " the columns that it leaves out. Replace it with a text that names those, or"
+                  + " resume it if that is meant");
+      case THE_SAME ->
+          plan.filter(EarlierFaults::wasSiftedOtherwise)
+              .map(_ -> BEGINS_AGAIN + "it held rows back for a wait that may have no value");
+    };
+  }
+
+  /** No checkpoint says which rows were sifted, so other delays would pass some of them over. */
+  private static boolean wasSiftedOtherwise(Plan plan) {
+    return plan.stages().stream()
+        .anyMatch(stage -> ArrangedReads.wereDelayedOtherwise(plan.schema(), stage));
+  }
+}
