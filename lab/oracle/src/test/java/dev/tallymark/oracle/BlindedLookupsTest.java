@@ -15,6 +15,7 @@ import dev.tallymark.seal.Time;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,11 +40,17 @@ class BlindedLookupsTest {
           "bag(p, p, t + 1) :- move{parcel: p, at: t}.",
           "bag(i, q, u) :- bag(i, p, t), pack{item: p, container: q, at: u}, t < u, u < t + 4.");
 
+  /** Two passes once gave the name {@code clock^2} to different variables of its plan. */
+  @Test
+  void aSumOverEveryFactGivesTheOraclesRows() {
+    theyGiveTheOraclesRows(
+        "bag(i, p, t), n = sum k : { quota(i, k), quota(p, k), scan{at: u, weight: k}, t < u, u <= t + 5 }");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "bag(i, p, t), n = count : { quota(i, k), scan{at: u, weight: k}, t < u, u <= t + 5 }",
-        "bag(i, p, t), n = sum k : { quota(i, k), quota(p, k), scan{at: u, weight: k}, t < u, u <= t + 5 }",
         "bag(i, p, t), n = 0, !{ flagged(i, u), t < u, u <= t + 3 }",
         "pack{item: i, container: p, at: t}, n = 0, !{ flagged(i, u), flagged(p, u), t < u, u <= t + 3 }",
         "pack{item: i, container: p, at: t}, n = count : { move{at: v}, t < v, v <= t + 3,"

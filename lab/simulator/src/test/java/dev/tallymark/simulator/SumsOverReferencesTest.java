@@ -63,10 +63,10 @@ class SumsOverReferencesTest {
     totals.put("sum x : { line{route: r} @ 5, fee{route: r, pence: x} @ 5 }", 160L);
     Map<String, Deployment> programs = deployAndClose(List.copyOf(totals.keySet()));
 
-    totals.forEach(
-        (sum, total) -> {
+    programs.forEach(
+        (sum, program) -> {
           assertThat(isRefused(sum)).as(sum).isFalse();
-          assertThat(fleet.rows(programs.get(sum))).as(sum).containsExactly(List.of(total));
+          assertThat(fleet.rows(program)).as(sum).containsExactly(List.of(totals.get(sum)));
         });
   }
 

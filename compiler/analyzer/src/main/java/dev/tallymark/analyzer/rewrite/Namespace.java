@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Directive;
@@ -32,14 +33,25 @@ public final class Namespace {
   private final Map<String, Relation> relations;
   private int variables;
 
+  /** The names of its rules' variables, among them those that earlier passes have made up. */
+  private final Set<String> inUse;
+
   public Namespace(Program source) {
+    this(source, new HashSet<>());
+    for (Rule rule : source.rules()) {
+      Variables.deep(rule.body()).forEach(variable -> inUse.add(variable.name()));
+    }
+  }
+
+  private Namespace(Program source, Set<String> inUse) {
     this.source = source;
     this.relations = new LinkedHashMap<>(source.relations());
+    this.inUse = inUse;
   }
 
   /** The same names so far, for a trial whose own names must not use up these. */
   public Namespace copy() {
-    var copy = new Namespace(source);
+    var copy = new Namespace(source, inUse);
     copy.relations.putAll(relations);
     copy.variables = variables;
     return copy;
@@ -131,7 +143,11 @@ public final class Namespace {
 
   /** A variable that no rule has yet. */
   public Variable fresh(String hint, Type type) {
-    return new Variable(hint + "^" + ++variables, type);
+    String name;
+    do {
+      name = hint + "^" + ++variables;
+    } while (inUse.contains(name));
+    return new Variable(name, type);
   }
 
   /** The name of the variable of which this one is a fresh copy, or else its own. */
