@@ -1129,6 +1129,7 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node, or the `programs` in the reply would keep purged rows for longer.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        '428': {$ref: '#/components/responses/Precondition', description: 'A call has set the retention, so shortening it takes `If-Match`.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blinding:
     get:

@@ -6,7 +6,7 @@
 
 **Cause.** Where several depots agreed, their plain closes counted past the time of day, so that played traffic could expire.
 
-**It stays, and is in the guarantees.** The fix below was built, and taken back. It is [kept as a patch](../alternatives/real-facts-age-by-the-time-of-day.patch).
+**It stays, and is in the guarantees.** The fix below was built, and taken back. It was later [put in after all](d36-a-wrong-close-and-a-late-retention-deleted-facts.md).
 It is one more guess about what the times mean. And it broke what `CallerLimitsTest` demands of the released product: that traffic which begins today may be played ahead, and then expires by its closes.
 
 **The fix that was tried.** The facts say whether traffic is played. Unless the latest facts of most depots are over a day ahead, or from before 2000, the fleet's time stops at the time of day. So a fact with a real time never expires sooner than it would on the wall clock. A depot that decides alone had such a limit already.

@@ -19,6 +19,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No single scanner or depot can move time for the others (D6, N6). */
 class WrongTimeTest {
@@ -142,6 +144,54 @@ class WrongTimeTest {
     assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 31, 365, 3650})
+  void aWrongCloseThatEveryDepotGetsAgesNoFactByMoreThanTheTimeOfDay(long daysAhead) {
+    long today = 50 * YEAR;
+    fleet.world.setWallMillis(today);
+    retain(7 * DAY);
+    fleet.scan("misdated", "d000", today + 20 * YEAR, "arrive");
+    for (String depot : List.of("d000", "d001")) {
+      fleet.scan("old", depot, today - 20 * DAY, "arrive");
+      fleet.scan("fresh", depot, today - DAY, "arrive");
+    }
+    fleet.close(today + daysAhead * DAY, "d000", "d001", "d002");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough())
+        .isBetween(today - 20 * DAY, today - 6 * DAY);
+  }
+
+  @Test
+  void norWhenTheOnlyDepotWithFactsHasNotYetToldOfThem() {
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.close(50 * YEAR - 2 * DAY, "d000", "d001", "d002");
+    fleet.world.run(10_000);
+    fleet.scan("fresh", "d002", 50 * YEAR - DAY, "arrive");
+    fleet.close(51 * YEAR, "d000", "d001");
+    fleet.world.run(10_000);
+    fleet.close(51 * YEAR, "d002");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isLessThan(50 * YEAR - DAY);
+  }
+
+  @Test
+  void trafficThatBeginsTodayAndIsPlayedAheadAgesByItsCloses() {
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    for (long day = 50 * YEAR; day <= 50 * YEAR + 20 * DAY; day += 5 * DAY) {
+      fleet.scan("P", "d000", day, "arrive");
+      fleet.close(day + HOUR, "d000", "d001", "d002");
+    }
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough())
+        .isBetween(50 * YEAR + 12 * DAY, 50 * YEAR + 14 * DAY);
+  }
+
+  /** These facts are older than the retention by the time of day too. */
   @Test
   @KnownBug("a wrong month")
   void aWrongCloseThatEveryDepotGetsAgesNoHistory() {

@@ -166,7 +166,14 @@ final class Forms {
       case Change.RemoveModule c -> out.octet(191).text(c.name()).text(c.by()).flag(c.admin());
       case Change.ExtendSchema c -> c.changes().write(out.octet(90));
       case Change.Retain c ->
-          out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
+          out.octet(
+                  switch (c.call()) {
+                    case NONE -> 20;
+                    case UNTAGGED -> 22;
+                    case TAGGED -> 23;
+                  })
+              .natural(c.factsMillis().orElse(0))
+              .natural(c.answersMillis().orElse(0));
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
       case Change.IssueToken c -> c.bearer().write(out.octet(30).text(c.hash()).signed(c.now()));
       case Change.RevokeToken c -> out.octet(31).text(c.hash());
@@ -329,7 +336,9 @@ final class Forms {
       case 92 -> new Change.AddSpare(in.text(), in.text());
       case 93 -> new Change.RemoveSpare(in.text(), in.text());
       case 94 -> new Change.RevokeCertificates(in.text(), in.signed());
-      case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
+      case 20 -> readRetain(in, Change.Retain.Call.NONE);
+      case 22 -> readRetain(in, Change.Retain.Call.UNTAGGED);
+      case 23 -> readRetain(in, Change.Retain.Call.TAGGED);
       case 21 -> new Change.Expire(in.signed(), in.natural());
       case 30 -> readIssue(in);
       case 31 -> new Change.RevokeToken(in.text());
@@ -424,5 +433,9 @@ final class Forms {
   private static Change.Successor readSuccessor(In in) {
     return new Change.Successor(
         in.natural(), readCompiled(in), Optional.of(in.text()).filter(reason -> !reason.isEmpty()));
+  }
+
+  private static Change.Retain readRetain(In in, Change.Retain.Call call) {
+    return new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()), call);
   }
 }

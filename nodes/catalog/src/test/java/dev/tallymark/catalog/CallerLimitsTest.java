@@ -80,7 +80,8 @@ class CallerLimitsTest {
     var cluster = new Cluster(4, 3, 2);
     cluster.world.setWallMillis(NOW);
     cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
-    var closes = new SiteCloses(1_000 * NOW, List.of(), true, 1_000 * NOW, NOW, Time.NEVER);
+    long played = NOW + 500 * WEEK;
+    var closes = new SiteCloses(1_000 * NOW, List.of(), true, 1_000 * NOW, played, Time.NEVER);
     List.of("d000", "d001")
         .forEach(depot -> cluster.commit(new Change.ReportCloses(depot, closes)));
     cluster.propose(cluster.depots.getFirst(), new Change.Expire(1_000 * NOW - WEEK, WEEK));

@@ -65,7 +65,7 @@ final class ConditionalCall {
   }
 
   /** Whether the caller has said which state they mean. */
-  private boolean namesAState() {
+  boolean namesAState() {
     return ifMatch.filter(header -> !header.matchesAny()).isPresent();
   }
 
@@ -89,13 +89,19 @@ final class ConditionalCall {
   /** A call that does not say which program it means may be a late one, meant for an earlier. */
   void requireTagIfNameIsReused(Deployment program) {
     if (!namesAState() && new EntityTags(fleet.get()).mayHaveHeldAnother(program.name())) {
-      String tag = IfMatch.quoted(currentTag());
-      throw new Problem(
-              428,
-              "An earlier program may have been called `%s`, and this could be a late call that was meant for it. Nothing was changed. If you mean the present one, send `If-Match: %s`, and keep that tag for any retry."
-                  .formatted(program.name(), tag))
-          .header(IfMatch.ETAG, tag);
+      throw lacksTag(
+          "An earlier program may have been called `%s`, and this could be a late call that was meant for it."
+              .formatted(program.name()));
     }
+  }
+
+  Problem lacksTag(String why) {
+    String tag = IfMatch.quoted(currentTag());
+    return new Problem(
+            428,
+            "%s Nothing was changed. If you mean the present one, send `If-Match: %s`, and keep that tag for any retry."
+                .formatted(why, tag))
+        .header(IfMatch.ETAG, tag);
   }
 
   /**

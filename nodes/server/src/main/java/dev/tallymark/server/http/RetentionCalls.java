@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.RetentionChanges;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -40,10 +41,14 @@ final class RetentionCalls {
   }
 
   void put(Exchange exchange) {
+    Change.Retain.Call call =
+        exchange.conditional().namesAState()
+            ? Change.Retain.Call.TAGGED
+            : Change.Retain.Call.UNTAGGED;
     bodies.object(
         exchange,
         MAX_BYTES,
-        body -> put(exchange, new Change.Retain(span(body, FACTS), span(body, ANSWERS))));
+        body -> put(exchange, new Change.Retain(span(body, FACTS), span(body, ANSWERS), call)));
   }
 
   /** Refuses a new run of this program, by its own plan or a later one, if it would lack facts. */
@@ -110,6 +115,13 @@ final class RetentionCalls {
 
   private static Problem refusalOf(Change.Retain change, Session<Tally> session) {
     Fleet fleet = session.ask(machines -> machines.catalog().current());
+    if (RetentionChanges.mayBeALateCall(fleet, change)) {
+      return session
+          .exchange()
+          .conditional()
+          .lacksTag(
+              "This would shorten a retention that another call has set, and could be a late call that was meant for an earlier one.");
+    }
     List<String> readers =
         fleet.retention().keeping(change.factsMillis(), change.answersMillis()).outlastedBy(fleet);
     return readers.isEmpty()

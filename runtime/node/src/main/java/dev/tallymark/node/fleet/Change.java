@@ -414,7 +414,18 @@ public sealed interface Change {
   record NoteInferences(InferenceAccount more) implements Change {}
 
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
-  record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
+  record Retain(OptionalLong factsMillis, OptionalLong answersMillis, Call call) implements Change {
+    /** Whether its caller gave a tag. Logs of formats up to 10 do not say. */
+    public enum Call {
+      NONE,
+      UNTAGGED,
+      TAGGED
+    }
+
+    public Retain(OptionalLong factsMillis, OptionalLong answersMillis) {
+      this(factsMillis, answersMillis, Call.NONE);
+    }
+  }
 
   /** Lets depots drop facts up to a time. Refused unless facts are still kept for so long. */
   record Expire(long through, long factsMillis) implements Change {}

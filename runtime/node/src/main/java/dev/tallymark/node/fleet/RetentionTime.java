@@ -2,6 +2,8 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +15,9 @@ public final class RetentionTime {
   /** How far past its last fact the history of a fleet's only depot may plausibly be closed. */
   private static final long QUIET_MILLIS = TimeUnit.DAYS.toMillis(180);
 
+  private static final long YEAR_2000 = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private static final long FAST_CLOCK_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private RetentionTime() {}
 
   /**
@@ -20,7 +25,7 @@ public final class RetentionTime {
    * half of the open depots have {@link SiteCloses#reached}. Those that are known to have neither
    * closes nor facts have no say. Nobody can contradict one that is left alone, so its facts must
    * bear its closes out, and those count past the time of day only if it has had no fact of the
-   * present to lose.
+   * present to lose. Several pass the time of day only if their traffic is played.
    */
   public static long of(Fleet fleet, boolean onWallClock, long timeOfDay) {
     if (onWallClock) {
@@ -34,7 +39,10 @@ public final class RetentionTime {
           Math.min(
               Math.max(timeOfDay, voters.getFirst().played()),
               borneOut(fleet, times[0], voters.getFirst().latestFact()));
-      default -> times[(times.length - 1) / 2];
+      default ->
+          Math.min(
+              times[(times.length - 1) / 2],
+              isPlayed(voters, timeOfDay) ? Time.FOR_EVER : timeOfDay);
     };
   }
 
@@ -50,6 +58,21 @@ public final class RetentionTime {
   /** Whether {@link SiteCloses#latestFact} counts. */
   public static boolean isDecidedByOne(Fleet fleet) {
     return voters(fleet).size() == 1;
+  }
+
+  /**
+   * Whether most of those that have told of facts have made-up times: from before 2000, or further
+   * ahead than a scanner's clock can be. Otherwise no close, however wrong, ages a fact by more
+   * than the wall clock would.
+   */
+  private static boolean isPlayed(List<SiteCloses> voters, long timeOfDay) {
+    long[] latest =
+        voters.stream().mapToLong(SiteCloses::latestFact).filter(it -> it != Time.NEVER).toArray();
+    long madeUp =
+        Arrays.stream(latest)
+            .filter(time -> time < YEAR_2000 || time > timeOfDay + FAST_CLOCK_MILLIS)
+            .count();
+    return 2 * madeUp > latest.length;
   }
 
   private static long borneOut(Fleet fleet, long reached, long latestFact) {

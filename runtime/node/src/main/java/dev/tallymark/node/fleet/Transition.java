@@ -106,7 +106,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.RemoveModule remove -> Modules.remove(fleet, remove);
       case Change.SetReaders set -> Restrictions.setReaders(fleet, set);
       case Change.SetGrant set -> Restrictions.setGrant(fleet, set);
-      case Change.Retain retain -> retain(fleet, retain);
+      case Change.Retain retain -> RetentionChanges.retain(fleet, retain);
       case Change.Expire expire -> expire(fleet, expire);
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
       case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
@@ -164,7 +164,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
     Transition next = apply(fleet, asked.change(), reign);
     boolean stale =
         asked.precondition().filter(it -> !it.allows(asked.change(), fleet)).isPresent();
-    return stale ? unchanged(fleet, next.outcome == Outcome.ALREADY_SO) : next;
+    return stale
+        ? unchanged(fleet, next.outcome == Outcome.ALREADY_SO)
+        : RetentionChanges.confirming(asked.change(), next);
   }
 
   private static boolean isOverfull(Fleet fleet) {
@@ -383,20 +385,6 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return next.revision() == fleet.schema().revision() + 1
         ? changed(fleet.withSchema(next))
         : unchanged(fleet, next.equals(fleet.schema()));
-  }
-
-  private static Transition retain(Fleet fleet, Change.Retain retain) {
-    if (retain.factsMillis().isPresent()
-        && fleet.everyShard().stream().anyMatch(shard -> shard.twins().size() < 2)) {
-      return unchanged(fleet, false);
-    }
-    Retention next = fleet.retention().keeping(retain.factsMillis(), retain.answersMillis());
-    if (!next.outlastedBy(fleet).isEmpty()) {
-      return unchanged(fleet, false);
-    }
-    return next.equals(fleet.retention())
-        ? unchanged(fleet, true)
-        : changed(fleet.with(fleet.version() + 1, next));
   }
 
   private static Transition expire(Fleet fleet, Change.Expire expire) {

@@ -91,6 +91,25 @@ class ConditionalChangesIT {
   }
 
   @Test
+  void aCallThatWasGivenUpCannotShortenARetentionThatWasConfirmedSince() throws Exception {
+    String path = "/v1/retention";
+    String month = "{\"facts_ms\": 2592000000, \"answers_ms\": 2592000000}";
+    String dayOfFacts = "{\"facts_ms\": 86400000, \"answers_ms\": 2592000000}";
+    String dayOfAnswers = "{\"facts_ms\": 2592000000, \"answers_ms\": 86400000}";
+    String givenUp = tally.insistIfMatch(tally.etagOf(path), "PUT", path, month).is(200).etag();
+    String confirmed = tally.insist("PUT", path, month).is(200).etag();
+
+    for (String late : List.of(dayOfFacts, dayOfAnswers)) {
+      assertThat(tally.insist("PUT", path, late).is(428).etag()).isEqualTo(confirmed);
+      tally.insistIfMatch("*", "PUT", path, late).is(428);
+      tally.insistIfMatch(givenUp, "PUT", path, late).is(412);
+    }
+    tally.insist("GET", path, "").has(month);
+    tally.insistIfMatch(confirmed, "PUT", path, dayOfFacts).is(200);
+    tally.insist("PUT", path, "{\"facts_ms\": null, \"answers_ms\": null}").is(200);
+  }
+
+  @Test
   void aStaleTagIsNeverTakenForAnUnknownName() throws Exception {
     String revocation = "{\"issued_before\": 1000}";
     String stale = tally.etagOf("/v1/tokens");
