@@ -26,6 +26,28 @@ STOPPED_AT = 120 * HOUR
 END = 200 * HOUR
 PROGRAMS = ("missing", "no_deliveries", "page_once", "reached", "worst_depot")
 
+REFERENCE = ".reference tariff(route: symbol key, at: time clock, pence: number)\n"
+WITH_AN_OFFICE = {
+    "priced": """.decl priced(parcel: symbol, pence: number)
+.output priced
+priced(p, m) :- scan{parcel: p, at: t, route: r, status: "arrive"}, tariff{route: r, pence: m} @ t.
+""",
+    "takings": """.decl takings(day: time, pence: number)
+.output takings
+takings(w, x) :- tick(1d, w), x = sum m : { scan{at: t, route: r}, bucket(t, 1d) = w, tariff{route: r, pence: m} @ t }, x > 0.
+""",
+    "inside": """.state inside(parcel: symbol)
+.output inside
++inside(p) @ t :- scan{parcel: p, at: t, status: "arrive"}.
+-inside(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
+""",
+    "importer": """.import missing
+.decl lost_at(depot: symbol, last_seen: time)
+.output lost_at
+lost_at(d, t) :- missing.missing(_, d, t).
+""",
+}
+
 Call = tuple[str, str, str, str]  # node, method, path, body
 
 
@@ -102,10 +124,21 @@ def closes(through: int) -> list[Call]:
     return [(depot + "-a", "POST", "/v1/close", json.dumps({"through": through})) for depot in DEPOTS]
 
 
-def live(fleet: Fleet, expire: bool) -> dict[str, Any]:
+def tariffs(first_hour: int, end_hour: int) -> list[Call]:
+    """A new price every ten hours, an undated row and its deletion, and then the office's close."""
+    rows: list[dict[str, object]] = [{"route": "R1", "at": hour * HOUR + 1, "pence": 100 + hour} for hour in range(first_hour, end_hour, 10)]
+    rows += [{"route": f"R{end_hour}", "pence": 1}, {"route": f"R{first_hour}", "_deleted": True}]
+    return [
+        ("office-a", "POST", "/v1/facts/tariff?time_unit=ms", "\n".join(map(json.dumps, rows))),
+        ("office-a", "POST", "/v1/close?time_unit=ms", json.dumps({"through": end_hour * HOUR})),
+    ]
+
+
+def live(fleet: Fleet, expire: bool, office: bool) -> dict[str, Any]:
     """Leaves a fleet with open windows, a second table, a replaced program and two tokens."""
     sources = {name: (fleet.checkout / f"examples/northgate/programs/{name}.dl").read_text() for name in PROGRAMS}
     sources["shortened"] = sources["missing"]
+    sources.update(WITH_AN_OFFICE if office else {})
     for name, source in sources.items():
         fleet.call("t0", "PUT", f"/v1/programs/{name}" + "?priority=critical" * (name == "missing"), source)
     tokens = {
@@ -115,6 +148,7 @@ def live(fleet: Fleet, expire: bool) -> dict[str, Any]:
     fleet.call("t0", "DELETE", f"/v1/tokens/{tokens['revoked']['id']}")
     shorter = sources["missing"].replace("t + 24h", "t + 12h")
     calls: list[Call] = [
+        *(tariffs(0, 120) if office else []),
         *traffic(0, 40),
         ("t0", "PUT", f"/v1/statics/region?from={100 * HOUR}", "d000\tnorth\nd001\twest\n"),
         *traffic(40, 115),
@@ -139,11 +173,12 @@ def live(fleet: Fleet, expire: bool) -> dict[str, Any]:
         "programs": programs,
         "seals": {seal: fleet.call("t0", "GET", "/v1/seals/" + seal)},
         "tokens": {name: token["token"] for name, token in tokens.items()},
-        "facts": {depot: {name: fleet.facts(depot, name) for name in ("scan", "dispatch")} for depot in DEPOTS},
+        "facts": {depot: {name: fleet.facts(depot, name) for name in ("scan", "dispatch")} for depot in DEPOTS}
+        | ({"office": {"tariff": fleet.facts("office", "tariff")}} if office else {}),
     }
 
 
-def record(checkout: Path, file: Path, expire: bool) -> None:
+def record(checkout: Path, file: Path, expire: bool, office: bool = False) -> None:
     with tempfile.TemporaryDirectory() as scratch, tarfile.open(file, "w:gz") as archive:
         root = Path(scratch)
         (root / "region.facts").write_text("d000\tnorth\nd001\tsouth\n")
@@ -151,14 +186,15 @@ def record(checkout: Path, file: Path, expire: bool) -> None:
         shape = ["--depots", "2", "--tallies", "3", "--shards", "2", "--clock", "manual", "--tally-heap", "1g"]
         retention = ["--retain", "3d", "--retain-answers", "100d"] * expire
         try:
-            schema = checkout / "examples/northgate/schema.dl"
-            fleet.command("up", "--schema", schema, "--static", root, *shape, *retention)
-            served = live(fleet, expire)
+            schema = root / "schema.dl"
+            schema.write_text((checkout / "examples/northgate/schema.dl").read_text() + REFERENCE * office)
+            fleet.command("up", "--schema", schema, "--static", root, *shape, *retention, *["--office"] * office)
+            served = live(fleet, expire, office)
             fleet.command("down")
             for part in ("config", "data", "keys", "blinding.key", "tokens.json"):
                 archive.add(fleet.folder / part, part)
             fleet.command("up")
-            served.update(later_calls=traffic(120, 150) + closes(END), end=END)
+            served.update(later_calls=traffic(120, 150) + closes(END) + (tariffs(120, 200) if office else []), end=END)
             for call in served["later_calls"]:
                 fleet.call(*call)
             for name, program in served["programs"].items():
@@ -174,3 +210,4 @@ if __name__ == "__main__":
     target.mkdir(parents=True, exist_ok=True)
     record(build, target / "all-facts.tar.gz", expire=False)
     record(build, target / "expired-facts.tar.gz", expire=True)
+    record(build, target / "office.tar.gz", expire=False, office=True)

@@ -41,14 +41,17 @@ class StoredFleetsIT {
         "8/all-facts",
         "8/expired-facts",
         "9/all-facts",
-        "9/expired-facts"
+        "9/expired-facts",
+        "10/all-facts",
+        "10/expired-facts",
+        "10/office"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     checkThatAllGoesOn(name, false);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2/all-facts", "9/all-facts", "9/expired-facts"})
+  @ValueSource(strings = {"2/all-facts", "9/all-facts", "9/expired-facts", "10/office"})
   void allGoesOnAcrossAResharding(String name) throws Exception {
     checkThatAllGoesOn(name, true);
   }
@@ -56,7 +59,7 @@ class StoredFleetsIT {
   private void checkThatAllGoesOn(String name, boolean reshards) throws Exception {
     Path dir = unpack(name);
     JsonNode record = Json.MAPPER.readTree(dir.resolve("record.json"));
-    if (name.charAt(0) < '8') {
+    if (Integer.parseInt(name.split("/")[0]) < 8) {
       adoptEveryStore(dir);
     }
     try {
