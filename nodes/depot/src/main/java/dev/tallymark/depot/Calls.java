@@ -6,8 +6,10 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +25,9 @@ final class Calls {
 
     /** The age of the oldest call here whose facts may not have reached the owner. */
     void factsUnderWay(OptionalLong ageMillis);
+
+    /** A call of that age was told to try again, or has been under way for too long. */
+    void factsMissed(Depot.Origin sender, long ageMillis);
   }
 
   private static final long SWEEP_MILLIS = 250;
@@ -53,7 +58,9 @@ final class Calls {
   private final Route route;
   private final Alarm sweep;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final AwaitedCalls<Depot.Upload> uploads = new AwaitedCalls<>();
+
+  /** The oldest first. */
+  private final Set<Upload> uploads = new LinkedHashSet<>();
 
   /** When each call with facts came that has been forwarded, or waits for an owner. */
   private final Map<Long, Long> forwarded = new LinkedHashMap<>();
@@ -69,28 +76,54 @@ final class Calls {
     nextId = host.random().nextLong(); // so that an answer to an earlier process matches nothing
   }
 
-  Depot.Upload upload() {
-    long began = clock.steadyMillis();
-    return new Depot.Upload() {
-      @Override
-      public void progressed() {
-        long now = clock.steadyMillis();
-        uploads.reported(this, now, OptionalLong.of(now - began));
-        report();
-      }
+  private final class Upload implements Depot.Upload {
+    final Depot.Origin sender;
+    final long came = clock.steadyMillis();
 
-      @Override
-      public void ended() {
-        uploads.reported(this, clock.steadyMillis(), OptionalLong.empty());
+    Upload(Depot.Origin sender) {
+      this.sender = sender;
+    }
+
+    @Override
+    public void ended() {
+      if (uploads.remove(this)) {
         report();
       }
-    };
+    }
+
+    @Override
+    public void turnedAway() {
+      if (uploads.contains(this)) {
+        missed();
+      }
+      ended();
+    }
+
+    void missed() {
+      route.factsMissed(sender, clock.steadyMillis() - came);
+    }
+  }
+
+  Depot.Upload upload(Depot.Origin sender) {
+    var upload = new Upload(sender);
+    uploads.add(upload);
+    report();
+    sweepLater();
+    return upload;
+  }
+
+  /** When the oldest upload came that is still awaited. */
+  private OptionalLong oldestUpload(long now) {
+    return uploads.stream()
+        .mapToLong(upload -> upload.came)
+        .filter(came -> now - came <= AwaitedCalls.MAX_AGE_MILLIS)
+        .findFirst();
   }
 
   private void report() {
     long now = clock.steadyMillis();
     long first = forwarded.isEmpty() ? Long.MAX_VALUE : forwarded.values().iterator().next();
-    long came = Math.min(first, uploads.oldest(now).orElse(Long.MAX_VALUE));
+    long came = Math.min(first, oldestUpload(now).orElse(Long.MAX_VALUE));
     route.factsUnderWay(
         came == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(now - came));
   }
@@ -106,9 +139,9 @@ final class Calls {
     calls.put(id, call);
     weight += call.weight;
     attempt(id, call);
-    if (call.nextAttempt != Long.MAX_VALUE && request.hasFacts()) {
+    if (call.nextAttempt != Long.MAX_VALUE && request.sender().isPresent()) {
       // It may be the oldest upload, which ends next.
-      forwarded.put(id, uploads.oldest(now).orElse(now));
+      forwarded.put(id, oldestUpload(now).orElse(now));
     }
     sweepLater();
     return true;
@@ -118,7 +151,7 @@ final class Calls {
     Call call = calls.remove(id);
     if (call != null) {
       weight -= call.weight;
-      if (calls.isEmpty()) {
+      if (calls.isEmpty() && uploads.isEmpty()) {
         sweep.cancel();
         sweepDue = Long.MAX_VALUE;
       }
@@ -148,7 +181,7 @@ final class Calls {
   }
 
   private void sweepLater() {
-    if (!calls.isEmpty()) {
+    if (!calls.isEmpty() || !uploads.isEmpty()) {
       sweepDue = Math.min(sweepDue, clock.steadyMillis() + SWEEP_MILLIS);
       sweep.by(sweepDue);
     }
@@ -169,6 +202,10 @@ final class Calls {
                 attempt(id, call);
               }
             });
+    uploads.stream()
+        .findFirst()
+        .filter(upload -> now - upload.came > AwaitedCalls.MAX_AGE_MILLIS)
+        .ifPresent(Upload::missed);
     report();
     sweepLater();
   }

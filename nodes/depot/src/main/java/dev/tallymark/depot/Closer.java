@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  *
  * <p>The allowance is for scanners whose facts are being taken. So it does not close while facts
  * cannot be, and afterwards waits for the backlog (I2). Nor does the time count that a call spends
- * within the site: closes go by when the oldest call came that is still under way.
+ * within the site: closes go by when the oldest of the {@link AwaitedCalls} came.
  *
  * <p>Commits that are always slow are no outage. Closes then go on, behind the scanners that wait.
  */
@@ -37,9 +37,6 @@ final class Closer {
   /** Long enough for a scanner that was told to try again in a second. */
   private static final long RETRY_GRACE_MILLIS = 1200;
 
-  /** The same on a site that is so busy that it turns calls away. */
-  private static final long BUSY_RETRY_GRACE_MILLIS = 2000;
-
   private static final long MAX_GRACE_MILLIS = 10_000;
 
   /** A backlog that keeps coming is heeded for this many times the length of its grace. */
@@ -55,7 +52,7 @@ final class Closer {
   private final Backlog backlog;
   private final Lead lead;
   private final LongConsumer close;
-  private final AwaitedCalls<String> awaited = new AwaitedCalls<>();
+  private final AwaitedCalls awaited = new AwaitedCalls();
   private long allowance;
   private boolean stopped;
 
@@ -67,7 +64,6 @@ final class Closer {
   private long upToDateAt;
 
   private boolean hasBeenOut;
-  private long turnedAwayAt = Long.MIN_VALUE;
 
   // The outage that is under way: the longest wait for a commit, and this process's own pauses.
   private long stalledMillis;
@@ -118,10 +114,28 @@ final class Closer {
     stopped = true;
   }
 
-  /** A scanner has been told to try again. */
-  void turnedAway() {
-    turnedAwayAt = clock.steadyMillis();
-    hold(BUSY_RETRY_GRACE_MILLIS);
+  /**
+   * A call of that age has not been taken, and may come again. Its scanner's queue then follows.
+   */
+  void factsMissed(Depot.Origin sender, long ageMillis) {
+    stretchMillis = isHolding() ? stretchMillis : SHORT_GRACE_MILLIS;
+    if (!awaited.missed(sender, clock.steadyMillis(), ageMillis)) {
+      return;
+    }
+    if (backlog.isComing()) {
+      // It may be a batch of that backlog, whose facts are older than the call.
+      hold(AwaitedCalls.RETRY_MILLIS);
+    } else {
+      expectBacklog(AwaitedCalls.RETRY_MILLIS);
+    }
+  }
+
+  void answered(Depot.Origin sender) {
+    awaited.took(sender);
+  }
+
+  Optional<String> warning() {
+    return awaited.warning(clock.steadyMillis());
   }
 
   /** Why the closes are overdue, if they are. Closing anyway would make punctual scans late. */
@@ -133,8 +147,10 @@ final class Closer {
     String cause = "scanners are still sending their backlog";
     if (lead.pace().lastMillis() > STALL_MILLIS) {
       cause = "a member's disk, or the line between the members, is slow";
-    } else if (turnedAwayAt > steady - OVERDUE_MILLIS) {
+    } else if (awaited.awaitsRetries(steady)) {
       cause = "scanners keep being told to try again";
+    } else if (awaited.oldest(steady).orElse(steady) <= steady - OVERDUE_MILLIS) {
+      cause = "a scanner's call is still under way";
     }
     return Optional.of(
         "its closes have been held back for %d s, because %s"
@@ -158,7 +174,8 @@ final class Closer {
   }
 
   private boolean isHolding() {
-    return clock.steadyMillis() < holdUntil || backlog.isComing();
+    long steady = clock.steadyMillis();
+    return steady < holdUntil || backlog.isComing() || awaited.awaitsRetries(steady);
   }
 
   private void wake() {
@@ -195,6 +212,7 @@ final class Closer {
     if (outage > PAUSE_MILLIS) {
       upToDateAt = hasBeenOut ? upToDateAt : steady;
       hasBeenOut = true;
+      awaited.wasOut(outage);
       hold(noCallFailed ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
     if (steady < holdUntil || backlog.holdsEveryClose()) {
@@ -272,12 +290,16 @@ final class Closer {
   }
 
   private void hold(long grace) {
+    expectBacklog(grace);
+    holdUntil = Math.max(holdUntil, clock.steadyMillis() + grace);
+  }
+
+  private void expectBacklog(long grace) {
     long steady = clock.steadyMillis();
     stretchMillis = Math.max(isHolding() ? stretchMillis : SHORT_GRACE_MILLIS, grace / 4);
-    holdUntil = Math.max(holdUntil, steady + grace);
     backlog.expect(
         closedThrough,
-        holdUntil,
+        Math.max(holdUntil, steady + grace),
         steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
   }
 

@@ -14,9 +14,8 @@ final class DelayReports {
   private final Clock clock;
   private final Member member;
 
-  // Steady times.
+  /** A steady time. */
   private long nextReport = Long.MIN_VALUE;
-  private long nextRefusal = Long.MIN_VALUE;
 
   DelayReports(Clock clock, Member member) {
     this.clock = clock;
@@ -34,13 +33,6 @@ final class DelayReports {
     } else if (now >= nextReport) {
       nextReport = now + APART_MILLIS;
       member.reportFactsUnderWay(ageMillis);
-    }
-  }
-
-  void turnedAway() {
-    if (clock.steadyMillis() >= nextRefusal) {
-      nextRefusal = clock.steadyMillis() + APART_MILLIS;
-      member.reportTurnedAway();
     }
   }
 }

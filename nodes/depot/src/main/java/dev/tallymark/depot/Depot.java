@@ -3,6 +3,9 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.ledger.Account;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -96,6 +99,18 @@ public interface Depot {
    */
   record Origin(Optional<String> scanner, Optional<String> key) {
     public static final Origin TRUSTED = new Origin(Optional.empty(), Optional.empty());
+
+    public void write(Out out) {
+      new TaggedFields()
+          .putIfPresent(1, scanner, (name, o) -> o.text(name))
+          .putIfPresent(2, key, (text, o) -> o.text(text))
+          .write(out);
+    }
+
+    public static Origin read(In in) {
+      TaggedFields fields = TaggedFields.read(in);
+      return new Origin(fields.get(1, In::text), fields.get(2, In::text));
+    }
   }
 
   /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
@@ -105,21 +120,19 @@ public interface Depot {
     append(Origin.TRUSTED, stream, rows, keepLate, done);
   }
 
-  /** An append whose body is being read. While it progresses, closes by the clock wait for it. */
+  /** An append that has not been given to the depot yet. Closes by the clock wait for it. */
   interface Upload {
-    default void progressed() {}
-
     /** Its facts have been given to the depot, or never will be. */
     default void ended() {}
+
+    /** It has ended, and its sender was told to try again. */
+    default void turnedAway() {}
   }
 
   /** An append has begun to arrive. */
-  default Upload upload() {
+  default Upload upload(Origin origin) {
     return new Upload() {};
   }
-
-  /** An append was refused for lack of room before it got here, and will be sent again. */
-  default void turnedAway() {}
 
   /** Its health, but for work that is merely overdue. */
   default Health readiness() {

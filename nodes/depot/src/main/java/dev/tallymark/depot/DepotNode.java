@@ -274,6 +274,9 @@ public final class DepotNode implements Depot {
     if (unfinishedSearch().isPresent()) {
       return unfinishedSearch();
     }
+    if (owner != null && owner.warning().isPresent()) {
+      return owner.warning();
+    }
     return log.setAside()
         .warning(site == null ? 0 : site.listed().status().history().restoredBefore())
         .or(() -> site == null ? Optional.empty() : site.member.warning())
@@ -311,12 +314,12 @@ public final class DepotNode implements Depot {
   }
 
   private void submit(Request request, Consumer<Response> done) {
+    long came = host.clock().steadyMillis();
     Consumer<Response> answer =
         response -> {
-          if (request.hasFacts()
-              && response instanceof Response.Replied(Reply reply)
+          if (response instanceof Response.Replied(Reply reply)
               && (reply instanceof Overloaded || reply instanceof Unavailable)) {
-            turnedAway();
+            request.sender().ifPresent(it -> factsMissed(it, host.clock().steadyMillis() - came));
           }
           done.accept(response);
         };
@@ -328,16 +331,15 @@ public final class DepotNode implements Depot {
   }
 
   @Override
-  public Upload upload() {
-    return calls.upload();
+  public Upload upload(Origin origin) {
+    return calls.upload(origin);
   }
 
-  @Override
-  public void turnedAway() {
+  private void factsMissed(Origin sender, long ageMillis) {
     if (owner != null) {
-      owner.turnedAway();
+      owner.factsMissed(sender, ageMillis);
     } else if (site != null) {
-      site.delays.turnedAway();
+      site.member.reportFactsMissed(sender, ageMillis);
     }
   }
 
@@ -503,9 +505,9 @@ public final class DepotNode implements Depot {
     }
 
     @Override
-    public void peerTurnedAway() {
+    public void peerMissedFacts(Origin sender, long ageMillis) {
       if (owner != null) {
-        owner.turnedAway();
+        owner.factsMissed(sender, ageMillis);
       }
     }
 
@@ -562,6 +564,11 @@ public final class DepotNode implements Depot {
       } else if (site != null) {
         site.delays.factsUnderWay(ageMillis);
       }
+    }
+
+    @Override
+    public void factsMissed(Origin sender, long ageMillis) {
+      DepotNode.this.factsMissed(sender, ageMillis);
     }
 
     @Override

@@ -238,6 +238,10 @@ final class Owner {
     return closer == null ? Optional.empty() : closer.trouble();
   }
 
+  Optional<String> warning() {
+    return closer == null ? Optional.empty() : closer.warning();
+  }
+
   boolean holdsFeeds() {
     return pause.holdsFeeds();
   }
@@ -282,10 +286,9 @@ final class Owner {
     }
   }
 
-  /** A scanner has been told to try again, so its facts are still to come. */
-  void turnedAway() {
+  void factsMissed(Depot.Origin sender, long ageMillis) {
     if (closer != null) {
-      closer.turnedAway();
+      closer.factsMissed(sender, ageMillis);
     }
   }
 
@@ -298,9 +301,6 @@ final class Owner {
   /** Calls back once, or never if the session ends first. */
   void carryOut(Request request, Consumer<Response> done) {
     if (!hasRoomFor(request.weight())) {
-      if (request.hasFacts()) {
-        turnedAway();
-      }
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
     }
@@ -442,6 +442,7 @@ final class Owner {
       return intake.append(append, Time.NEVER, limits.latestFact());
     }
     Intake.Decision decision = intake.append(append, lead.now(), limits.latestFact());
+    closer.answered(append.origin());
     if (isOffice) {
       return decision;
     }

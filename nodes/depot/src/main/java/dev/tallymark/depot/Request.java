@@ -5,7 +5,6 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,12 +43,13 @@ sealed interface Request {
   /** With no change it only reads. */
   record ChangeSources(SourceState change) implements Request {}
 
-  default boolean hasFacts() {
+  /** Where its facts come from, if it has any. */
+  default Optional<Depot.Origin> sender() {
     return switch (this) {
-      case Append _ -> true;
-      case FromSource(_, AppendOrClose request) -> request.hasFacts();
-      case UnderSchema(_, Request request) -> request.hasFacts();
-      default -> false;
+      case Append append -> Optional.of(append.origin());
+      case FromSource(_, AppendOrClose request) -> request.sender();
+      case UnderSchema(_, Request request) -> request.sender();
+      default -> Optional.empty();
     };
   }
 
@@ -67,10 +67,7 @@ sealed interface Request {
     switch (this) {
       case Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin) -> {
         FactBatch.of(rows).write(out.octet(0).natural(stream));
-        new TaggedFields()
-            .putIfPresent(1, origin.scanner(), (name, o) -> o.text(name))
-            .putIfPresent(2, origin.key(), (key, o) -> o.text(key))
-            .write(out.flag(keepLate));
+        origin.write(out.flag(keepLate));
       }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
@@ -123,14 +120,9 @@ sealed interface Request {
     };
   }
 
-  private static Depot.Origin origin(TaggedFields fields) {
-    return new Depot.Origin(fields.get(1, In::text), fields.get(2, In::text));
-  }
-
   private static AppendOrClose appendOrClose(int kind, In in) {
     return switch (kind) {
-      case 0 ->
-          new Append(in.index(), FactBatch.read(in), in.flag(), origin(TaggedFields.read(in)));
+      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag(), Depot.Origin.read(in));
       case 1 -> new Close(in.signed(), in.list(In::index));
       default -> throw new In.Malformed("not a request");
     };

@@ -3,9 +3,14 @@ package dev.tallymark.depot;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes by the clock do not overtake a scan that the depot itself has kept waiting. */
 class PunctualScansTest {
@@ -48,18 +53,104 @@ class PunctualScansTest {
   }
 
   @Test
-  void anUploadIsWaitedForOnlyWhileItProgresses() {
+  void anUploadIsWaitedForUntilItEndsHoweverItStalls() {
     for (var asked : rig.site) {
       byte[] row = scan("P", rig.world.wallMillis());
-      Depot.Upload upload = asked.node().upload();
-      for (int piece = 0; piece < 20; piece++) {
-        asked.call(_ -> upload.progressed());
-        rig.world.run(400);
-      }
+      Depot.Upload upload = begin(asked, sender("handheld", "key"));
+      rig.world.run(25_000);
       assertThat(rig.append(asked, row)).isEqualTo(Rig.acked(1));
+      asked.call(_ -> upload.ended());
       rig.world.run(2500);
       assertThat(lagOfCloses(rig)).isLessThan(1100);
     }
+  }
+
+  @Test
+  void oneThatNeverEndsIsGivenUpAndHealthNamesItsScanner() {
+    begin(rig.b, sender("handheld", "key"));
+    rig.world.run(33_000);
+
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+    assertThat(rig.a.node().warning().orElse("")).contains("`handheld`", "late");
+    assertThat(rig.site).allMatch(Rig::serves);
+  }
+
+  @Test
+  void norDoesOneAtANodeThatDiesHoldTheCloses() {
+    begin(rig.spare(), sender("handheld", "key"));
+    rig.world.run(3000);
+    rig.spare().crash();
+    rig.world.run(2500);
+
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCallThatIsToldToTryAgainIsAwaitedFromItsFirstTryAtAnyNode(boolean keepsItsKey) {
+    byte[] row = scan("P", rig.world.wallMillis());
+    for (int tries = 0; tries < 5; tries++) {
+      var asked = rig.site.get(tries % rig.site.size());
+      Depot.Upload upload = begin(asked, sender("belt", keepsItsKey ? "key" : "key" + tries));
+      rig.world.run(4000);
+      asked.call(_ -> upload.turnedAway());
+      rig.world.run(1000);
+    }
+
+    assertThat(rig.append(rig.b, row)).isEqualTo(Rig.acked(1));
+    rig.world.run(3500);
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void oneThatIsToldSoForEverHoldsTheClosesOnceAndTakesNoTimeFromAnother() {
+    turnAway(33, _ -> sender("belt", "key"));
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+    assertThat(rig.a.node().warning().orElse("")).contains("`belt`", "late");
+
+    byte[] row = scan("P", rig.world.wallMillis());
+    turnAway(20, second -> sender(second % 2 == 0 ? "gate" : "belt", "key"), 500);
+    assertThat(rig.append(rig.b, row)).isEqualTo(Rig.acked(1));
+    turnAway(5, _ -> sender("belt", "key"));
+    assertThat(lagOfCloses(rig)).isLessThan(1100);
+  }
+
+  @Test
+  void callsThatAreTurnedAwayOneAfterAnotherKeepTheClosesHalfAMinuteBehindAtMost() {
+    turnAway(120, second -> sender("belt", "key" + second));
+
+    assertThat(lagOfCloses(rig)).isBetween(29_000L, 32_000L);
+  }
+
+  @Test
+  void aScannerThatAnOverloadPutsMinutesBehindLosesNoScan() {
+    long at = rig.world.wallMillis();
+    for (int batch = 0; batch < 100; batch++, at += 1000) {
+      turnAway(2, _ -> Depot.Origin.TRUSTED);
+      assertThat(rig.append(rig.b, scan("P", at))).isEqualTo(Rig.acked(1));
+    }
+  }
+
+  private void turnAway(int times, IntFunction<Depot.Origin> sender) {
+    turnAway(times, sender, 1000);
+  }
+
+  private void turnAway(int times, IntFunction<Depot.Origin> sender, long apartMillis) {
+    for (int i = 0; i < times; i++) {
+      Depot.Upload upload = begin(rig.b, sender.apply(i));
+      rig.b.call(_ -> upload.turnedAway());
+      rig.world.run(apartMillis);
+    }
+  }
+
+  private static Depot.Origin sender(String scanner, String key) {
+    return new Depot.Origin(Optional.of(scanner), Optional.of(key));
+  }
+
+  private static Depot.Upload begin(Machine<DepotNode> asked, Depot.Origin sender) {
+    var begun = new ArrayList<Depot.Upload>();
+    asked.call(node -> begun.add(node.upload(sender)));
+    return begun.getFirst();
   }
 
   @Test

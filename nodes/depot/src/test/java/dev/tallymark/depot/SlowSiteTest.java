@@ -69,7 +69,7 @@ class SlowSiteTest {
   void closesThatWaitForScannersWhoAreTurnedAwayShowInHealth() {
     Rig rig = settled(0);
     for (int i = 0; i < 20; i++) {
-      rig.b.call(DepotNode::turnedAway);
+      rig.b.call(node -> node.upload(Depot.Origin.TRUSTED).turnedAway());
       rig.world.run(1000);
     }
     assertThat(rig.a.node().health().toString()).contains("held back", "try again");

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Point;
@@ -122,8 +123,8 @@ sealed interface Message {
   /** To the owner: the age of the sender's oldest call whose facts are still on their way. */
   record FactsUnderWay(OptionalLong ageMillis) implements Message {}
 
-  /** To the owner: the sender has told a scanner to try again. */
-  record TurnedAway() implements Message {}
+  /** To the owner: the sender has told a call to try again, or has had it for too long. */
+  record FactsMissed(Depot.Origin sender, long ageMillis) implements Message {}
 
   /** One call has kept the sender silent for so long, and may do the same to any owner. */
   record WasBusy(long millis) implements Message {}

@@ -64,7 +64,8 @@ final class DepotCalls {
   }
 
   void append(Exchange exchange) {
-    withStream(exchange, stream -> append(exchange, stream));
+    var watch = new UploadWatch(exchange, originOf(exchange, 0), supervisor);
+    withStream(exchange, stream -> append(exchange, stream, watch));
   }
 
   /** The number of the stream that the path names. */
@@ -94,7 +95,7 @@ final class DepotCalls {
         });
   }
 
-  private void append(Exchange exchange, int stream) {
+  private void append(Exchange exchange, int stream, UploadWatch watch) {
     Schema schema = schemas.get();
     ReferenceCalls.requireHeld(schema, depot, stream);
     // Each stream is followed by its companion.
@@ -120,24 +121,22 @@ final class DepotCalls {
     Optional<OffsetsLine> offsets =
         hasOffsets(exchange) ? Optional.of(new OffsetsLine(parse)) : Optional.empty();
     Runnable store =
-        () ->
-            store(
-                exchange,
-                stream,
-                facts,
-                ReferenceCalls.marked(exchange, schemas.get(), stream, facts.finish()),
-                late.map("keep"::equals),
-                offsets.map(OffsetsLine::step));
-    var watch = new UploadWatch(exchange, supervisor);
+        () -> {
+          store(
+              exchange,
+              stream,
+              facts,
+              ReferenceCalls.marked(exchange, schemas.get(), stream, facts.finish()),
+              late.map("keep"::equals),
+              offsets.map(OffsetsLine::step));
+          watch.ended();
+        };
     Consumer<byte[]> read = offsets.isPresent() ? offsets.get() : parse;
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
-        read.andThen(_ -> watch.progressed()),
-        () -> {
-          whenParsed(exchange, schema, stream, facts, parse, store);
-          watch.ended();
-        });
+        read,
+        () -> whenParsed(exchange, schema, stream, facts, parse, store));
   }
 
   /** Whoever can move a source's offsets can make it skip records. */

@@ -10,15 +10,10 @@ final class UploadWatch {
   private final Optional<Supervisor.Running<Depot>> running;
   private Depot.Upload upload = new Depot.Upload() {};
 
-  UploadWatch(Exchange exchange, Supervisor<Depot> supervisor) {
+  UploadWatch(Exchange exchange, Depot.Origin origin, Supervisor<Depot> supervisor) {
     running = supervisor.running();
-    tell(depot -> upload = depot.upload());
-    progressed();
+    tell(depot -> upload = depot.upload(origin));
     exchange.whenFinished(() -> finished(exchange));
-  }
-
-  void progressed() {
-    tell(_ -> upload.progressed());
   }
 
   void ended() {
@@ -26,20 +21,19 @@ final class UploadWatch {
   }
 
   private void finished(Exchange exchange) {
-    if (exchange.response().getStatusCode() != 429) {
+    int status = exchange.response().getStatusCode();
+    if (status != 429 && status != 503) {
       ended();
-      return;
-    }
-    turnedAway();
-    if (!exchange.request().isEnded()) {
+    } else if (exchange.request().isEnded()) {
+      turnedAway();
+    } else {
       // Many clients see the reply only when they have sent the whole body.
-      exchange.request().handler(_ -> progressed()).endHandler(_ -> turnedAway());
+      var _ = exchange.request().handler(_ -> {}).resume().end().onComplete(_ -> turnedAway());
     }
   }
 
   private void turnedAway() {
-    tell(Depot::turnedAway);
-    ended();
+    tell(_ -> upload.turnedAway());
   }
 
   private void tell(Consumer<Depot> news) {

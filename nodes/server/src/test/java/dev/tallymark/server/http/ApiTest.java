@@ -110,7 +110,25 @@ class ApiTest {
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
 
+  private final List<String> uploadNews = new CopyOnWriteArrayList<>();
+
   private final class EndlessDepot implements Depot {
+    @Override
+    public Upload upload(Origin origin) {
+      uploadNews.add("began");
+      return new Upload() {
+        @Override
+        public void ended() {
+          uploadNews.add("ended");
+        }
+
+        @Override
+        public void turnedAway() {
+          uploadNews.add("turned away");
+        }
+      };
+    }
+
     @Override
     public void handOver(Runnable done) {
       done.run();
@@ -591,6 +609,33 @@ class ApiTest {
     call("POST /v1/facts/reading", largest);
     until(() -> appends.size() == 4);
     assertThat(head(call("POST /v1/close", "{\"through\": 1}"))).contains("429", "Retry-After");
+  }
+
+  @Test
+  void theDepotHearsOfAnAppendThatGets503ForAStreamOrColumnThatItMayLack() throws Exception {
+    serveDepot();
+    String wider = FactLinesTest.GOOD.replaceFirst("\\{", "{\"added\": 1, ");
+
+    assertThat(head(call("POST /v1/facts/added", FactLinesTest.GOOD))).contains(" 503 ");
+    until(() -> uploadNews.size() == 2);
+    assertThat(head(call("POST /v1/facts/reading", wider))).contains(" 503 ");
+    until(() -> uploadNews.size() == 4);
+    assertThat(uploadNews).containsExactly("began", "turned away", "began", "turned away");
+  }
+
+  @Test
+  void andOfOneWhoseSenderHangsUpBeforeItsBodyIsWhole() throws Exception {
+    serveDepot();
+    for (String stream : List.of("reading", "added")) {
+      uploadNews.clear();
+      BufferedReader reply = send(request("POST /v1/facts/" + stream, tokens.admin(), 100) + "{");
+      until(() -> uploadNews.size() == 1);
+      if (stream.equals("added")) {
+        assertThat(head(reply)).contains(" 503 ");
+      }
+      sockets.getLast().close();
+      until(() -> uploadNews.size() == 2);
+    }
   }
 
   @Test

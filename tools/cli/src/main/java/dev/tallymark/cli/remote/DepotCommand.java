@@ -1,6 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Calls;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import java.io.IOException;
@@ -73,7 +74,7 @@ public final class DepotCommand extends Family {
     @Parameters(paramLabel = "DEPOT", description = "Which depots.")
     private List<String> depots = new ArrayList<>();
 
-    @Option(names = "--all", description = "Every depot in cluster.json.")
+    @Option(names = "--all", description = "Every depot in cluster.json, and not the office.")
     private boolean all;
 
     @Option(
@@ -149,7 +150,7 @@ public final class DepotCommand extends Family {
     @Parameters(index = "1..*", paramLabel = "DEPOT", description = "Which depots.")
     private List<String> depots = new ArrayList<>();
 
-    @Option(names = "--all", description = "Every depot in cluster.json.")
+    @Option(names = "--all", description = "Every depot in cluster.json, and not the office.")
     private boolean all;
 
     @Option(
@@ -187,7 +188,7 @@ public final class DepotCommand extends Family {
     @Parameters(paramLabel = "DEPOT", description = "Which depots.")
     private List<String> depots = new ArrayList<>();
 
-    @Option(names = "--all", description = "Every depot in cluster.json.")
+    @Option(names = "--all", description = "Every depot in cluster.json, and not the office.")
     private boolean all;
 
     @Override
@@ -223,7 +224,10 @@ public final class DepotCommand extends Family {
   }
 
   private static List<String> chosen(Fleet fleet, List<String> named, boolean all) {
-    List<String> chosen = all ? fleet.depots() : named;
+    List<String> chosen =
+        all
+            ? fleet.depots().stream().filter(site -> !site.equals(Reference.OFFICE)).toList()
+            : named;
     if (chosen.isEmpty() || (all && !named.isEmpty())) {
       throw Failure.usage("Name the depots, or give --all and a cluster.json.");
     }
