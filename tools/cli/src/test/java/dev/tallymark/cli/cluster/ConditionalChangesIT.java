@@ -104,7 +104,7 @@ class ConditionalChangesIT {
       tally.insistIfMatch("*", "PUT", path, late).is(428);
       tally.insistIfMatch(givenUp, "PUT", path, late).is(412);
     }
-    tally.insist("GET", path, "").has(month);
+    tally.insist("GET", path, "").includes(month);
     tally.insistIfMatch(confirmed, "PUT", path, dayOfFacts).is(200);
     tally.insist("PUT", path, "{\"facts_ms\": null, \"answers_ms\": null}").is(200);
   }
