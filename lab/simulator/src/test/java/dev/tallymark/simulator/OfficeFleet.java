@@ -81,7 +81,7 @@ final class OfficeFleet {
   }
 
   long purgedThrough() {
-    return nodes.catalog.fleet().retention().expiredThrough();
+    return nodes.catalog.fleet().retention().purgedThrough();
   }
 
   Deployment deploy(String name, String source) {

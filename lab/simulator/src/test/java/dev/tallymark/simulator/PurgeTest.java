@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,6 +30,8 @@ class PurgeTest {
       o(p, k) :- booked{parcel: p, customer: c, at: t}, account{customer: c, tier: k} @ t.
       o(p, "unknown") :- booked{parcel: p, customer: c, at: t}, !account{customer: c} @ t.
       """;
+
+  private static final String SEEN = ".decl o(p: symbol) .output o o(p) :- scan{parcel: p}.";
 
   /** A booking may come for a parcel of any age. */
   private static final String ALERT =
@@ -80,6 +83,70 @@ class PurgeTest {
         .isEqualTo(Catalog.Outcome.REFUSED);
     assertThat(fleet.rows(fleet.deploy("next", asOf.formatted(purged + 1))))
         .containsExactly(List.of("ann"));
+  }
+
+  @Test
+  void aPurgeExpiresNoFact() {
+    deploy("tiers", 1);
+    deleteTheLeaver();
+    fleet.send("scan", "p", "d000", 99_000L, "arrive");
+    closeAll(100_000);
+    rest();
+
+    assertThat(fleet.nodesWith("one who leaves")).isEmpty();
+    assertThat(fleet.nodes.catalog.fleet().retention().expiredThrough()).isEqualTo(Time.NEVER);
+    assertThat(fleet.rows(fleet.deploy("all", SEEN))).containsExactly(List.of("p"));
+  }
+
+  @Test
+  void aCorrectedFirstLoadBarsNoReaderAndGoesWithTheFirstFacts() {
+    fleet.change("account", true, "one who leaves", Reference.BEGINNING + 1, "", 0L);
+    fleet.send("booked", "p", "d000", 99_000L, "ann");
+    closeAll(100_000);
+    rest();
+
+    assertThat(fleet.rows(fleet.deploy("tiers", TIERS)))
+        .containsExactly(List.of("p", "gold and more"));
+
+    fleet.send("booked", "q", "d000", 199_000L, "ann");
+    closeAll(200_000);
+    rest();
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+  }
+
+  @Test
+  void factsExpireAfterARestartWhileTheOfficeIsOff() {
+    fleet.deploy("all", SEEN);
+    deploy("tiers", 1);
+    fleet.send("scan", "old", "d000", 1_000L, "arrive");
+    closeAll(30_000);
+    rest();
+    ScriptedFleet.site(OFFICE).forEach(node -> fleet.nodes.member(node).crash());
+    fleet.nodes.tally("t0").crash();
+    fleet.nodes.tally("t0").start();
+
+    fleet.send("scan", "p", "d000", 40_000L, "a status that expires");
+    fleet.send("scan", "q", "d000", 99_000L, "arrive");
+    fleet.close(100_000, "d000", "d001", "d002");
+    rest();
+
+    assertThat(fleet.nodes.tally("t0").node().isWhole()).isTrue();
+    assertThat(fleet.nodesWith("a status that expires")).isEmpty();
+  }
+
+  @Test
+  void aTwinOnAnEmptyDiskIsNotWholeWhileTheOfficeMayYetRefuseIt() {
+    deploy("tiers", 1);
+    deleteTheLeaver();
+    closeAll(100_000);
+    rest();
+    ScriptedFleet.site(OFFICE).forEach(node -> fleet.nodes.member(node).crash());
+    fleet.nodes.tally("t0").crash();
+
+    fleet.nodes.wipeAndStart("t1");
+    rest();
+
+    assertThat(fleet.nodes.tally("t1").node().isWhole()).isFalse();
   }
 
   @Test

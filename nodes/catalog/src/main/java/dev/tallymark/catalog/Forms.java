@@ -174,7 +174,8 @@ final class Forms {
                   })
               .natural(c.factsMillis().orElse(0))
               .natural(c.answersMillis().orElse(0));
-      case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
+      case Change.Expire c ->
+          out.octet(c.onlyPurges() ? 28 : 21).signed(c.through()).natural(c.factsMillis());
       case Change.IssueToken c -> c.bearer().write(out.octet(30).text(c.hash()).signed(c.now()));
       case Change.RevokeToken c -> out.octet(31).text(c.hash());
       case Change.ByCaller(Change.Caller caller, var precondition, Change asked) -> {
@@ -340,6 +341,7 @@ final class Forms {
       case 22 -> readRetain(in, Change.Retain.Call.UNTAGGED);
       case 23 -> readRetain(in, Change.Retain.Call.TAGGED);
       case 21 -> new Change.Expire(in.signed(), in.natural());
+      case 28 -> new Change.Expire(in.signed(), in.natural(), true);
       case 30 -> readIssue(in);
       case 31 -> new Change.RevokeToken(in.text());
       default -> throw new In.Malformed("not a change");

@@ -23,6 +23,12 @@ final class ReferencePurger {
   /** So many entries are worth a purge that drops no row, since each new copy reads them all. */
   private static final long MANY_ENTRIES = 100_000;
 
+  /**
+   * Changes before a reference's first close are stamped with about the beginning of time, however
+   * new they are. They are no reason to bar reads of the past, and go with the first later purge.
+   */
+  private static final long FIRST_LOAD = Reference.BEGINNING + Integer.MAX_VALUE;
+
   private final Catalog catalog;
   private final Log log;
   private final Lead lead;
@@ -66,7 +72,7 @@ final class ReferencePurger {
     long millis = fleet.retention().factsMillis().getAsLong();
     askCatalog(fleet, millis);
     if (underWay == null) {
-      begin(fleet.retention().expiredThrough(), millis);
+      begin(fleet.retention().purgedThrough(), millis);
     } else if (underWay.isWritten() && reaper.prepareToDrop(underWay, fleet)) {
       new LoggedSources(log).carriedPast(underWay.start()).map(List::of).ifPresent(lead::append);
       lead.append(List.of(underWay.expiry()));
@@ -85,21 +91,20 @@ final class ReferencePurger {
     if (limits.fleetIsOnWallClock()) {
       due = Math.min(due, Reaper.dueAt(log.horizon(log.committed()), millis));
     }
-    if (due > Math.max(fleet.retention().expiredThrough(), Reference.BEGINNING)
-        && endsARow(purgeable(due, millis))) {
-      reaper.propose(new Change.Expire(due, millis), 1);
+    if (due > fleet.retention().purgedThrough() && endsARow(FIRST_LOAD, purgeable(due, millis))) {
+      reaper.propose(new Change.Expire(due, millis, true), 1);
     }
   }
 
-  private void begin(long expiredThrough, long millis) {
-    List<Long> purged = purgeable(expiredThrough, millis);
+  private void begin(long purgedThrough, long millis) {
+    List<Long> purged = purgeable(purgedThrough, millis);
     boolean isLong =
-        expiredThrough > log.base().through()
+        purgedThrough > log.base().through()
             && log.length() - log.base().wholeFrom() > MANY_ENTRIES;
     boolean isSwept = !endsARow(log.streams().all().stream().map(log.base()::forgotten).toList());
     // An earlier owner's purge may lie at the end of the log, and must have had its effect.
     if (isSwept && !log.hasPendingExpiry() && (isLong || endsARow(purged))) {
-      underWay = new KeptRows(log, Math.max(expiredThrough, log.base().through()), purged);
+      underWay = new KeptRows(log, Math.max(purgedThrough, log.base().through()), purged);
       write(underWay);
     }
   }
@@ -121,10 +126,14 @@ final class ReferencePurger {
   }
 
   private boolean endsARow(List<Long> throughByStream) {
+    return endsARow(Time.NEVER, throughByStream);
+  }
+
+  private boolean endsARow(long from, List<Long> throughByStream) {
     return KeptRows.referencesOf(log.streams()).stream()
         .anyMatch(
             stream ->
-                log.index().references().firstUnpurged(stream).orElse(Time.FOR_EVER)
+                log.index().references().firstUnpurged(stream, from).orElse(Time.FOR_EVER)
                     <= throughByStream.get(stream));
   }
 

@@ -87,7 +87,7 @@ public final class LookupPlanner {
         .filter(LookupPlanner::selectsFromEveryStream);
   }
 
-  private static boolean readsAReference(Program program) {
+  public static boolean readsAReference(Program program) {
     return program.rules().stream()
         .flatMap(rule -> Literals.atoms(rule.body()).stream())
         .anyMatch(atom -> program.relation(atom.relation()).isReference());

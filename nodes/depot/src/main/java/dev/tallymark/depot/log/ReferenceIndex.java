@@ -124,9 +124,12 @@ public final class ReferenceIndex {
     return count;
   }
 
-  /** The clock of the earliest change that may have ended a row, and that no purge has passed. */
-  public OptionalLong firstUnpurged(int stream) {
-    return unpurged(stream, Time.FOR_EVER, 1).stream().mapToLong(this::clockOf).findFirst();
+  /** The first clock from a time on of a change that may have ended a row, and is not purged. */
+  public OptionalLong firstUnpurged(int stream, long from) {
+    byte[] end = Space.after(IndexKeys.REFERENCE_CHANGES.key(stream).toBytes());
+    return disk.scan(changePrefix(stream, from).toBytes(), end, 1, Integer.MAX_VALUE).stream()
+        .mapToLong(this::clockOf)
+        .findFirst();
   }
 
   /** {@code earlier} is how many changes the stream had before these. */

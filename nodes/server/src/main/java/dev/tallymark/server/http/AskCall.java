@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -114,8 +115,11 @@ final class AskCall {
           failed.getMessage()
               + " Give a later `start`, bound its rules in time, or give a `since` after the expired"
               + " facts. That hides all earlier facts, so answers may differ.";
+      Retention retention = steps.fleet().retention();
+      boolean hasExpired = retention.expiredThrough() != Time.NEVER;
       throw new Problem(422, detail)
-          .with("expired_through", steps.fleet().retention().expiredThrough())
+          .with(
+              hasExpired ? "expired_through" : "purged_through", retention.goneThrough(!hasExpired))
           .with(
               "diagnostics",
               List.of(Json.object().put("severity", "error").put("message", detail)));

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
@@ -11,6 +12,7 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
@@ -60,18 +62,33 @@ final class JsonText {
 
   /** A tuple as an object, by column name. */
   JsonText row(Relation relation, byte[] values) {
+    return row(relation, values, _ -> true, false);
+  }
+
+  /** The same as a line that a site takes, so a time that it would doubt names its unit. */
+  JsonText line(Relation relation, byte[] values, Predicate<Column> isShown) {
+    return row(relation, values, isShown, true).raw("\n");
+  }
+
+  private JsonText row(
+      Relation relation, byte[] values, Predicate<Column> isShown, boolean namesUnits) {
     List<Object> decoded = Values.decode(values);
     json.writeStartObject();
     for (int i = 0; i < decoded.size(); i++) {
-      if (relation.isReference() && !showsColumn(Reference.of(relation), decoded, i)) {
+      Column column = relation.columns().get(i);
+      if (!isShown.test(column)
+          || (relation.isReference() && !showsColumn(Reference.of(relation), decoded, i))) {
         continue;
       }
-      Column column = relation.columns().get(i);
       json.writeName(column.name());
-      if (decoded.get(i) instanceof Long bits) {
-        number(column.type(), bits);
-      } else {
+      if (!(decoded.get(i) instanceof Long bits)) {
         json.writeString((String) decoded.get(i));
+      } else if (namesUnits
+          && column.type() == Type.TIME
+          && !TimeRule.UNKNOWN.keeps(bits, column.role() == Column.Role.CLOCK)) {
+        json.writeString(bits + TimeRule.MILLISECONDS.unit());
+      } else {
+        number(column.type(), bits);
       }
     }
     if (relation.isReference() && isDeletion(Reference.of(relation), decoded)) {

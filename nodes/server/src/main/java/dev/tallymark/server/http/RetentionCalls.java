@@ -142,9 +142,10 @@ final class RetentionCalls {
     retention.answersMillis().ifPresent(millis -> body.put(ANSWERS, millis));
     if (retention.expiredThrough() != Time.NEVER) {
       body.put("expired_through", retention.expiredThrough());
-      if (session.ask(machines -> machines.catalog().current().office().isPresent())) {
-        body.put(PURGED_THROUGH, retention.expiredThrough());
-      }
+    }
+    if (retention.purgedThrough() != Time.NEVER
+        && session.ask(machines -> machines.catalog().current().office().isPresent())) {
+      body.put(PURGED_THROUGH, retention.purgedThrough());
     }
     session.exchange().reply(200, body);
   }

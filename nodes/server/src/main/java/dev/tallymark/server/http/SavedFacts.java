@@ -2,21 +2,28 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.ReferenceIndex.Indexed;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.server.host.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
@@ -43,7 +50,51 @@ public record SavedFacts(Store store, Schema schema) {
     return facts + writeAll(log.setAside()::forEachStranded, log, stream, successor, out);
   }
 
-  /** The same for the facts that this copy of the log has given up for another's entries. */
+  /**
+   * Writes a reference as a snapshot, and says how many rows that has.
+   *
+   * @param now changes that are dated later, and are not closed, go to {@code ahead} instead
+   */
+  public long writeSnapshot(int stream, long now, Writer out, Writer ahead) throws IOException {
+    Log log = open();
+    Relation relation = log.streams().known().newest().streams().get(stream);
+    Function<byte[], ReferenceRow> reader = log.streams().referenceRows(stream);
+    long asOf = Math.max(now, Saturating.add(Mark.of(log.marks(), stream).through(), 1));
+    var text = new JsonText(out);
+    var later = new JsonText(ahead);
+    long rows = 0;
+    Optional<ReferenceRow> last = Optional.empty();
+    byte[] holding = null;
+    for (List<Indexed> page; !(page = log.index().references().page(stream, last)).isEmpty(); ) {
+      for (Indexed change : page) {
+        ReferenceRow row = reader.apply(change.row());
+        if (last.filter(before -> !Arrays.equals(before.key(), row.key())).isPresent()) {
+          rows += writeIfAny(holding, relation, text);
+          holding = null;
+        }
+        if (row.clock() > asOf) {
+          later.line(relation, change.row(), _ -> true);
+        } else {
+          holding = row.isDeletion() ? null : change.row();
+        }
+        last = Optional.of(row);
+      }
+    }
+    rows += writeIfAny(holding, relation, text);
+    text.json().flush();
+    later.json().flush();
+    return rows;
+  }
+
+  private static int writeIfAny(byte @Nullable [] row, Relation reference, JsonText text) {
+    if (row == null) {
+      return 0;
+    }
+    text.line(reference, row, column -> column.role() != Column.Role.CLOCK);
+    return 1;
+  }
+
+  /** As {@link #write}, the facts that this copy of the log has given up for another's. */
   public long writeSetAside(int stream, String successor, Writer out) throws IOException {
     Log log = open();
     return writeAll(log.setAside()::forEach, log, stream, successor, out);
@@ -80,7 +131,7 @@ public record SavedFacts(Store store, Schema schema) {
     for (byte[] row : held.rows()) {
       // A fact that was kept as late loses the time at which it was recorded.
       byte[] fact = of == stream ? row : streams.unstamped(of, row);
-      text.row(relation, ownedBy(successor, relation, fact)).raw("\n");
+      text.line(relation, ownedBy(successor, relation, fact), _ -> true);
     }
     out.write(text.finish());
     return held.rows().size();

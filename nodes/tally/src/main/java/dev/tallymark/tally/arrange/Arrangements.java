@@ -19,6 +19,7 @@ import dev.tallymark.node.DeployBurst;
 import dev.tallymark.node.DiskArbiter;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -93,6 +94,10 @@ public final class Arrangements {
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
   private long earliestKept = Time.NEVER;
+
+  /** No new program reads a reference as of an earlier time. */
+  private long earliestRead = Time.NEVER;
+
   private boolean readersChanged;
   private boolean mayNarrow;
   private boolean mayPurge;
@@ -133,11 +138,16 @@ public final class Arrangements {
     return intake;
   }
 
-  /** The depots may have dropped facts with a clock up to this. */
-  public void setExpiredThrough(long time) {
-    long before = earliestKept;
-    earliestKept = time == Time.NEVER ? time : Saturating.add(time, 1);
-    mayPurge |= earliestKept > before;
+  /** Learns what the depots and the office may have dropped. */
+  public void follow(Retention retention) {
+    long before = earliestRead;
+    earliestKept = after(retention.expiredThrough());
+    earliestRead = after(retention.purgedThrough());
+    mayPurge |= earliestRead > before;
+  }
+
+  private static long after(long time) {
+    return time == Time.NEVER ? time : Saturating.add(time, 1);
   }
 
   /**
@@ -292,8 +302,8 @@ public final class Arrangements {
 
   /** Moves readers to better arrangements, and lets go of what nobody can read any more. */
   public void review() {
-    if ((mayPurge || readersChanged) && earliestKept != Time.NEVER) {
-      readers().forEach(reader -> reader.makeWayForPurge(earliestKept - 1));
+    if ((mayPurge || readersChanged) && earliestRead != Time.NEVER) {
+      readers().forEach(reader -> reader.makeWayForPurge(earliestRead - 1));
       mayPurge = false;
     }
     if (readersChanged) {
@@ -320,7 +330,7 @@ public final class Arrangements {
       one.supply.isSuperseded =
           !one.readers.isEmpty() && one.readers.stream().allMatch(ArrangementReader::mayMove);
     }
-    rewrites.review(host.clock().steadyMillis(), earliestKept);
+    rewrites.review(host.clock().steadyMillis(), earliestRead);
   }
 
   /** What its programs hold of the disk with their rows. */
@@ -490,7 +500,7 @@ public final class Arrangements {
         read,
         new Demand(own, read.since(schema, planned.program().since())),
         siblings,
-        earliestKept,
+        schema.isReference(read.spec().stream()) ? earliestRead : earliestKept,
         schema.isReference(read.spec().stream()) ? planned.program().firstRead() : Time.FOR_EVER);
   }
 
@@ -549,12 +559,12 @@ public final class Arrangements {
   /** No further than the catalog lets new programs read, so that each of those can share them. */
   private void raiseFirstReads() {
     if (store.all().stream()
-        .noneMatch(one -> store.isOfAReference(one) && one.firstRead < earliestKept)) {
+        .noneMatch(one -> store.isOfAReference(one) && one.firstRead < earliestRead)) {
       return;
     }
     var needed = new LinkedHashMap<SharedArrangement, Long>();
     for (ArrangementReader reader : readers().toList()) {
-      long first = Math.min(earliestKept, reader.firstRead());
+      long first = Math.min(earliestRead, reader.firstRead());
       needed.merge(reader.current, first, Math::min);
       if (reader.successor != null) {
         needed.merge(reader.successor, first, Math::min);

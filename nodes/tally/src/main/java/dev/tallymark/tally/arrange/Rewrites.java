@@ -76,7 +76,7 @@ final class Rewrites {
   }
 
   /** Begins the next rewrite, or gives up one that cannot go on. */
-  void review(long now, long earliestKept) {
+  void review(long now, long earliestRead) {
     restsUntil.values().removeIf(until -> until <= now);
     if (search != null) {
       return;
@@ -103,12 +103,12 @@ final class Rewrites {
       leastFreeBytes = copy == null ? 0 : store.freeBytes() / 2;
       sources().forEach(source -> restsUntil.put(source, now + RETRY_MILLIS));
       if (copy == null) {
-        searchAReference(settled, now, earliestKept);
+        searchAReference(settled, now, earliestRead);
       }
     }
   }
 
-  private void searchAReference(List<SharedArrangement> settled, long now, long earliestKept) {
+  private void searchAReference(List<SharedArrangement> settled, long now, long earliestRead) {
     searchedAt.keySet().retainAll(store.all());
     for (SharedArrangement one : settled) {
       if (one.firstRead == Time.NEVER || one.cut == null || isTooLargeToCopy(one)) {
@@ -117,7 +117,7 @@ final class Rewrites {
       long through = Math.min(one.firstRead - 1, one.cut.through(one.spec().stream()));
       // The fleet's time rises in steps, and that of a reader which lags with every close.
       boolean isDue =
-          through == earliestKept - 1
+          through == earliestRead - 1
               || now >= searchedAt.computeIfAbsent(one, _ -> now) + RETRY_MILLIS;
       if (through > one.purgedThrough && isDue) {
         searchedAt.put(one, now);

@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.WaitingRows;
 import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
@@ -214,7 +215,13 @@ public final class Ask {
     reportKeys = versions.size() > 1 ? analyses.keys(text) : Map.of();
     given = new GivenRows(reportKeys);
     StartPoint wanted =
-        start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
+        start.orElseGet(
+            () ->
+                firstKept(
+                    versions,
+                    fleet
+                        .retention()
+                        .goneThrough(LookupPlanner.readsAReference(analysis.program()))));
     boolean wantsAll = wanted.equals(StartPoint.BEGINNING);
     StartPoint from = wantsAll ? firstTick(versions.getFirst().version()) : wanted;
     versions.stream().filter(one -> from.start() < one.replacedAt()).forEach(later::add);

@@ -98,7 +98,13 @@ final class CopySoundness {
   boolean hasWorkedThroughEveryLog() {
     return caughtUp
         && twin.frontier.status().isCurrent(twin.evaluations::strains)
-        && twin.frontier.status().hasHeardEveryDepot();
+        && twin.frontier.status().hasHeardEveryDepot()
+        && !mayBeRefusedByTheOffice();
+  }
+
+  /** The office purges only what both twins have saved, so it serves one that has kept its disk. */
+  private boolean mayBeRefusedByTheOffice() {
+    return twin.frontier.status().lacksTheOffice() && twin.evaluations.readAsOfAPurgedTime();
   }
 
   /**
@@ -108,6 +114,7 @@ final class CopySoundness {
   boolean isServedByAll() {
     return twin.frontier.status().hasHeardEveryDepot()
         && twin.inbox.hasHeardEveryShard()
+        && !mayBeRefusedByTheOffice()
         && isBeyondDoubt();
   }
 
@@ -138,6 +145,8 @@ final class CopySoundness {
       return "it has caught up, and " + checkpoint.get();
     } else if (!twin.frontier.status().hasHeardEveryDepot()) {
       return "waiting for the first seal of some depots";
+    } else if (mayBeRefusedByTheOffice()) {
+      return "waiting for the first seal of the office";
     } else if (!twin.inbox.hasHeardEveryShard()) {
       return "waiting for the first seal of some shards";
     }

@@ -68,7 +68,7 @@ final class DepotStatus {
 
   /**
    * Whether every depot has sealed since the twin started, but for those that have left or may be
-   * off.
+   * off. The office is no depot.
    */
   boolean hasHeardEveryDepot() {
     return dormant
@@ -76,9 +76,21 @@ final class DepotStatus {
             .allMatch(
                 source ->
                     source.hasSealed()
+                        || source.isOffice()
                         || source.isFenced()
                         || source.hasLeft()
                         || source.isClosedAhead());
+  }
+
+  /** Whether there is an office, and the twin has never had anything of its log. */
+  boolean lacksTheOffice() {
+    return !dormant
+        && sources.stream()
+            .anyMatch(
+                source ->
+                    source.isOffice()
+                        && !source.hasSealed()
+                        && source.coverage().usual().position() == 0);
   }
 
   /** Whether the depots could now send again all that has come since that checkpoint. */

@@ -196,7 +196,16 @@ final class Evaluations {
   long purgedThrough() {
     return followed == null || followed.office().isEmpty()
         ? Time.NEVER
-        : followed.retention().expiredThrough();
+        : followed.retention().purgedThrough();
+  }
+
+  /** Whether the office would refuse some program, if the twin had nothing of its log. */
+  boolean readAsOfAPurgedTime() {
+    long purged = purgedThrough();
+    return purged != Time.NEVER
+        && all().stream()
+            .map(one -> one.program().firstRead())
+            .anyMatch(first -> first != Time.FOR_EVER && first <= purged);
   }
 
   Collection<Evaluation> all() {
@@ -225,7 +234,7 @@ final class Evaluations {
     }
     version = fleet.version();
     changed = true;
-    arrangements.setExpiredThrough(fleet.retention().expiredThrough());
+    arrangements.follow(fleet.retention());
     if (followed == null || !fleet.onlyAddsProgramsTo(followed)) {
       LongPredicate removed = fleet.removed();
       ids().stream().filter(removed::test).forEach(this::drop);

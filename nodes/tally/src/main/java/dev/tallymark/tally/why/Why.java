@@ -373,8 +373,14 @@ public final class Why {
 
   /** A version whose facts have expired is beyond what any explanation covers. */
   private boolean isKept(Timeline.Period period) {
-    return period.tenure().until() > fleet.retention().expiredThrough()
+    return period.tenure().until() > goneThrough()
         && !fleet.revisions().hasDroppedAny(period.version().tables().values());
+  }
+
+  private long goneThrough() {
+    return fleet
+        .retention()
+        .goneThrough(deployment.runs().anyMatch(run -> run.firstRead() != Time.FOR_EVER));
   }
 
   private static boolean isRuledOut(Explanation explanation) {
@@ -422,7 +428,7 @@ public final class Why {
       if (!inWindows && charged.add(guesses)) {
         caller.charge(guesses);
       }
-      long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
+      long expired = namesATime(row) ? Time.NEVER : goneThrough();
       VerdictProbe probe = exact.withinLimits(probes, ticks, expired);
       Predicate<ProbeRows> isItsOwn =
           rows -> probe.isDerived(rows) && span.includes(probe.stamp(rows));
@@ -710,8 +716,7 @@ public final class Why {
       List<String> awaits,
       ProofTree tree) {
     List<Reason> roots = probes.compute(() -> all.stream().limit(most).map(root).toList());
-    unreachable.addAll(
-        new TreeGrowth(subject, probes, tree, fleet.retention().expiredThrough()).run());
+    unreachable.addAll(new TreeGrowth(subject, probes, tree, goneThrough()).run());
     return new Explanation(
         verdict,
         version.number(),
@@ -729,7 +734,7 @@ public final class Why {
       bodies.addFirst(asked);
     }
     try {
-      return TooLateFacts.find(subject, probes, bodies, fleet.retention().expiredThrough());
+      return TooLateFacts.find(subject, probes, bodies, goneThrough());
     } catch (QuestionFailed failed) {
       if (failed.kind() == QuestionFailed.Kind.UNAVAILABLE) {
         throw failed;

@@ -427,8 +427,17 @@ public sealed interface Change {
     }
   }
 
-  /** Lets depots drop facts up to a time. Refused unless facts are still kept for so long. */
-  record Expire(long through, long factsMillis) implements Change {}
+  /**
+   * Lets depots drop facts up to a time, and the office the rows that had ended by then. Refused
+   * unless facts are still kept for so long.
+   *
+   * @param onlyPurges whether it is for the office alone
+   */
+  record Expire(long through, long factsMillis, boolean onlyPurges) implements Change {
+    public Expire(long through, long factsMillis) {
+      this(through, factsMillis, false);
+    }
+  }
 
   /**
    * Who asked for a change.

@@ -13,9 +13,9 @@ import java.util.Optional;
 public record PurgedRead(long firstRead, long through) {
   public static Optional<PurgedRead> of(Fleet fleet, long firstRead) {
     Retention retention = fleet.retention();
-    return retention.hasAllSince(firstRead)
+    return retention.hasRowsAsOf(firstRead)
         ? Optional.empty()
-        : Optional.of(new PurgedRead(firstRead, retention.expiredThrough()));
+        : Optional.of(new PurgedRead(firstRead, retention.purgedThrough()));
   }
 
   /** What follows "It " or "This program " in a refusal. */

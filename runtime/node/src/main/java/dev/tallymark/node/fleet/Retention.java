@@ -14,13 +14,43 @@ import java.util.stream.LongStream;
  * @param answersMillis the same for answers, and the evidence of their seals
  * @param expiredThrough no depot has let go of a fact with a later clock. It only rises, and the
  *     catalog takes no program that would read at or below it, so the two cannot race (I8).
+ * @param purgedThrough the same for the rows of references that were replaced or deleted by then,
+ *     and for reads as of that time. It is no earlier, and may be later: a purge expires no fact.
  */
-public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
+public record Retention(
+    OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough, long purgedThrough) {
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
 
   /** Played traffic may run years ahead. A time in microseconds is 50,000 years ahead. */
   private static final long FAR_AHEAD_MILLIS = 100L * 365 * 24 * 60 * 60 * 1000;
+
+  public Retention {
+    purgedThrough = Math.max(purgedThrough, expiredThrough);
+  }
+
+  public Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
+    this(factsMillis, answersMillis, expiredThrough, Time.NEVER);
+  }
+
+  Retention expiring(long through) {
+    return new Retention(factsMillis, answersMillis, through, purgedThrough);
+  }
+
+  Retention purging(long through) {
+    return new Retention(
+        factsMillis, answersMillis, expiredThrough, Math.max(purgedThrough, through));
+  }
+
+  /** The time after which a question finds all that it reads. */
+  public long goneThrough(boolean readsAReference) {
+    return readsAReference ? purgedThrough : expiredThrough;
+  }
+
+  /** Whether a reference can still be read as of this time. */
+  public boolean hasRowsAsOf(long time) {
+    return purgedThrough == Time.NEVER || time > purgedThrough;
+  }
 
   /** Whether a close is so far ahead of the time of day that it is no time at all. */
   public static boolean isFarAhead(long close, long now) {
@@ -52,7 +82,7 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
-    return new Retention(facts, answers, expiredThrough);
+    return new Retention(facts, answers, expiredThrough, purgedThrough);
   }
 
   /**
@@ -80,15 +110,23 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
 
   /** Whether the depots have every fact, and are not about to drop any. */
   public boolean isReplayable() {
-    return factsMillis.isEmpty() && expiredThrough == Time.NEVER;
+    return factsMillis.isEmpty() && purgedThrough == Time.NEVER;
   }
 
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
+    if (purgedThrough > expiredThrough) {
+      out.signed(purgedThrough);
+    }
   }
 
+  /** Reads to the end of the input. */
   public static Retention read(In in) {
-    return new Retention(span(in.natural()), span(in.natural()), in.signed());
+    return new Retention(
+        span(in.natural()),
+        span(in.natural()),
+        in.signed(),
+        in.hasMore() ? in.signed() : Time.NEVER);
   }
 
   /** Zero stands for no limit. */

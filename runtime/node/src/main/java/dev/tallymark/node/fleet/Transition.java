@@ -389,11 +389,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition expire(Fleet fleet, Change.Expire expire) {
     Retention held = fleet.retention();
-    boolean already = expire.through() <= held.expiredThrough();
+    boolean already = expire.through() <= held.goneThrough(expire.onlyPurges());
     if (already || !held.factsMillis().equals(OptionalLong.of(expire.factsMillis()))) {
       return unchanged(fleet, already);
     }
-    var next = new Retention(held.factsMillis(), held.answersMillis(), expire.through());
+    Retention next =
+        expire.onlyPurges() ? held.purging(expire.through()) : held.expiring(expire.through());
     return changed(fleet.with(fleet.version() + 1, next));
   }
 

@@ -13,6 +13,7 @@ import dev.tallymark.server.host.Store;
 import dev.tallymark.server.http.SavedFacts;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Parameters;
 public final class SalvageCommand extends FleetCommand {
   @Parameters(
       paramLabel = "STREAM",
-      description = "Its facts that were kept as late are printed too.")
+      description =
+          "Its facts that were kept as late are printed too. A reference is printed as a snapshot, for `tallymark reference`.")
   private String stream;
 
   @Option(
@@ -65,15 +67,26 @@ public final class SalvageCommand extends FleetCommand {
         throw new BadConfig("The schema declares no stream `" + stream + "`.");
       }
       var out = new OutputStreamWriter(System.out, UTF_8);
-      long facts =
-          setAside
-              ? saved.writeSetAside(number, successor, out)
-              : saved.write(number, successor, out);
+      var ahead = new StringWriter();
+      boolean isReference = saved.newestSchema().isReference(number);
+      long facts;
+      if (setAside) {
+        facts = saved.writeSetAside(number, successor, out);
+      } else if (isReference) {
+        facts = saved.writeSnapshot(number, System.currentTimeMillis(), out, ahead);
+      } else {
+        facts = saved.write(number, successor, out);
+      }
       out.flush();
       if (System.out.checkError()) {
         throw new IOException("the output could not be written, so it lacks facts");
       }
-      System.err.println(facts + " facts");
+      System.err.println(facts + (isReference ? " rows" : " facts"));
+      if (!ahead.toString().isEmpty()) {
+        System.err.printf(
+            "These changes are dated ahead, so the snapshot lacks them. Post them to /v1/facts/%s afterwards:%n%s",
+            stream, ahead);
+      }
     } catch (Disk.Failure failure) {
       throw new BadConfig("The backup could not be read to its end: " + failure.getMessage());
     }

@@ -55,7 +55,7 @@ class BackupIT {
       assertThat(
               tallymark("salvage", "--dir", cluster.dir(), "scan", "--from", backup, "--as", "d002")
                   .output())
-          .contains(scan("Kept", "d002", 1));
+          .contains(scan("Kept", "d002", 1).replace("\"at\":1,", "\"at\":\"1ms\","));
       Shell.Outcome onAFullDisk =
           Shell.run(
               "sh",

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,18 +123,17 @@ class ReferencePurgeIT {
   private void restoreTheOffice() throws Exception {
     Path backup = temp.resolve("backup");
     Shell.succeed(Shell.tallymark("backup", "--dir", cluster.dir(), "office-b", "--to", backup));
-    assertThat(
-            Shell.tallymark(
-                    "salvage",
-                    "--dir",
-                    cluster.dir(),
-                    "account",
-                    "--from",
-                    backup,
-                    "--as",
-                    "office")
-                .output())
-        .contains("Ann", "Bob");
+    String salvaged =
+        Shell.tallymark(
+                "salvage", "--dir", cluster.dir(), "account", "--from", backup, "--as", "office")
+            .output()
+            .lines()
+            .filter(line -> line.startsWith("{"))
+            .collect(Collectors.joining("\n"));
+    assertThat(run("reference", "account", write("salvaged.jsonl", salvaged)).exits(0))
+        .contains("0 added, 0 changed, 0 deleted, 2 unchanged");
+    backup = temp.resolve("later backup");
+    Shell.succeed(Shell.tallymark("backup", "--dir", cluster.dir(), "office-b", "--to", backup));
     List<Node> site = Stream.of("office-a", "office-b", "office-c").map(cluster::node).toList();
     for (Node node : site) {
       node.signal("STOP");
