@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -24,10 +25,19 @@ public enum TimeRule {
   MICROSECONDS("us", -3),
   NANOSECONDS("ns", -6);
 
-  /** A number that cannot be trusted. The message follows "a number that", and has no value. */
+  /**
+   * A time that cannot be trusted. The message begins with "a number" or "a date", and has no
+   * value.
+   */
   public static final class Doubtful extends Exception {
     Doubtful(String cause) {
       super(cause, null, false, false);
+    }
+
+    /** The message, with the column that has this time. */
+    public String in(String column) {
+      return String.join(
+          " in `" + column + "` that ", String.valueOf(getMessage()).split(" that ", 2));
     }
   }
 
@@ -45,6 +55,17 @@ public enum TimeRule {
   // 31 December 9999, in any zone.
   private static final long LAST_DAY = Instant.parse("9999-12-30T10:00:00Z").toEpochMilli();
   private static final long LAST_DAY_END = Instant.parse("+10000-01-01T12:00:00Z").toEpochMilli();
+
+  /** 1753, in any zone. Some databases begin there, and mark "none" by it. */
+  private static final long FIRST_DATE = Instant.parse("1752-12-31T00:00:00Z").toEpochMilli();
+
+  /** 1 January of the year 1, which is the empty date of .NET and Go. */
+  private static final long FIRST_DAY = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+
+  private static final long ZONES_MILLIS = TimeUnit.HOURS.toMillis(18);
+
+  /** What spreadsheets and {@code %g} leave of a long number, as in 1.79906E+12. */
+  private static final int ROUNDED_DIGITS = 6;
 
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
@@ -80,10 +101,25 @@ public enum TimeRule {
     boolean saysMillis = text.endsWith("ms");
     String number = saysMillis ? text.substring(0, text.length() - "ms".length()) : text;
     if (!isNumber(number)) {
-      return WrittenDates.parse(text);
+      return date(text, isClock);
     }
-    return OptionalLong.of(
-        (saysMillis ? MILLISECONDS : this).millis(new BigDecimal(number), isClock));
+    var written = new BigDecimal(number);
+    long millis = (saysMillis ? MILLISECONDS : this).millis(written, isClock);
+    if (number.indexOf('+') > 0 && written.precision() <= ROUNDED_DIGITS && millis >= FIRST) {
+      throw new Doubtful(
+          "a number that has an exponent and few digits, so it may have been rounded");
+    }
+    return OptionalLong.of(millis);
+  }
+
+  private OptionalLong date(String text, boolean isClock) throws Doubtful {
+    OptionalLong date = WrittenDates.parse(text);
+    long millis = date.orElse(FIRST);
+    boolean marksNone = !isClock && Math.abs(millis - FIRST_DAY) <= ZONES_MILLIS;
+    if (millis < FIRST_DATE && !marksNone && this != MILLISECONDS) {
+      throw new Doubtful("a date that lies before 1753, as one with a damaged year would");
+    }
+    return date;
   }
 
   /** Whether {@link #read} would give this very number. */
@@ -121,8 +157,8 @@ public enum TimeRule {
     if (this == MILLISECONDS) {
       return new Doubtful(
           floor(number, 0).isEmpty()
-              ? "is out of range"
-              : "has a fraction, as seconds or a spreadsheet's date would have");
+              ? "a number that is out of range"
+              : "a number that has a fraction, as seconds or a spreadsheet's date would have");
     }
     String fitting =
         Arrays.stream(values())
@@ -131,14 +167,15 @@ public enum TimeRule {
             .map(other -> ", and looks like " + other.inWords())
             .findFirst()
             .orElse("");
-    return new Doubtful("lies outside the years 2000 to 2099 as " + inWords() + fitting);
+    return new Doubtful(
+        "a number that lies outside the years 2000 to 2099 as " + inWords() + fitting);
   }
 
   private String inWords() {
     return (this == UNKNOWN ? MILLISECONDS : this).name().toLowerCase(Locale.ROOT);
   }
 
-  /** What to do about a {@link Doubtful} number, where a unit is named by {@code option}. */
+  /** What to do about a {@link Doubtful} time, where a unit is named by {@code option}. */
   public static String advice(String option) {
     return "Write the time as in 2027-01-04T09:30:00Z, or name its unit with %s (s, ms, us or ns). Only `ms`, there or after the number, allows other years"
         .formatted(option);

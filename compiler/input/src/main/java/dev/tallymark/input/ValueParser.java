@@ -147,6 +147,9 @@ record ValueParser(Target target, TimeRule times, boolean pointMayGroup) {
     if (field.type() == Field.Type.TIME && WrittenDates.parse(text + "Z").isPresent()) {
       return "a time with no zone or offset";
     }
+    if (field.type() == Field.Type.TIME && WrittenDates.hasWrongWeekday(text)) {
+      return "a weekday that is not that of its date";
+    }
     if (field.type() == Field.Type.TIME && text.matches("\\d+[-/.]\\d\\d?[-/.]\\d.*")) {
       return "a date that does not exist, or does not begin with its year or name its month,";
     }
@@ -210,8 +213,7 @@ record ValueParser(Target target, TimeRule times, boolean pointMayGroup) {
     try {
       time = times.read(text, field.isClock());
     } catch (TimeRule.Doubtful e) {
-      throw new BadInput(
-              line, "has a number in `%s` that %s".formatted(field.name(), e.getMessage()))
+      throw new BadInput(line, "has " + e.in(field.name()))
           .withAdvice(TimeRule.advice("--time-unit"));
     }
     if (time.isEmpty()) {

@@ -1,9 +1,12 @@
 package dev.tallymark.input;
 
+import java.time.Instant;
 import java.time.Month;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -11,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** Dates that can be read in only one way: those that begin with the year, or name the month. */
 final class WrittenDates {
-  private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6},? )?";
+  private static final String WEEKDAY = "(?:(?<weekday>mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6},? )?";
   private static final String DAY = "(?<day>\\d\\d?)(?:st|nd|rd|th)?";
   private static final String MONTH = "(?<month>[a-z]{3,9})";
   private static final String YEAR = "(?<year>\\d{4})";
@@ -35,22 +38,36 @@ final class WrittenDates {
     OptionalLong iso = IsoTime.parse(text);
     return iso.isPresent()
         ? iso
-        : FORMS.stream()
-            .map(form -> form.matcher(text))
-            .filter(Matcher::matches)
-            .findFirst()
-            .map(date -> IsoTime.parse(asIso(date)))
+        : match(text)
+            .filter(date -> !hasWrongWeekday(date))
+            .map(date -> IsoTime.parse(dayOf(date) + Objects.toString(date.group("time"), "")))
             .orElse(OptionalLong.empty());
   }
 
-  private static String asIso(Matcher date) {
+  static boolean hasWrongWeekday(String text) {
+    return match(text).filter(WrittenDates::hasWrongWeekday).isPresent();
+  }
+
+  private static boolean hasWrongWeekday(Matcher date) {
+    String named = date.namedGroups().containsKey("weekday") ? date.group("weekday") : null;
+    return named != null
+        && IsoTime.parse(dayOf(date)).stream()
+            .mapToObj(
+                midnight -> Instant.ofEpochMilli(midnight).atZone(ZoneOffset.UTC).getDayOfWeek())
+            .anyMatch(day -> !day.name().startsWith(named.toUpperCase(Locale.ROOT)));
+  }
+
+  private static Optional<Matcher> match(String text) {
+    return FORMS.stream().map(form -> form.matcher(text)).filter(Matcher::matches).findFirst();
+  }
+
+  private static String dayOf(Matcher date) {
     return String.format(
         Locale.ROOT,
-        "%s-%02d-%02d%s",
+        "%s-%02d-%02d",
         date.group("year"),
         month(date.group("month")),
-        Integer.parseInt(date.group("day")),
-        Optional.ofNullable(date.group("time")).orElse(""));
+        Integer.parseInt(date.group("day")));
   }
 
   /** Its number, or 0 if this is not how an English month begins. */

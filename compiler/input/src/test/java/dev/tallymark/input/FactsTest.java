@@ -235,6 +235,11 @@ class FactsTest {
     }
     assertThat(read("{\"depot\":\"d0\",\"at\":1.79905501e+12}")).containsExactly(fact);
     refuses("{\"depot\":\"d0\",\"at\":\"1.79906E+12\"}", 1, "rounded");
+    refuses("{\"depot\":\"d0\",\"at\":1.79906E+12}", 1, "rounded");
+    refuses("{\"depot\":\"d0\",\"at\":1.8e+12}", 1, "rounded");
+    refuses("depot,at\nd0,0027-01-05T12:00:00Z", 2, "a date in `at` that lies before 1753");
+    refuses("depot,at\nd0,0001-01-01", 2, "before 1753");
+    refuses("depot,at\nd0,Fri 05 Jan 2027 12:00:00 GMT", 2, "weekday");
   }
 
   @Test

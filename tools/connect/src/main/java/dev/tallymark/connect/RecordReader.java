@@ -151,7 +151,7 @@ final class RecordReader {
       time = (times == TimeRule.MILLISECONDS ? times : TimeRule.UNKNOWN).read(text, true);
     } catch (TimeRule.Doubtful e) {
       return new Bad(
-          "The mark is a number that %s. Write it as in 2027-01-04T09:30:00Z, or put `ms` after it if it is right."
+          "The mark is %s. Write it as in 2027-01-04T09:30:00Z, or put `ms` after it if it is right."
               .formatted(e.getMessage()));
     }
     if (time.isEmpty()) {

@@ -13,6 +13,7 @@ import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -31,10 +32,18 @@ public record PinnedZone(String name, ZoneRules rules) {
 
   private static final int RADIX = 36;
 
+  /** Names that the time zone database has, but Java leaves out. */
+  static final Map<String, String> LINKS =
+      Map.of(
+          "EST", "America/Panama",
+          "MST", "America/Phoenix",
+          "HST", "Pacific/Honolulu",
+          "ROC", "Asia/Taipei");
+
   /** The symbol for the zone, with the rules that this process knows. Empty if there is none. */
   public static Optional<String> pin(String name) {
     try {
-      return Optional.of(name + "\n" + write(ZoneId.of(name).getRules()));
+      return Optional.of(name + "\n" + write(ZoneId.of(name, LINKS).getRules()));
     } catch (DateTimeException unknown) {
       return Optional.empty();
     }

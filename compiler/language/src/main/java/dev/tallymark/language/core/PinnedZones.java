@@ -28,7 +28,8 @@ public final class PinnedZones {
   private static final class Known {
     /** Zones with equal rules lie together, so that they take next to no room. */
     static final List<String> ZONES =
-        ZoneId.getAvailableZoneIds().stream()
+        Stream.concat(ZoneId.getAvailableZoneIds().stream(), PinnedZone.LINKS.keySet().stream())
+            .distinct()
             .sorted()
             .map(name -> PinnedZone.pin(name).orElseThrow())
             .sorted(Comparator.comparing(zone -> zone.substring(zone.indexOf('\n'))))

@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CalendarPeriodsTest {
@@ -75,6 +76,15 @@ class CalendarPeriodsTest {
     long noon = Instant.parse("2026-10-25T12:00:00Z").toEpochMilli();
     assertThat(Instant.ofEpochMilli(days.start(noon))).isEqualTo("2026-10-24T23:00:00Z");
     assertThat(Instant.ofEpochMilli(days.end(noon))).isEqualTo("2026-10-25T23:59:59.999Z");
+  }
+
+  @Test
+  void theDatabasesNamesThatJavaLeavesOutAreKnown() {
+    long noon = Instant.parse("2027-07-01T12:00:00Z").toEpochMilli();
+    Map.of("EST", 7, "MST", 5, "HST", 2, "ROC", 20)
+        .forEach(
+            (name, hour) ->
+                assertThat(TimeFields.local(noon, pinned(name)).getHour()).isEqualTo(hour));
   }
 
   @Test

@@ -179,10 +179,7 @@ final class FactParser {
     try {
       return times.read(json.getString(), column.role() == Column.Role.CLOCK);
     } catch (TimeRule.Doubtful e) {
-      throw malformed(
-          line,
-          "has a number in `%s` that %s. %s"
-              .formatted(column.name(), e.getMessage(), Times.ADVICE));
+      throw malformed(line, "has %s. %s".formatted(e.in(column.name()), Times.ADVICE));
     }
   }
 

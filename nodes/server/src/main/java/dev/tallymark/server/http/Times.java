@@ -48,8 +48,7 @@ final class Times {
     try {
       return rule.read(text, false);
     } catch (TimeRule.Doubtful e) {
-      throw new Problem(
-          400, "`%s` has a number that %s. %s.".formatted(name, e.getMessage(), ADVICE));
+      throw new Problem(400, "`%s` has %s. %s.".formatted(name, e.getMessage(), ADVICE));
     }
   }
 }
