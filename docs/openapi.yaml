@@ -1902,6 +1902,7 @@ components:
       properties:
         depot: {type: string, description: 'Only at a depot.'}
         fleet_clock: {enum: [wall, manual], description: 'Only at a depot, whose own clock may differ.'}
+        live: {type: boolean, description: 'Facts and closes keep to the time of day: the fleet is on the wall clock, or was founded with `--history` to go live.'}
         greatest_close: {type: [integer, 'null'], format: int64, description: 'Only at a depot. A hint of how far it has closed, which may not be durable yet.'}
         confirmed: {type: boolean, description: 'The catalog has just confirmed that it is the newest.'}
         clock: {enum: [wall, manual]}

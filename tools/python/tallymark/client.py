@@ -203,8 +203,8 @@ class Client:
                     answers = _read_question(reply)
                 if not waiting or answers.unreached:
                     answers.waiting = None
-                for name in ("start", "since"):
-                    if getattr(answers, name) not in (None, query[name]):
+                for name, asked in (("start", start), ("since", since)):
+                    if getattr(answers, name) not in (None, _millis(asked)):
                         _warn(f"facts have expired, so the question's `{name}` is {getattr(answers, name)}")
                 if answers.unreached:
                     _warn("there may be more answers, since these did not reply: " + ", ".join(answers.unreached))
@@ -299,7 +299,7 @@ class Client:
     def _refuse_seconds(self, through: Any, progress: int) -> None:
         """No node sees the end of a subscription, so none can refuse one that is not in milliseconds."""
         is_early = isinstance(through, (int, float)) and 0 < through < YEAR_2000 <= progress
-        if is_early and self._call("GET", "/v1/schema").get("clock") == "wall":
+        if is_early and self._call("GET", "/v1/schema").get("live"):
             raise ValueError("`through` lies outside the years 2000 to 2099 as milliseconds. "
                              "Give a datetime, or a string with `ms` after the number.")
 

@@ -15,6 +15,11 @@ public interface RowReader {
    */
   @Nullable Row next() throws IOException;
 
+  /** Whether there is nothing but white space, not even a header. */
+  static boolean isBlank(InputStream bytes) throws IOException {
+    return new RowText(TextInput.decode(bytes)).firstLine().isBlank();
+  }
+
   /**
    * Facts of a stream: JSON objects, an array of them, or CSV with a header.
    *

@@ -107,16 +107,16 @@ public enum TimeRule {
     long millis = (saysMillis ? MILLISECONDS : this).millis(written, isClock);
     if (number.indexOf('+') > 0 && written.precision() <= ROUNDED_DIGITS && millis >= FIRST) {
       throw new Doubtful(
-          "a number that has an exponent and few digits, so it may have been rounded");
+          "a number that has an exponent in place of every digit after the first few, so it may have been rounded");
     }
     return OptionalLong.of(millis);
   }
 
-  private OptionalLong date(String text, boolean isClock) throws Doubtful {
+  private static OptionalLong date(String text, boolean isClock) throws Doubtful {
     OptionalLong date = WrittenDates.parse(text);
     long millis = date.orElse(FIRST);
     boolean marksNone = !isClock && Math.abs(millis - FIRST_DAY) <= ZONES_MILLIS;
-    if (millis < FIRST_DATE && !marksNone && this != MILLISECONDS) {
+    if (millis < FIRST_DATE && !marksNone) {
       throw new Doubtful("a date that lies before 1753, as one with a damaged year would");
     }
     return date;

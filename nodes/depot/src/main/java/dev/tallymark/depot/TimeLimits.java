@@ -56,7 +56,7 @@ final class TimeLimits {
 
   /** A manual depot in a fleet on the wall clock takes live facts too, as from Kafka. */
   boolean followsTimeOfDay() {
-    return closesByClock() || fleetIsOnWallClock();
+    return closesByClock() || fleetIsOnWallClock() || founded.liveAllowanceMillis().isPresent();
   }
 
   /** Under a manual clock nothing says which time is wrong, and a fact moves no time. */

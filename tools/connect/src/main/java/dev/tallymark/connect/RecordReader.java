@@ -173,7 +173,7 @@ final class RecordReader {
   }
 
   private static boolean followsTimeOfDay(JsonNode schema) {
-    return schema.path("fleet_clock").asString("").equals("wall");
+    return schema.path("live").asBoolean(false);
   }
 
   /** A column that was added before the batch was polled is in the reply. */

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class DeliveryTest {
   private static final String SCHEMA =
       """
-      {'depot': 'd0', 'fleet_clock': 'wall', 'now': 1000, 'streams': [{'name': 's', 'columns': [
+      {'depot': 'd0', 'live': true, 'now': 1000, 'streams': [{'name': 's', 'columns': [
         {'name': 'depot', 'type': 'symbol', 'role': 'owner'},
         {'name': 'at', 'type': 'time', 'role': 'clock'}]}]}
       """;

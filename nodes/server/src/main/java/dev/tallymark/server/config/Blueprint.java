@@ -137,7 +137,8 @@ public record Blueprint(
         Retention.FOR_EVER,
         Optional.empty(),
         NodeChanges.NONE,
-        Optional.empty());
+        Optional.empty(),
+        OptionalLong.empty());
   }
 
   /** The node at a place in the ring, and the next on another host, or failing that the next. */

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  * @param blindingFingerprint of the blinding key, in hexadecimal. Earlier versions made no key.
  * @param foundingDigests so that no copy of {@code config/} can lack them. Earlier versions had
  *     none.
+ * @param liveAllowanceMillis of a fleet that is founded for its history, and then follows the clock
  */
 public record FleetConfig(
     String secret,
@@ -49,7 +50,8 @@ public record FleetConfig(
     Retention retention,
     Optional<String> blindingFingerprint,
     NodeChanges changes,
-    Optional<FoundingDigests> foundingDigests) {
+    Optional<FoundingDigests> foundingDigests,
+    OptionalLong liveAllowanceMillis) {
 
   /** A file from before nodes could be removed or moved has no changes. */
   public FleetConfig {
@@ -133,7 +135,8 @@ public record FleetConfig(
         retention,
         blindingFingerprint,
         next,
-        foundingDigests);
+        foundingDigests,
+        liveAllowanceMillis);
   }
 
   /** The nodes that may not know this one's address, so that it must keep a connection to each. */
@@ -169,7 +172,8 @@ public record FleetConfig(
         kept,
         blindingFingerprint,
         changes,
-        foundingDigests);
+        foundingDigests,
+        liveAllowanceMillis);
   }
 
   public FleetConfig with(FoundingDigests digests) {
@@ -184,7 +188,24 @@ public record FleetConfig(
         retention,
         blindingFingerprint,
         changes,
-        Optional.of(digests));
+        Optional.of(digests),
+        liveAllowanceMillis);
+  }
+
+  public FleetConfig withLiveAllowance(OptionalLong millis) {
+    return new FleetConfig(
+        secret,
+        closeAllowanceMillis,
+        tokenHashes,
+        foundingTallies,
+        shards,
+        proxy,
+        nodes,
+        retention,
+        blindingFingerprint,
+        changes,
+        foundingDigests,
+        millis);
   }
 
   public FleetConfig withBlindingKey(long fingerprint) {
@@ -199,7 +220,8 @@ public record FleetConfig(
         retention,
         Optional.of(HexFormat.of().toHexDigits(fingerprint)),
         changes,
-        foundingDigests);
+        foundingDigests,
+        liveAllowanceMillis);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */

@@ -28,7 +28,7 @@ public final class Inputs {
         new Genesis(
             schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
     return dir.historyDepots().stream().anyMatch(config.foundingDepots()::contains)
-        ? genesis.foundedForHistory()
+        ? genesis.foundedForHistory(config.liveAllowanceMillis())
         : genesis;
   }
 

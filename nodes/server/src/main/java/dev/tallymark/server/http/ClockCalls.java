@@ -28,6 +28,7 @@ record ClockCalls(
   /** Ends the name of a note by which a source says that it closes the depot. */
   private static final String CLOSES = "//closes";
 
+  private static final String LIVE = "live";
   private static final int MAX_BODY_BYTES = 1 << 10;
   private static final long DEFAULT_ALLOWANCE_MILLIS = 5000;
   private static final long MAX_ALLOWANCE_MILLIS = Duration.ofDays(3650).toMillis();
@@ -70,6 +71,8 @@ record ClockCalls(
             ? Time.NEVER
             : new Session<>(exchange, supervisor)
                 .ask(it -> it.role() instanceof DepotNode node ? node.greatestClose() : Time.NEVER);
+    Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
+    boolean byWall = ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
     return SchemaJson.of(
             genesis,
             knownFleet(exchange, genesis, supervisor).revisions(),
@@ -77,12 +80,8 @@ record ClockCalls(
             exchange.reads().rights()::mayRead)
         .put("greatest_close", StartJson.orNull(closed))
         .put("depot", depot)
-        .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
-  }
-
-  private boolean fleetIsOnWallClock() {
-    Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
-    return ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
+        .put("fleet_clock", byWall ? "wall" : "manual")
+        .put(LIVE, genesis.followsTimeOfDay(fleet));
   }
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */
@@ -91,10 +90,11 @@ record ClockCalls(
     exchange.reply(
         200,
         SchemaJson.of(
-            genesis,
-            fleet.revisions(),
-            ClosingClock.allowanceOf(fleet, genesis),
-            exchange.reads().rights()::mayRead));
+                genesis,
+                fleet.revisions(),
+                ClosingClock.allowanceOf(fleet, genesis),
+                exchange.reads().rights()::mayRead)
+            .put(LIVE, genesis.followsTimeOfDay(fleet)));
   }
 
   private static Fleet knownFleet(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
@@ -206,7 +206,10 @@ record ClockCalls(
     if (!List.of("mode", "allowance_ms").containsAll(body.propertyNames())) {
       throw new Problem(400, "A clock has `mode` and perhaps `allowance_ms`, and nothing else.");
     }
-    long millis = genesis.closeAllowanceMillis().orElse(DEFAULT_ALLOWANCE_MILLIS);
+    long millis =
+        genesis
+            .foundingAllowanceMillis()
+            .orElse(genesis.liveAllowanceMillis().orElse(DEFAULT_ALLOWANCE_MILLIS));
     if (body.hasNonNull("allowance_ms")) {
       JsonNode given = body.get("allowance_ms");
       millis = given.isIntegralNumber() && given.canConvertToLong() ? given.longValue() : -1;

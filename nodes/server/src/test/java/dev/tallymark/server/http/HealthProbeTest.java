@@ -44,7 +44,8 @@ class HealthProbeTest {
               Retention.FOR_EVER,
               Optional.empty(),
               new NodeChanges(Map.of(), List.of(), List.of()),
-              Optional.empty()),
+              Optional.empty(),
+              OptionalLong.empty()),
           Optional.empty());
 
   @AfterEach

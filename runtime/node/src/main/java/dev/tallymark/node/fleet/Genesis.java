@@ -19,6 +19,8 @@ import java.util.zip.CRC32C;
  * @param isClosedByClients whether this node's depot is listed as one that its clients close
  * @param awaitsHistory whether it was founded or added as one whose history is still to be loaded
  * @param isFoundedForHistory whether the fleet was, so that its times are real under any clock
+ * @param liveAllowanceMillis if such a fleet is to go live, and not to be played: how far behind
+ *     the clock
  */
 public record Genesis(
     KnownSchema schemas,
@@ -29,7 +31,8 @@ public record Genesis(
     OptionalLong foundingAllowanceMillis,
     boolean isClosedByClients,
     boolean awaitsHistory,
-    boolean isFoundedForHistory) {
+    boolean isFoundedForHistory,
+    OptionalLong liveAllowanceMillis) {
   public Genesis {
     statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
   }
@@ -57,7 +60,8 @@ public record Genesis(
         closeAllowanceMillis,
         false,
         false,
-        false);
+        false,
+        OptionalLong.empty());
   }
 
   public Genesis(
@@ -75,7 +79,8 @@ public record Genesis(
         closeAllowanceMillis,
         false,
         false,
-        false);
+        false,
+        OptionalLong.empty());
   }
 
   /** As a depot has it that is left to be closed by its clients, whatever the fleet's clock. */
@@ -89,7 +94,8 @@ public record Genesis(
         foundingAllowanceMillis,
         true,
         awaitsHistory,
-        isFoundedForHistory);
+        isFoundedForHistory,
+        liveAllowanceMillis);
   }
 
   /** As a depot has it whose log begins with the history's claim. */
@@ -103,10 +109,11 @@ public record Genesis(
         foundingAllowanceMillis,
         isClosedByClients,
         true,
-        isFoundedForHistory);
+        isFoundedForHistory,
+        liveAllowanceMillis);
   }
 
-  public Genesis foundedForHistory() {
+  public Genesis foundedForHistory(OptionalLong liveAllowance) {
     return new Genesis(
         schemas,
         statics,
@@ -116,7 +123,14 @@ public record Genesis(
         foundingAllowanceMillis,
         isClosedByClients,
         awaitsHistory,
-        true);
+        true,
+        liveAllowance);
+  }
+
+  /** Whether facts and closes keep to the time of day, whoever closes the depots. */
+  public boolean followsTimeOfDay(Fleet current) {
+    return liveAllowanceMillis.isPresent()
+        || ClosingClock.allowanceOf(current, asFounded()).isPresent();
   }
 
   /** As all other nodes have it. */
@@ -130,7 +144,8 @@ public record Genesis(
         foundingAllowanceMillis,
         false,
         false,
-        isFoundedForHistory);
+        isFoundedForHistory,
+        liveAllowanceMillis);
   }
 
   /** The newest schema that this node has heard of. It can grow between two calls. */
@@ -171,7 +186,8 @@ public record Genesis(
         foundingAllowanceMillis,
         isClosedByClients,
         awaitsHistory,
-        isFoundedForHistory);
+        isFoundedForHistory,
+        liveAllowanceMillis);
   }
 
   /** The same with a schema that stays as it is now. */

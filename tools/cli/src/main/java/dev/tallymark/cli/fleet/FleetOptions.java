@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -200,6 +201,10 @@ final class FleetOptions {
             .place(tokens, nextPort)
             .with(retention())
             .with(digests)
+            .withLiveAllowance(
+                history && (clock == null || allowance != null)
+                    ? OptionalLong.of(allowanceMillis())
+                    : OptionalLong.empty())
             .withBlindingKey(blinding.create());
     boolean exposed = !config.nodes().stream().map(Endpoint::host).allMatch(Address::isLoopback);
     if (Objects.requireNonNullElse(tls, exposed)) {
@@ -235,7 +240,9 @@ final class FleetOptions {
     agree(
         dir,
         "--allowance",
-        allowance == null || closing.isEmpty() || closing.getAsLong() == allowanceMillis());
+        allowance == null
+            || LongStream.concat(closing.stream(), config.liveAllowanceMillis().stream())
+                .allMatch(founded -> founded == allowanceMillis()));
     agree(
         dir,
         "--schema",

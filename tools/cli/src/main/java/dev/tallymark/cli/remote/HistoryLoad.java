@@ -50,8 +50,9 @@ final class HistoryLoad {
         names = "--allowance",
         paramLabel = "TIME",
         converter = Times.SpanConverter.class,
-        description = "How far behind the clock the depots are then to close. Default: 5s.")
-    private Duration allowance = Duration.ofSeconds(5);
+        description =
+            "How far behind the clock the depots are then to close. Default: as the fleet was founded.")
+    private @Nullable Duration allowance;
 
     // Lets more history follow, since a close cannot be taken back. It is off because a log with no
     // closes makes a program keep all of it at once. Turn it on for every load but the last, if a
@@ -111,16 +112,16 @@ final class HistoryLoad {
       Together.each(manual, depot -> withdrawClaim(fleet.asAdminAt(depot)));
     }
     var handed = new TreeSet<>(begun.depots());
-    if (!options.keepOpen && hasOffice()) {
-      // It has no history to wait for, and its clock closes no reference before the first snapshot.
-      manual.add(Reference.OFFICE);
-      handed.add(Reference.OFFICE);
-    }
+    handed.add(Reference.OFFICE);
+    ObjectNode wall = Json.object().put("mode", "wall");
     String clock =
-        Json.object()
-            .put("mode", "wall")
-            .put("allowance_ms", options.allowance.toMillis())
+        (options.allowance == null ? wall : wall.put("allowance_ms", options.allowance.toMillis()))
             .toString();
+    if (!options.keepOpen && !manual.isEmpty() && hasOfficeOfAManualFleet()) {
+      // It has no history to wait for, and its clock closes no reference before the first snapshot.
+      // It goes first, since the fleet is no longer manual once its depots have gone.
+      var _ = handOver(Reference.OFFICE, clock);
+    }
     List<String> listed =
         options.keepOpen
             ? List.of()
@@ -142,10 +143,14 @@ final class HistoryLoad {
             : " The others are as they were. If they have no history to come, run `tallymark depot end-history` and `tallymark depot clock` for them.");
   }
 
-  private boolean hasOffice() throws IOException, InterruptedException {
-    return fleet.urls().isEmpty()
-        && fleet.depots().contains(Reference.OFFICE)
-        && !sender.site(Reference.OFFICE).get("/v1/schema").path("references").isEmpty();
+  private boolean hasOfficeOfAManualFleet() throws IOException, InterruptedException {
+    if (!fleet.urls().isEmpty() || !fleet.depots().contains(Reference.OFFICE)) {
+      return false;
+    }
+    JsonNode schema = sender.site(Reference.OFFICE).get("/v1/schema");
+    return !schema.path("references").isEmpty()
+        && schema.path("clock").asString().equals("manual")
+        && schema.path("fleet_clock").asString().equals("manual");
   }
 
   static JsonNode withdrawClaim(Calls asAdmin) throws IOException, InterruptedException {

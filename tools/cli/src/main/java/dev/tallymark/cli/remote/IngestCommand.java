@@ -8,13 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -137,10 +133,7 @@ public final class IngestCommand extends RemoteCommand {
     boolean complete = false;
     try (var _ = receipt;
         var intake = new Intake(files, reader)) {
-      // A sender that waits for a pipe would keep another's failure from being told.
-      int senders = files.stream().allMatch(StreamFiles::canBeReadTwice) ? BATCHES_IN_FLIGHT : 1;
-      var stopped = new AtomicBoolean();
-      Together.each(Collections.nCopies(senders, intake), own -> sendBatches(own, sender, stopped));
+      send(intake, sender);
       complete = true;
     } finally {
       report(complete);
@@ -148,29 +141,25 @@ public final class IngestCommand extends RemoteCommand {
     return receipt.countsInFull() ? Exit.DONE : Exit.IN_PART;
   }
 
-  /** Until the rows end, or some sender fails. Returns how many it has stored. */
-  private long sendBatches(Intake intake, FactSender sender, AtomicBoolean stopped)
-      throws IOException, InterruptedException {
-    long stored = 0;
+  /** Until the rows end, or some depot fails. */
+  private void send(Intake intake, FactSender sender) throws IOException, InterruptedException {
+    var queues =
+        new DepotQueues(
+            rows -> {
+              sender.send(stream, rows);
+              tellProgress(rows.getLast());
+            },
+            // A pipe's rows are live, and go in their order.
+            files.stream().allMatch(StreamFiles::canBeReadTwice) ? BATCHES_IN_FLIGHT : 1,
+            intake::close);
     try {
-      while (!stopped.get()) {
-        List<FactRow> rows = intake.next();
-        if (rows.isEmpty()) {
-          break;
-        }
-        var byDepot =
-            rows.stream()
-                .collect(
-                    Collectors.groupingBy(FactRow::depot, LinkedHashMap::new, Collectors.toList()));
-        for (int count : Together.each(byDepot.values(), own -> sender.send(stream, own))) {
-          stored += count;
-        }
-        tellProgress(rows.getLast());
+      List<FactRow> rows = intake.next();
+      while (!rows.isEmpty() && queues.add(rows)) {
+        rows = intake.next();
       }
     } finally {
-      stopped.set(true);
+      queues.finish();
     }
-    return stored;
   }
 
   private synchronized void tellProgress(FactRow last) {

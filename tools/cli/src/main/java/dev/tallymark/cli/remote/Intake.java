@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake implements AutoCloseable {
   // Even at three bytes a character this is well below what a depot takes at once.
-  private static final int BATCH_CHARS = 2 << 20;
+  static final int BATCH_CHARS = 2 << 20;
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Thread reader;
@@ -83,8 +83,11 @@ final class Intake implements AutoCloseable {
     notifyAll();
   }
 
+  /** Ends the rows, even while the reader waits for a pipe. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    ended = true;
+    notifyAll();
     reader.interrupt();
   }
 }

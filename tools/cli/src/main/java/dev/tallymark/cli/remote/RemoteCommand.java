@@ -103,7 +103,7 @@ abstract class RemoteCommand implements Callable<Integer> {
     if (hasDoubtfulTime()
         && tally
             .getIfServed("/v1/schema")
-            .filter(it -> it.path("clock").asString("").equals("wall"))
+            .filter(it -> it.path("live").asBoolean(false))
             .isPresent()) {
       throw new Failure(
           Exit.NO,

@@ -186,6 +186,7 @@ final class SortedHistory {
     StreamFiles reader = readers.computeIfAbsent(input.stream, readerOf);
     String name = input.file.toString();
     long[] seen = {0};
+    reader.requireContent(name);
     reader.read(
         name,
         row -> {

@@ -92,6 +92,22 @@ final class StreamFiles {
     }
   }
 
+  /** For a file behind which its depots close. One with a header and no rows is a quiet day's. */
+  void requireContent(String file) {
+    try (InputStream bytes = TextInput.open(Path.of(file))) {
+      if (RowReader.isBlank(bytes)) {
+        throw new Failure(
+            Exit.NO,
+            file
+                + " is empty, as after an export that failed, and the load would close over its time. Export it again. If it has no rows, delete it or give it a header.");
+      }
+    } catch (BadInput e) {
+      throw new Failure(Exit.NO, e.describe(file) + ".");
+    } catch (IOException e) {
+      throw Failure.ofFile(file, e);
+    }
+  }
+
   FactRow fact(String file, Row row) {
     return new FactRow(nameOf(file), row.line(), depotOf(row), fields.json(row));
   }

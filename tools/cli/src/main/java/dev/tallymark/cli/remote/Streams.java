@@ -80,15 +80,11 @@ final class Streams {
   Function<String, StreamFiles> readersOfHistory(StreamFiles.Options options)
       throws IOException, InterruptedException {
     long latest =
-        isOnWallClock()
+        firstReply.path("live").asBoolean(false)
             ? fleet.atAnyDepot().get("/v1/clock").required("now").longValue()
                 + MOST_AHEAD.toMillis()
             : Long.MAX_VALUE;
     return stream -> reader(stream, options, latest);
-  }
-
-  private boolean isOnWallClock() {
-    return firstReply.path("fleet_clock").asString("").equals("wall");
   }
 
   private StreamFiles reader(String stream, StreamFiles.Options options, long latestClock) {

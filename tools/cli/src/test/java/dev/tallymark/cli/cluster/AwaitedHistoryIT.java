@@ -85,15 +85,35 @@ class AwaitedHistoryIT {
                 + "\n.reference rate(kind: symbol key, at: time clock)\n");
     try (var cluster =
         Cluster.up(
-            temp, "--depots", 1, "--tallies", 2, "--history", "--office", "--schema", schema)) {
+            temp,
+            "--depots",
+            1,
+            "--tallies",
+            2,
+            "--history",
+            "--office",
+            "--schema",
+            schema,
+            "--allowance",
+            "10m")) {
       Node office = cluster.node("office-a");
+      Node depot = cluster.node("d000-a");
+      depot.insist("GET", "/v1/schema", "").includes("{\"clock\": \"manual\", \"live\": true}");
+      depot.insist("POST", "/v1/close", "{\"through\": %d}".formatted(now + 365 * DAY)).is(400);
       assertThat(office.insist("GET", "/v1/sources", "").json().path("claims")).isEmpty();
       succeed(tallymark("up", "--dir", cluster.dir(), "--history", "--office"));
 
       succeed(tallymark("ingest", "--cluster", cluster.dir(), "--history", archive(8)));
 
-      assertThat(office.insist("GET", "/v1/clock", "").json().path("mode").asString())
-          .isEqualTo("wall");
+      String founded = "{\"mode\": \"wall\", \"allowance_ms\": 600000}";
+      office.insist("GET", "/v1/clock", "").includes(founded);
+      cluster.node("d000-a").insist("GET", "/v1/clock", "").includes(founded);
+
+      String own = "{\"mode\": \"wall\", \"allowance_ms\": 7000}";
+      office.as(cluster.adminToken()).insist("PUT", "/v1/clock", own).is(200);
+      succeed(
+          tallymark("ingest", "--cluster", cluster.dir(), "--history", archive(7), "--keep-late"));
+      office.insist("GET", "/v1/clock", "").includes(own);
     }
   }
 

@@ -115,8 +115,10 @@ class TimesIT {
   void soDoesPython() throws Exception {
     String script =
         """
-        import sys, time, tallymark
+        import sys, time, warnings, tallymark
         fleet = tallymark.Client.from_cluster(sys.argv[1])
+        warnings.simplefilter("error", tallymark.Incomplete)
+        fleet.ask(sys.argv[2], start="1990-01-03T00:00:00Z", through="1990-01-04T00:00:00Z")
         for call in (lambda t: fleet.ask(sys.argv[2], through=t), lambda t: list(fleet.subscribe("o", t))):
             call("1990-01-04T00:00:00Z")
             call(time.time() * 1000 - 4000)

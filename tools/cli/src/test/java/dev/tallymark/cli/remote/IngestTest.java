@@ -54,6 +54,19 @@ class IngestTest {
   }
 
   @Test
+  void aHistoryIsNotClosedOverAFileThatIsEmpty() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,1\n");
+    for (String nothing : List.of("", "\r\n \n", "\uFEFF")) {
+      write("archive/scan/b.csv", nothing);
+      assertThat(loadHistory(this::depot).exits(1)).contains("b.csv is empty");
+      assertThat(stored).isEmpty();
+    }
+    write("archive/scan/b.csv", "\n\ndepot,at\n");
+    loadHistory(this::depot).exits(0);
+    assertThat(stored).hasSize(1);
+  }
+
+  @Test
   void aLoadThatHasEndedMayBeRunAgainButNotWithOtherRows() throws Exception {
     FakeNodes.Script handedOver =
         request ->
@@ -214,7 +227,7 @@ class IngestTest {
     FakeNodes.Script wall =
         request ->
             request.target().equals("/v1/schema")
-                ? Reply.ok(SCHEMA.formatted("'fleet_clock': 'wall',", ""))
+                ? Reply.ok(SCHEMA.formatted("'live': true,", ""))
                 : depot(request);
     assertThat(loadHistory(wall).exits(1)).contains("a.csv:2:", "ahead");
     assertThat(stored).isEmpty();
