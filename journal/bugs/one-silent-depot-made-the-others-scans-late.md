@@ -10,4 +10,4 @@
 
 **Test.** `DepotQueuesTest`. The tester's script broke before the fix, and holds now.
 
-**Cost.** Up to 64 million characters of rows in the command's memory, where it was 8 million. COSTLINE
+**Cost.** Up to 64 million characters of rows in the command's memory, where it was 8 million. On three busy cores, 400,000 rows for three depots took 3.4 to 3.7 s against 3.6 to 4.2 s, in three alternating runs, and 100 rows took 1.4 to 1.5 s against 1.3 to 1.7 s.
