@@ -708,7 +708,7 @@ paths:
         - {name: schema_of, in: query, description: 'A running program. The text is read under its schema, and not under the newest.', schema: {type: string}}
         - {name: about, in: query, description: 'A running program, whose `local_work` and cap also bind the question. By default it is that of `schema_of`.', schema: {type: string}}
         - {name: local_work, in: query, description: 'As for a program.', schema: {$ref: '#/components/schemas/LocalWork'}}
-        - {name: progress, in: query, description: 'Adds a `question` line, and a `progress` line each second.', schema: {type: boolean}}
+        - {name: progress, in: query, description: 'Adds a `question` line, whose `rules` differ if a second try would import other texts, and a `progress` line each second.', schema: {type: boolean}}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}

@@ -8,6 +8,7 @@ import copy
 import datetime
 import http.client
 import inspect
+import itertools
 import json
 import pathlib
 import ssl
@@ -280,7 +281,7 @@ class Client:
     def why(self, name, relation, row):
         """Why a row is an answer, or is not. The row may leave columns out."""
         body = json.dumps({"relation": relation, "row": row}, default=_time)
-        return self._call("POST", _program(name) + "/why", body=body, timeout=WHY_SECONDS)
+        return self._call("POST", _program(name) + "/why", {"time_unit": "ms"}, body=body, timeout=WHY_SECONDS)
 
     def subscribe(self, name, through=None):
         """Yields all answers so far and then each new one, until they are complete `through` a time.
@@ -384,7 +385,7 @@ class Client:
         target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
         deadline = time.monotonic() + self._patience
         in_doubt = False
-        while True:
+        for tries in itertools.count(1):
             request = urllib.request.Request(
                 self._urls[0] + target,
                 data=None if body is None else body.encode(),
@@ -401,10 +402,11 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 last = error
             in_doubt |= not isinstance(getattr(last, "reason", None), ConnectionRefusedError)
-            if time.monotonic() > deadline:
+            self._urls.rotate(-1)
+            # One try may outlast the whole call, and one hung node must not fail it.
+            if time.monotonic() > deadline and tries >= min(2, len(self._urls)):
                 raise Unavailable(f"no tally node gave a reply. The last said: {last}")
             first_timeout = None
-            self._urls.rotate(-1)
             time.sleep(0.2)
 
 

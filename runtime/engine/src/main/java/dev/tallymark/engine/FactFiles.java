@@ -62,6 +62,24 @@ public final class FactFiles {
         : 0;
   }
 
+  /** Whether a relation has this file. One that has none is empty, unless its file is misnamed. */
+  public static boolean exists(Path file) throws IOException {
+    if (Files.exists(file)) {
+      return true;
+    }
+    String relation = file.getFileName().toString().replaceFirst("\\.facts$", "");
+    for (String ending :
+        List.of(".csv", ".tsv", ".txt", ".json", ".ndjson", ".facts.csv", ".facts.txt")) {
+      Path other = file.resolveSibling(relation + ending);
+      if (Files.isRegularFile(other) && Files.size(other) > 0) {
+        throw new IOException(
+            "%s is not read, so `%s` would be empty. Call it %s, or give an empty file of that name."
+                .formatted(other, relation, file.getFileName()));
+      }
+    }
+    return false;
+  }
+
   public static Path path(Path directory, Relation relation) {
     return directory.resolve(relation.name() + ".facts");
   }

@@ -43,6 +43,19 @@ class EvalCommandTest {
   }
 
   @Test
+  void aFileWithAnotherEndingIsNotTakenForAnEmptyRelation() throws IOException {
+    write("scan.csv", "lost,d,0,r,arrive,0,x\n");
+    assertThat(northgate("missing")).isNotZero();
+
+    write("scan.facts", "lost\td\t0\tr\tarrive\t0\tx\n");
+    assertThat(northgate("missing")).isZero();
+    write("region.tsv", "d\tnorth\n");
+    String source = ".decl o(d: symbol)\n.output o\no(d) :- scan{depot: d}, !region(d, _).";
+    assertThat(eval(write("o.dl", source).toString(), "--schema", NORTHGATE.resolve("schema.dl").toString()))
+        .isNotZero();
+  }
+
+  @Test
   void aFactFromBefore1970CountsAndTicksStillBeginThen() throws IOException {
     write("packed.facts", "P1\tB1\td007\t-1000\n");
     String source =

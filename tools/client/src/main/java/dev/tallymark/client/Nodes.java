@@ -274,8 +274,9 @@ final class Nodes {
     }
   }
 
+  /** For a call that only reads. One try may outlast the whole call, so a hung node is left. */
   <T> T insist(Attempt<T> attempt) throws IOException, InterruptedException {
-    return retries.insist(attempt, Optional.empty(), (_, _) -> {});
+    return retries.insist(attempt, Optional.of(hedges.onceTheNodeHangs()), (_, _) -> {});
   }
 
   /** Waits each time that every node has failed once more. */

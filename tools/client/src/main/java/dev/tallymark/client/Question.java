@@ -210,6 +210,7 @@ public record Question(
     private final Set<UUID> seen = new HashSet<>();
     private Question question;
     private boolean started;
+    private String rules = "";
 
     Reading(Question question, Listener listener) {
       this.question = question;
@@ -259,6 +260,7 @@ public record Question(
       boolean isNarrowed = isLater(start, question.start) || isLater(since, question.since);
       if (!started) {
         started = true;
+        rules = json.path("rules").asString("");
         question =
             new Question(
                 question.source,
@@ -278,6 +280,9 @@ public record Question(
         // A question with neither is narrowed to the facts that are left, and not refused.
         throw new IOException(
             "the question broke off, and facts that it covered have expired since");
+      } else if (!rules.equals(json.path("rules").asString(""))) {
+        throw new IOException(
+            "the question broke off, and a module or program that it imports has changed since");
       }
     }
 

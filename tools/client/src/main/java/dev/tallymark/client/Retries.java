@@ -45,7 +45,7 @@ final class Retries {
     try {
       return call.run();
     } finally {
-      call.underWay.values().forEach(loser -> loser.cancel(true));
+      call.underWay.values().forEach(loser -> loser.giveUp());
     }
   }
 
@@ -174,6 +174,13 @@ final class Retries {
       @Override
       protected void done() {
         news.add(this);
+      }
+
+      /** A reply that is read line by line would keep its node at work. */
+      void giveUp() {
+        if (!cancel(true) && state() == State.SUCCESS && resultNow() instanceof Lines lines) {
+          lines.close();
+        }
       }
 
       T reply() throws IOException, InterruptedException {

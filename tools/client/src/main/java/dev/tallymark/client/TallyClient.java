@@ -287,12 +287,12 @@ public final class TallyClient {
 
   /**
    * Why a row is an answer, or is not: its {@code verdict}, {@code facts}, {@code awaits} and
-   * {@code tree}. The row may leave columns out.
+   * {@code tree}. The row may leave columns out. Its times are milliseconds, as in an answer.
    */
   public JsonNode why(String program, String relation, Map<String, ?> row)
       throws IOException, InterruptedException {
     String body = JsonMapper.shared().writeValueAsString(Map.of("relation", relation, "row", row));
-    return nodes.postSlow(path(program) + "/why", body);
+    return nodes.postSlow(path(program) + "/why?time_unit=ms", body);
   }
 
   /**

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +48,18 @@ class HungNodeTest {
     var commands = new Calls(tallies, "token", ENDLESS, Trust.SYSTEM, (_, _) -> {});
 
     assertThat(commands.get("/v1/fleet").has("now")).isTrue();
+  }
+
+  @Test
+  void soDoAQuestionAndAWhy() throws Exception {
+    URI serving =
+        nodes.start(
+            request ->
+                Reply.ok(request.target().endsWith("/why?time_unit=ms") ? "{'verdict': 'derived'}" : "{'done': true}\n"));
+
+    new TallyClient(List.of(hung(), serving), "token", ENDLESS).ask(Question.of(""), _ -> {});
+    var client = new TallyClient(List.of(hung(), serving), "token", ENDLESS);
+    assertThat(client.why("p", "o", Map.of("by", 3_600_000)).has("verdict")).isTrue();
   }
 
   @Test

@@ -2,9 +2,12 @@ package dev.tallymark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.client.FakeNodes.Reply;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
@@ -30,6 +33,23 @@ class PartialQuestionTest {
   void nothingIsLoggedOfAWholeResult() throws Exception {
     assertThat(logOf(ALL, "'start': null, 'through': 9", "")).isEmpty();
     assertThat(logOf(ALL.startingAt(5), "'start': 5", "")).isEmpty();
+  }
+
+  @Test
+  void aQuestionThatBreaksOffDoesNotGoOnUnderOtherRules() throws Exception {
+    var tries = new AtomicInteger();
+    try (var nodes = new FakeNodes()) {
+      URI node =
+          nodes.start(
+              _ ->
+                  Reply.ok(
+                      tries.incrementAndGet() == 1
+                          ? "{'question': {'rules': 'old'}}\n"
+                          : "{'question': {'rules': 'new'}}\n{'done': true}\n"));
+      var client = new TallyClient(List.of(node), "token", Patience.DEFAULT);
+
+      assertThatThrownBy(() -> client.ask(ALL, _ -> {})).hasMessageContaining("imports has changed");
+    }
   }
 
   private static String logOf(Question question, String covered, String end) throws Exception {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -85,7 +87,7 @@ final class AskCall {
                                   start(steps, source, start, through, options),
                                   verbose,
                                   countsWaiting)
-                              .send(),
+                              .send(source),
                       problem -> fail(exchange, problem)));
           exchange.deadline(
               TimeUnit.MINUTES.toMillis(MAX_MINUTES),
@@ -151,15 +153,15 @@ final class AskCall {
       Ask ask,
       boolean verbose,
       boolean countsWaiting) {
-    void send() {
+    void send(Source linked) {
       long startedAt = System.nanoTime();
-      long toldAt = startedAt;
+      var progress = new Progress();
       long count = 0;
       if (!ask.guesses().isEmpty()) {
         exchange.later(() -> exchange.remarks().set("guesses", Json.tree(ask.guesses())));
       }
       if (verbose) {
-        writeLine(Json.object().set("question", AskJson.question(ask)));
+        writeLine(Json.object().set("question", AskJson.question(ask, linked)));
       }
       while (true) {
         Question.Batch batch = ask.next();
@@ -176,26 +178,41 @@ final class AskCall {
           steps.releaseAnswers();
         }
         if (batch.state() instanceof Question.Complete complete) {
-          finish(complete, now + Math.max(COUNT_NANOS, now - startedAt));
+          long answers = count;
+          long countEndsAt = now + Math.max(COUNT_NANOS, now - startedAt);
+          finish(
+              complete,
+              () -> {
+                progress.tell(() -> AskJson.progress(ask.through(), answers, Optional.empty()));
+                return System.nanoTime() - countEndsAt < 0;
+              });
           return;
         }
-        if (verbose
-            && now - toldAt > PROGRESS_NANOS
-            && batch.state() instanceof Question.Running(long through)) {
-          ObjectNode progress = AskJson.progress(through, count, ask.usage());
-          writeLine(Json.object().set("progress", progress));
+        if (batch.state() instanceof Question.Running(long through)) {
+          long answers = count;
+          progress.tell(() -> AskJson.progress(through, answers, ask.usage()));
+        }
+      }
+    }
+
+    /** A client takes a node that says nothing for lost. */
+    private final class Progress {
+      private long toldAt = System.nanoTime();
+
+      void tell(Supplier<ObjectNode> progress) {
+        if (verbose && System.nanoTime() - toldAt > PROGRESS_NANOS) {
+          writeLine(Json.object().set("progress", progress.get()));
           toldAt = System.nanoTime();
         }
       }
     }
 
-    private void finish(Question.Complete complete, long countEndsAt) {
+    private void finish(Question.Complete complete, BooleanSupplier mayCountOn) {
       ObjectNode last = Json.object().put("done", ask.unreached().isEmpty());
       if (!ask.unreached().isEmpty()) {
         last.set("unreached", Json.tree(ask.unreached()));
       } else if (countsWaiting) {
-        AskJson.putCount(
-            last, "waiting", ask.countWaitingRows(() -> System.nanoTime() - countEndsAt < 0));
+        AskJson.putCount(last, "waiting", ask.countWaitingRows(mayCountOn));
       }
       last.setAll(AskJson.caveats(ask, verbose));
       if (!complete.writtenOff().isEmpty()) {

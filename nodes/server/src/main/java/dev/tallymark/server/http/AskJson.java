@@ -1,13 +1,18 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Ask;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,15 +20,26 @@ import tools.jackson.databind.node.ObjectNode;
 final class AskJson {
   private AskJson() {}
 
-  static ObjectNode question(Ask ask) {
+  static ObjectNode question(Ask ask, Source linked) {
     ObjectNode json =
         Json.object()
             .put("start", FleetJson.time(ask.covered().start()))
             .put("since", FleetJson.time(ask.covered().firstFact()))
-            .put("through", FleetJson.time(ask.through()));
+            .put("through", FleetJson.time(ask.through()))
+            .put("rules", digestOfImports(linked));
     ObjectNode outputs = json.putObject("outputs");
     ask.outputs().forEach(output -> outputs.set(output.name(), columns(output)));
     return json;
+  }
+
+  /** By this a client that asks again, after a node was lost, knows that it asks the same. */
+  private static String digestOfImports(Source linked) {
+    String texts =
+        new LinkedText(linked.text())
+            .imported().keySet().stream()
+                .map(one -> one.name() + "\0" + one.text())
+                .collect(Collectors.joining("\0"));
+    return UUID.nameUUIDFromBytes(texts.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   /**

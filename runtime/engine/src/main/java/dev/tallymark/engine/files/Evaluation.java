@@ -103,6 +103,11 @@ public final class Evaluation {
         plan.stages().getFirst().tables().stream()
             .map(table -> table.relation().name())
             .collect(Collectors.toSet());
+    for (Relation table : plan.schema().statics()) {
+      if (used.contains(table.name()) && !FactFiles.exists(FactFiles.path(facts, table))) {
+        inputs.put(table.name(), List.of());
+      }
+    }
     for (Directive input : program.directives()) {
       Relation relation = program.relation(input.relation());
       if (input.kind() == Directive.Kind.INPUT
@@ -127,7 +132,7 @@ public final class Evaluation {
       int number = plan.schema().streamNumber(name);
       Relation stream = plan.schema().streams().get(number);
       Path file = FactFiles.path(facts, stream);
-      if (Files.exists(file)) {
+      if (FactFiles.exists(file)) {
         opened.add(
             new StreamFile(file, stream, plan.schema().layout(stream), number, closesMatter));
       }
