@@ -7,7 +7,10 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,18 @@ class FleetClockTest {
     report("d002", 2, WALL);
     report("d002", 1, OptionalLong.empty());
     assertThat(ClosingClock.allowanceOf(fleet, manual)).isEqualTo(WALL);
+  }
+
+  @Test
+  void depotsThatHaveLeftDoNotChooseANewcomersClock() {
+    report("d000", 1, WALL);
+    for (String depot : List.of("d001", "d002", "d003")) {
+      var closes =
+          new SiteCloses(Time.FOR_EVER, List.of(), true, Time.NEVER, Time.NEVER, Time.NEVER);
+      fleet = Transition.of(fleet, new Change.ReportCloses(depot, closes)).fleet();
+    }
+
+    assertThat(ClosingClock.allowanceForNewcomer(fleet, manual)).isEqualTo(WALL);
   }
 
   private void report(String depot, long revision, OptionalLong allowance) {

@@ -3,7 +3,9 @@ package dev.tallymark.depot;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.EndedFacts;
@@ -83,18 +85,29 @@ final class ClosesReporter {
         .toList();
   }
 
-  /** Of the streams that have been closed, and not for ever. */
-  static long leastFinite(List<Mark> marks) {
+  /**
+   * Of the streams that have been closed, and not for ever. A close of all streams also moves those
+   * that no later close may name: a reference, and a companion with no facts. They have no say.
+   */
+  long leastFinite(List<Mark> marks) {
     return finiteStreams(marks)
         .mapToLong(stream -> marks.get(stream).through())
         .min()
         .orElse(Time.NEVER);
   }
 
-  private static IntStream finiteStreams(List<Mark> marks) {
+  private IntStream finiteStreams(List<Mark> marks) {
     return IntStream.range(0, marks.size())
         .filter(stream -> marks.get(stream).through() != Time.FOR_EVER)
-        .filter(stream -> marks.get(stream).through() > Time.NEVER / 2);
+        .filter(stream -> marks.get(stream).through() > Time.NEVER / 2)
+        .filter(stream -> depot.equals(Reference.OFFICE) || !isUnused(stream, marks.get(stream)));
+  }
+
+  private boolean isUnused(int stream, Mark mark) {
+    Streams streams = log.streams();
+    return mark.count() == 0
+        && (Streams.isCompanion(stream)
+            || (stream < streams.count() && streams.isReference(stream)));
   }
 
   /** Reports until the catalog knows each stream that is closed for ever, or this session ends. */

@@ -150,7 +150,7 @@ final class Owner {
     }
     closeAll(joinedAt);
     followClockSetting(
-        isOffice ? log.horizon(log.length()) : ClosesReporter.leastFinite(log.marks()));
+        isOffice ? log.horizon(log.length()) : closesReporter.leastFinite(log.marks()));
     pause.start();
     reporter.report();
     lead.whenCommitted(clockReporter::report);

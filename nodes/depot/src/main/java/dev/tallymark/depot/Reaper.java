@@ -273,7 +273,7 @@ final class Reaper {
     if (marks.stream().allMatch(mark -> mark.through() == Time.FOR_EVER)) {
       return elsewhere; // its time stands still, so it goes by the fleet's
     }
-    long closed = ClosesReporter.leastFinite(marks);
+    long closed = closes.leastFinite(marks);
     return dueAt(limits.followsTimeOfDay() ? Math.min(closed, lead.now()) : closed, millis);
   }
 

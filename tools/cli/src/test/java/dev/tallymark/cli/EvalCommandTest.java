@@ -51,7 +51,11 @@ class EvalCommandTest {
     assertThat(northgate("missing")).isZero();
     write("region.tsv", "d\tnorth\n");
     String source = ".decl o(d: symbol)\n.output o\no(d) :- scan{depot: d}, !region(d, _).";
-    assertThat(eval(write("o.dl", source).toString(), "--schema", NORTHGATE.resolve("schema.dl").toString()))
+    assertThat(
+            eval(
+                write("o.dl", source).toString(),
+                "--schema",
+                NORTHGATE.resolve("schema.dl").toString()))
         .isNotZero();
   }
 

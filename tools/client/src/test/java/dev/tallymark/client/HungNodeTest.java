@@ -55,7 +55,10 @@ class HungNodeTest {
     URI serving =
         nodes.start(
             request ->
-                Reply.ok(request.target().endsWith("/why?time_unit=ms") ? "{'verdict': 'derived'}" : "{'done': true}\n"));
+                Reply.ok(
+                    request.target().endsWith("/why?time_unit=ms")
+                        ? "{'verdict': 'derived'}"
+                        : "{'done': true}\n"));
 
     new TallyClient(List.of(hung(), serving), "token", ENDLESS).ask(Question.of(""), _ -> {});
     var client = new TallyClient(List.of(hung(), serving), "token", ENDLESS);

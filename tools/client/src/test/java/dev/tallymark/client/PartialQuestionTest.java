@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallymark.client.FakeNodes.Reply;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
@@ -48,7 +48,8 @@ class PartialQuestionTest {
                           : "{'question': {'rules': 'new'}}\n{'done': true}\n"));
       var client = new TallyClient(List.of(node), "token", Patience.DEFAULT);
 
-      assertThatThrownBy(() -> client.ask(ALL, _ -> {})).hasMessageContaining("imports has changed");
+      assertThatThrownBy(() -> client.ask(ALL, _ -> {}))
+          .hasMessageContaining("imports has changed");
     }
   }
 

@@ -10,6 +10,9 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -17,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * only depots are given. Tally nodes know nothing of it but its fingerprint.
  */
 public record BlindingKeys(FleetDir dir) {
+  private static final String ENDING = ".blinding.key";
+
   /** Stays where the fleet was founded, for depots that join. */
   public Path originalFile() {
     return dir.root().resolve("blinding.key");
@@ -24,7 +29,7 @@ public record BlindingKeys(FleetDir dir) {
 
   /** Among the keys of its host, which no other host is given. */
   public Path fileOf(Endpoint depotNode) {
-    String name = depotNode.depot().orElseThrow() + ".blinding.key";
+    String name = depotNode.depot().orElseThrow() + ENDING;
     return dir.root().resolve("keys").resolve(depotNode.host()).resolve(name);
   }
 
@@ -38,11 +43,29 @@ public record BlindingKeys(FleetDir dir) {
     return read(originalFile()).fingerprint();
   }
 
-  /** Copies the key, if it is here, for each of these that is a depot's node and lacks it. */
-  public void distribute(List<Endpoint> nodes) throws IOException {
-    for (Endpoint node : nodes) {
-      if (node.depot().isPresent() && Files.exists(originalFile()) && !Files.exists(fileOf(node))) {
-        FleetDir.write(fileOf(node), Files.readAllBytes(originalFile()));
+  /**
+   * If the key is here, leaves a copy for each site's node among these, and no other. A host that
+   * such a node has left may get a tally node next, and its keys with it.
+   */
+  public void distribute(List<Endpoint> everyNode) throws IOException {
+    if (!Files.exists(originalFile())) {
+      return;
+    }
+    Set<Path> owed =
+        everyNode.stream()
+            .filter(node -> node.depot().isPresent())
+            .map(this::fileOf)
+            .collect(Collectors.toSet());
+    for (Path copy : owed) {
+      if (!Files.exists(copy)) {
+        FleetDir.write(copy, Files.readAllBytes(originalFile()));
+      }
+    }
+    try (Stream<Path> files = Files.walk(dir.root().resolve("keys"), 2)) {
+      for (Path file : files.toList()) {
+        if (file.toString().endsWith(ENDING) && !owed.contains(file)) {
+          Files.delete(file);
+        }
       }
     }
   }

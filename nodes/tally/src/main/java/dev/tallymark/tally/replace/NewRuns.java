@@ -293,7 +293,7 @@ record NewRuns(
   }
 
   private long firstKept() {
-    return MissingFacts.firstKept(fleet, program.origin());
+    return MissingFacts.firstKept(fleet, program);
   }
 
   private StartPoint startOf(ProgramVersion version, long from, long until) {
@@ -417,8 +417,7 @@ record NewRuns(
     }
 
     long since = compiled.lookBack().earliest();
-    if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
-        instanceof MissingFacts missing) {
+    if (MissingFacts.ofChange(fleet, program, since).orElse(null) instanceof MissingFacts missing) {
       if (stranding == Stranding.NEVER) {
         throw new Refused(
             "%s, which reads the facts from %s on, but those %s%s"

@@ -123,7 +123,7 @@ public final class WaitsPoll {
                 one ->
                     new Asked(
                         one,
-                        MissingFacts.firstKept(fleet, one.origin()),
+                        MissingFacts.firstKept(fleet, one),
                         Math.max(context.answers().progress(one), one.requestedStart().start()),
                         one.versionRuns().stream().anyMatch(context.answers()::hasStopped),
                         Optional.empty()))

@@ -24,7 +24,8 @@ public record ClosingClock(long revision, OptionalLong allowanceMillis) {
 
   /**
    * The fleet's clock is that of most of its depots, and in a tie the one that it was founded with.
-   * So a depot that is switched to load its history changes nothing, nor does one that is dead.
+   * So a depot that is switched to load its history changes nothing, nor does one that is dead. One
+   * that has left has no say.
    *
    * @return the median allowance, or nothing for a manual clock
    */
@@ -44,7 +45,8 @@ public record ClosingClock(long revision, OptionalLong allowanceMillis) {
   }
 
   private static OptionalLong allowanceAmong(Stream<Site> voters, Genesis genesis) {
-    List<Site> sites = voters.filter(site -> !site.isWrittenOff() && !site.isOffice()).toList();
+    List<Site> sites =
+        voters.filter(site -> !site.isWrittenOff() && !site.hasLeft() && !site.isOffice()).toList();
     long[] byWall =
         sites.stream()
             .flatMapToLong(site -> allowanceAt(site, genesis).stream())

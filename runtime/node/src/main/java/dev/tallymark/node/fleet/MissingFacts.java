@@ -25,9 +25,16 @@ public record MissingFacts(long through, List<String> writtenOff) {
     return find(fleet, origin, since, writeOff -> origin <= writeOff.lastProgram());
   }
 
-  /** The clock from which the runs of that program have all facts. */
-  public static long firstKept(Fleet fleet, long origin) {
-    return ofRun(fleet, origin, Time.NEVER)
+  /** For a run that a change begins. It may look further back than its program was accepted for. */
+  public static Optional<MissingFacts> ofChange(Fleet fleet, Deployment program, long since) {
+    return program.requestedStart().since().isPresent()
+        ? ofRun(fleet, program.origin(), since)
+        : find(fleet, program.origin(), since, _ -> true);
+  }
+
+  /** The clock from which such runs have all facts. */
+  public static long firstKept(Fleet fleet, Deployment program) {
+    return ofChange(fleet, program, Time.NEVER)
         .map(missing -> Math.clamp(missing.through, -LookBack.LAST_CLOCK, LookBack.LAST_CLOCK) + 1)
         .orElse(Time.NEVER);
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
@@ -36,6 +37,7 @@ public final class AddTallyCommand extends FleetCommand {
       }
       Newcomers.requireOn(dir.config().process(node), host);
       Authority.certifyNew(new Keys(dir), dir.config().processes());
+      new BlindingKeys(dir).distribute(dir.config().nodes());
       admin.call("PUT", "/v1/tallies/" + node, "", node);
       Newcomers.rewriteClusterFile(dir);
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -162,13 +163,14 @@ public final class MoveNodeCommand extends FleetCommand {
     if (keys.useTls()) {
       new Authority(keys).certifyAnew(moved);
     }
-    new BlindingKeys(dir).distribute(next.nodes());
+    new BlindingKeys(dir).distribute(Stream.concat(next.nodes().stream(), Stream.of(old)).toList());
     FleetDir.writeJson(
         dir.movesFile(), moves.with(name, System.currentTimeMillis(), config.fingerprint()));
     if (keys.useTls()) {
       UnfinishedMove.begin(dir, moved, admin.certifiedAt(moved));
     }
     FleetDir.writeJson(dir.fleetFile(), next);
+    new BlindingKeys(dir).distribute(next.nodes());
     if (!sameHost) {
       Files.deleteIfExists(keys.fileOf(old.host(), name));
     }

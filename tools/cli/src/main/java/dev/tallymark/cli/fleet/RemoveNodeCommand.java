@@ -2,6 +2,7 @@ package dev.tallymark.cli.fleet;
 
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
@@ -43,6 +44,7 @@ public final class RemoveNodeCommand extends FleetCommand {
         Files.deleteIfExists(new Keys(dir).fileOf(node.host(), name));
       }
     }
+    new BlindingKeys(dir).distribute(dir.config().nodes());
     Newcomers.rewriteClusterFile(dir);
     System.out.println(
         name + " has been removed. Its data may be deleted, and its name cannot be used again.");
