@@ -22,6 +22,8 @@ The log drops an insertion whose tuple held, and keeps its identity. Once no ins
 The difference lies 2 ms after the change, because a change of a state need not wait for its own millisecond: the old version may have given one at `T + 1`.
 For the same reason `EarlyChanges` refuses a state whose changes could be final long before their time.
 
+The changes that are dated before the difference are the subject of [a later entry](finality-is-a-states-only-ruler.md).
+
 Such a deletion has no seal. It rests on the log as well as on facts.
 
 ## Checked by

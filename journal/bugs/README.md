@@ -65,7 +65,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Edits were refused for facts that they did not need](edits-were-refused-for-facts-that-they-did-not-need.md)
 - [A row waited at the gate for another rule's stream](a-row-waited-for-another-rules-stream.md), with a false alarm and three inexact replies
 - [A change deleted the tuples of a state whose key has a time](a-change-deleted-the-tuples-that-were-settled.md)
-- [A change loses a state's rows that were still waiting (open)](a-change-loses-a-states-waiting-rows.md)
+- [A change loses a state's rows that were still waiting](a-change-loses-a-states-waiting-rows.md)
 - [An emptied node lost the rows that follow from tables alone](an-emptied-node-lost-rows-of-tables-alone.md)
 - [An edit lost a wait for the tick after a deadline](an-edit-lost-a-wait-for-a-tick.md)
 - [A change lost the waits on expired facts](a-change-lost-the-waits-on-expired-facts.md)

@@ -16,6 +16,9 @@ import dev.tallymark.analyzer.lookback.RuleTexts;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.StateCatchUp;
+import dev.tallymark.analyzer.lookback.StateStart;
+import dev.tallymark.analyzer.lookback.StateWaits;
 import dev.tallymark.analyzer.lookback.TableReader;
 import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
@@ -172,6 +175,11 @@ public final class Changes {
     return LateUnions.latenessIn(version.rules()).values().stream().reduce(0L, Math::max);
   }
 
+  /** See {@link StateWaits#usualLag}. */
+  public static long lagOfStates(VersionRules version) {
+    return analyze(version, OptionalLong.empty()).value().map(StateWaits::usualLag).orElse(0L);
+  }
+
   /** See {@link KeptGuards#waitsForListedRows}. */
   public static boolean waitsForListedRows(VersionRules version) {
     return analyze(version, OptionalLong.empty())
@@ -307,7 +315,10 @@ public final class Changes {
             run.since(),
             run.scope().endingAt(run.start()).catchingUp(List.of()));
     return Compiler.planToStore(
-            new Compiler.Run(own, KeptGuards.within(own, from), false), layout, from)
+            new Compiler.Run(
+                own, KeptGuards.within(StateCatchUp.within(own, earlier, times), from), false),
+            layout,
+            from)
         .then(
             plan ->
                 Result.of(
@@ -327,6 +338,7 @@ public final class Changes {
   }
 
   private static StartPoint startOf(VersionRules version, long start, OptionalLong since) {
-    return new StartPoint(start, since, new RunScope(Time.FOR_EVER, version.tables(), List.of()));
+    var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
+    return new StartPoint(start, since, scope.withStates(StateStart.FIRST.following()));
   }
 }

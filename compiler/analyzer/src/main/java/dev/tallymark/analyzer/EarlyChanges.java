@@ -2,7 +2,6 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
@@ -10,14 +9,10 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +21,9 @@ import java.util.stream.Stream;
  * that version give a tuple that holds, if its fate was settled before the start.
  */
 final class EarlyChanges {
+  /** Through so many relations it looks for a fact. A deeper one only costs a millisecond. */
+  private static final int MAX_DEPTH = 3;
+
   private EarlyChanges() {}
 
   static List<Diagnostic> in(Analysis analysis) {
@@ -35,7 +33,7 @@ final class EarlyChanges {
         .filter(
             output ->
                 analysis.needs().dependencies().rules(output.name()).stream()
-                    .noneMatch(rule -> waitsForItsTime(rule, analysis)))
+                    .noneMatch(rule -> waitsThrough(justBefore(rule), rule, analysis)))
         .map(EarlyChanges::refusal)
         .toList();
   }
@@ -69,63 +67,63 @@ final class EarlyChanges {
                 program.directives()));
   }
 
-  /** For the same depots' closes of a stream that it waits for anyway. */
   private static Rule waiting(Rule rule, Analysis analysis) {
-    return rule.body().stream()
-        .flatMap(
-            one ->
-                one instanceof Literal.Point point
-                    ? analysis.needs().need(point).stream()
-                    : Stream.empty())
-        .flatMap(wait -> wait instanceof Wait.Close close ? Stream.of(close) : Stream.empty())
-        .min(
-            Comparator.comparing(
-                close -> analysis.program().relation(close.stream()).isReference()))
-        .map(close -> noFactAt(justBefore(rule), close, analysis.program(), rule.span()))
-        .map(
-            wait -> new Rule(rule.head(), Literals.concat(rule.body(), List.of(wait)), rule.span()))
-        .orElse(rule);
+    List<Wait> anyway =
+        rule.body().stream()
+            .flatMap(
+                one ->
+                    one instanceof Literal.Point point
+                        ? analysis.needs().need(point).stream()
+                        : Stream.empty())
+            .toList();
+    return BareWait.added(rule, dateOf(rule), anyway, analysis.program());
   }
 
-  /** Its body holds for no fact, so it only waits, and no depot sends anything for it. */
-  private static Literal noFactAt(Term time, Wait.Close like, Program program, Span span) {
-    Relation stream = program.relation(like.stream());
-    var fact = new ArrayList<Term>();
-    stream
-        .columns()
-        .forEach(one -> fact.add(new Term.Variable("awaited " + one.name(), one.type())));
-    Term clock = fact.get(stream.indexOf(Column.Role.CLOCK));
-    Set<Term.Variable> outer = Variables.of(time);
-    if (like.owners() instanceof Wait.One(Term.Variable depot)) {
-      fact.set(stream.indexOf(Column.Role.OWNER), depot);
-      outer.add(depot);
-    } else if (like.owners() instanceof Wait.One(Term.Symbol depot)) {
-      fact.set(stream.indexOf(Column.Role.OWNER), depot);
-    }
-    return new Literal.Negation(
-        List.copyOf(outer),
-        List.of(
-            new Literal.Atom(stream.name(), List.copyOf(fact), span),
-            Literals.compare(Literal.Operator.NOT_EQUAL, clock, clock),
-            Literals.compare(Literal.Operator.LESS_OR_EQUAL, time, clock),
-            Literals.compare(Literal.Operator.LESS_OR_EQUAL, clock, time)),
-        span);
+  private static Term dateOf(Rule rule) {
+    List<Term> row = rule.head().arguments();
+    return row.get(row.size() - 2);
   }
 
   private static Term justBefore(Rule rule) {
-    List<Term> row = rule.head().arguments();
-    return Linear.of(row.get(row.size() - 2)).plus(-1).toTerm();
+    return Linear.of(dateOf(rule)).plus(-1).toTerm();
   }
 
+  /** A fact of that very time stands in for the last millisecond of the wait. */
   private static boolean waitsForItsTime(Rule rule, Analysis analysis) {
-    Term justBefore = justBefore(rule);
+    return waitsThrough(dateOf(rule), rule, analysis)
+        || (waitsThrough(justBefore(rule), rule, analysis)
+            && restsOnFactAt(dateOf(rule), rule, analysis, MAX_DEPTH));
+  }
+
+  private static boolean waitsThrough(Term date, Rule rule, Analysis analysis) {
     return Literals.points(rule.body()).stream()
         .flatMap(point -> analysis.needs().need(point).stream())
         .anyMatch(
             wait ->
                 wait.through().stream()
+                    .allMatch(time -> analysis.needs().provesOfWaits(rule.body(), date, time)));
+  }
+
+  /** Whether each derivation has a fact or tick whose clock is that term. */
+  private static boolean restsOnFactAt(Term time, Rule rule, Analysis analysis, int depth) {
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Atom atom && atom.arguments().contains(time)) {
+        int column = atom.arguments().lastIndexOf(time);
+        Relation relation = analysis.program().relation(atom.relation());
+        if (relation.kind() instanceof Relation.Derived
+            ? depth > 0
+                && analysis.needs().dependencies().rules(atom.relation()).stream()
                     .allMatch(
-                        time -> analysis.needs().provesOfWaits(rule.body(), justBefore, time)));
+                        one ->
+                            restsOnFactAt(
+                                one.head().arguments().get(column), one, analysis, depth - 1))
+            : relation.kind() instanceof Relation.Tick
+                || relation.indexOf(Column.Role.CLOCK) == column) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static Diagnostic refusal(Relation output) {

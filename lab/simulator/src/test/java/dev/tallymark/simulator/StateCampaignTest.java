@@ -5,9 +5,12 @@ import static dev.tallymark.simulator.OfficeFleet.SCHEMA_TEXT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.seal.Time;
@@ -15,20 +18,26 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** States as outputs, under faults and changes of their rules, against the oracle. */
+/**
+ * States as outputs, under faults, starts, expiry and changes of their rules, against the oracle.
+ */
 class StateCampaignTest {
   private static final List<String> SHAPES =
       Stream.of(
@@ -58,15 +67,32 @@ class StateCampaignTest {
               -o(p) @ w :- tick(3s, w), booked{parcel: p, at: t}, t <= w, t > w - 3s,
                 !{ scan{parcel: p, at: u}, u >= t, u <= w }.
               """)
-          .map(rules -> ".state o(p: symbol)\n.output o\n" + rules)
           .toList();
 
-  /** No rule above waits longer after the time of its change. */
+  /** No rule above waits longer after the time of its change, but for a lateness. */
   private static final long LONGEST_WAIT = 2_000;
+
+  private static final List<Long> LATENESSES = List.of(0L, 0L, 1_000L, 3_500L);
+
+  /** Longer than any wait, so that no change is refused for the answers that have expired. */
+  private static final long ANSWERS_KEPT = 7_000;
+
+  /** No fact here is late, so versions of one shape have one model. They differ in their waits. */
+  private record Version(String shape, long lateness, int edit) {
+    String source() {
+      return """
+      .state o(p: symbol)
+      .output o
+      .late scan %dms
+      +o(p) @ t :- scan{parcel: p, at: t, status: "never %d"}.
+      %s"""
+          .formatted(lateness, edit, shape);
+    }
+  }
 
   static LongStream seeds() {
     long first = Long.getLong("references.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("references.seeds", 6));
+    return LongStream.range(first, first + Long.getLong("references.seeds", 12));
   }
 
   @ParameterizedTest
@@ -99,8 +125,16 @@ class StateCampaignTest {
   }
 
   private static final class Play extends ReferencePlay {
-    private final TreeMap<Long, String> versions = new TreeMap<>(Map.of(Time.NEVER, pick(SHAPES)));
+    private final TreeMap<Long, Version> versions = new TreeMap<>();
+    private final long start = random.nextBoolean() ? Time.NEVER : random.nextInt(3, 7) * STEP - 1;
+    private final boolean answersExpire = random.nextInt(3) == 0;
     private final Deployment program;
+
+    /** All that a subscriber has had, who resumes at each step. */
+    private final List<Tally.Answer> given = new ArrayList<>();
+
+    private final Map<Version, Set<List<Object>>> models = new HashMap<>();
+    private Optional<String> cursor = Optional.empty();
 
     /** The tuples that were read at a progress. */
     private final Map<Long, List<Object>> readings = new TreeMap<>();
@@ -110,24 +144,31 @@ class StateCampaignTest {
       fleet.withOffice();
       sites.add(OFFICE);
       IntStream.range(0, 6).forEach(_ -> change(Reference.BEGINNING));
-      program = fleet.deploy("p", versions.firstEntry().getValue());
+      if (answersExpire) {
+        fleet.nodes.catalog.apply(
+            new Change.Retain(OptionalLong.empty(), OptionalLong.of(ANSWERS_KEPT)));
+      }
+      var first = new Version(pick(SHAPES), pick(LATENESSES), 0);
+      versions.put(start, first);
+      program = fleet.deploy("p", first.source(), StartPoint.at(start), LocalWork.AT_DEPOTS);
     }
 
     void change() {
       Weather weather = random.nextBoolean() ? Weather.STORM : Weather.CALM;
-      for (int step = 0; step < 20; step++) {
+      for (int step = 0; step < 24; step++) {
         fleet.nodes.world.network().setWeather(weather);
         for (String site : sites) {
           play(site, step * STEP);
         }
         strike();
         read();
-        if (random.nextInt(6) == 0) {
-          calmDown();
+        if (random.nextInt(4) == 0) {
           replace();
         } else if (random.nextInt(12) == 0) {
           calmDown();
           fleet.nodes.wipeAndStart("t" + random.nextInt(3));
+          calmDown();
+        } else if (answersExpire && random.nextInt(3) == 0) {
           calmDown();
         }
       }
@@ -138,22 +179,53 @@ class StateCampaignTest {
 
     private void calmDown() {
       fleet.nodes.world.network().setWeather(Weather.CALM);
-      fleet.nodes.world.run(30_000);
+      for (int i = 0; i < 6; i++) {
+        fleet.nodes.world.run(5_000);
+        listen();
+      }
     }
 
+    /** In any weather. One that could not reach every node is made again in a calm. */
     private void replace() {
-      String source = pick(SHAPES);
-      if (!source.equals(versions.lastEntry().getValue())) {
-        ReplaceOutcome outcome = new Reviser(fleet.nodes, "t0").replace(program, source);
-        assertThat(outcome)
-            .as("%s to %s", versions, source)
-            .isInstanceOf(ReplaceOutcome.Done.class);
-        versions.put(((ReplaceOutcome.Done) outcome).at(), source);
+      Version last = versions.lastEntry().getValue();
+      var next =
+          new Version(
+              random.nextInt(3) == 0 ? pick(SHAPES) : last.shape,
+              random.nextBoolean() ? pick(LATENESSES) : last.lateness,
+              last.edit + 1);
+      ReplaceOutcome outcome = replaceBy(next);
+      if (outcome instanceof ReplaceOutcome.Silent
+          || outcome instanceof ReplaceOutcome.TooFewDepots) {
+        calmDown();
+        outcome = replaceBy(next);
+      }
+      assertThat(outcome).as("%s to %s", versions, next).isInstanceOf(ReplaceOutcome.Done.class);
+      long at = Math.max(start, ((ReplaceOutcome.Done) outcome).at());
+      versions.tailMap(at).clear();
+      versions.put(at, next);
+    }
+
+    private ReplaceOutcome replaceBy(Version next) {
+      List<ReplaceOutcome> outcome =
+          new Reviser(fleet.nodes, "t0").begin(program, next.source(), OptionalLong.empty());
+      while (!fleet.nodes.world.runUntil(() -> !outcome.isEmpty(), 5_000)) {
+        listen();
+      }
+      return outcome.getFirst();
+    }
+
+    private void listen() {
+      for (Tally.Event event : fleet.nodes.events("t0", program, cursor)) {
+        cursor = Optional.of(event.cursor());
+        if (event instanceof Tally.Answer answer) {
+          given.add(answer);
+        }
       }
     }
 
     /** Each step is taken at any node. */
     private void read() {
+      listen();
       var tuples = new ArrayList<Object>();
       for (Optional<String> after = Optional.empty(); ; ) {
         if (!(fleet.current("t" + random.nextInt(3), program, after, 2).orElse(null)
@@ -172,36 +244,61 @@ class StateCampaignTest {
     private void judge() {
       for (int wait = 0; wait < 60 && !hasEnded(); wait++) {
         fleet.nodes.settle();
+        listen();
       }
+      listen();
       assertThat(hasEnded()).as("the end of %s", versions).isTrue();
-      List<List<Object>> changes = fleet.rows(program);
-      for (String node : List.of("t1", "t2")) {
-        assertThat(fleet.nodes.answers(node, program)).containsExactlyInAnyOrderElementsOf(changes);
+      // A subscriber whose node has restarted may be given a row again.
+      Set<List<Object>> changes = rowsUpTo(Time.FOR_EVER);
+      for (String node : List.of("t0", "t1", "t2")) {
+        List<List<Object>> kept = fleet.nodes.answers(node, program);
+        if (answersExpire) {
+          assertThat(kept).doesNotHaveDuplicates().isSubsetOf(changes);
+        } else {
+          assertThat(kept).containsExactlyInAnyOrderElementsOf(changes);
+        }
+        assertThat(fleet.holding(node, program).stream().map(List::getFirst))
+            .containsExactlyInAnyOrderElementsOf(holdingAt(Time.FOR_EVER, changes));
       }
-      versions.forEach((from, source) -> judgeVersion(from, source, changes));
-      assertThat(fleet.holding("t1", program).stream().map(List::getFirst))
-          .containsExactlyInAnyOrderElementsOf(holdingAt(Time.FOR_EVER, changes));
-      List<Tally.Answer> answers = fleet.answers("t0", program);
-      readings.forEach(
-          (through, tuples) -> {
-            List<List<Object>> byThen =
-                answers.stream()
-                    .filter(answer -> answer.stamp() <= through)
-                    .map(answer -> Values.decode(answer.values()))
-                    .toList();
-            assertThat(tuples)
-                .as("the reading at %d of %s", through, versions)
-                .containsExactlyInAnyOrderElementsOf(holdingAt(Time.FOR_EVER, byThen));
-          });
+      versions.keySet().forEach(from -> judgeVersion(from, changes));
+      given.forEach(this::judgeRow);
+      readings.forEach(this::judgeReading);
     }
 
-    private void judgeVersion(long from, String source, List<List<Object>> changes) {
-      Set<List<Object>> model =
-          requireNonNull(
-              new Oracle(SCHEMA_TEXT, Map.of(), source, 0).model(fleet.facts, horizon).get("o"));
-      long first = from == Time.NEVER ? from : from + 2;
+    private Set<List<Object>> rowsUpTo(long stamp) {
+      return given.stream()
+          .filter(answer -> answer.stamp() <= stamp)
+          .map(answer -> Values.decode(answer.values()))
+          .collect(Collectors.toSet());
+    }
+
+    private Set<List<Object>> modelOf(Version version) {
+      return requireNonNull(
+          new Oracle(SCHEMA_TEXT, Map.of(), version.source(), 0)
+              .model(fleet.facts, horizon)
+              .get("o"));
+    }
+
+    /**
+     * From a shape's first difference on, the tuples are its model's at every time, through all the
+     * edits that keep the shape. Only a version of another shape may have another say, about the
+     * times that were not final when it began.
+     */
+    private void judgeVersion(long from, Set<List<Object>> changes) {
+      Version version = requireNonNull(versions.get(from));
+      if (versions.lowerEntry(from) instanceof Map.Entry<Long, Version> before
+          && before.getValue().shape.equals(version.shape)) {
+        return;
+      }
+      long first = from == Time.NEVER ? from : from + 2 - (from == start ? version.lateness : 0);
+      long longest = LONGEST_WAIT + Collections.max(LATENESSES);
       long last =
-          versions.higherKey(from) instanceof Long next ? next - LONGEST_WAIT : Time.FOR_EVER;
+          versions.tailMap(from).entrySet().stream()
+              .filter(later -> !later.getValue().shape.equals(version.shape))
+              .mapToLong(later -> later.getKey() - longest)
+              .findFirst()
+              .orElse(Time.FOR_EVER);
+      Set<List<Object>> model = modelOf(version);
       LongStream.concat(
               LongStream.of(first),
               Stream.concat(model.stream(), changes.stream()).mapToLong(StateCampaignTest::at))
@@ -211,6 +308,38 @@ class StateCampaignTest {
                   assertThat(holdingAt(time, changes))
                       .as("at %d of %s: %s", time, versions, inOrder(changes))
                       .isEqualTo(holdingAt(time, model)));
+    }
+
+    /** Whatever the shapes, each row leaves its tuple as some version has it at that time. */
+    private void judgeRow(Tally.Answer answer) {
+      List<Object> row = Values.decode(answer.values());
+      assertThat(answer.stamp())
+          .as("%s is not final before its time", row)
+          .isGreaterThanOrEqualTo(at(row));
+      assertThat(versions.values())
+          .as("a version with %s", row)
+          .anyMatch(
+              version ->
+                  holdingAt(at(row), models.computeIfAbsent(version, this::modelOf))
+                          .contains(row.getFirst())
+                      == row.getLast().equals("insert"));
+    }
+
+    private void judgeReading(long through, List<Object> tuples) {
+      assertThat(tuples)
+          .as("the reading at %d of %s", through, versions)
+          .containsExactlyInAnyOrderElementsOf(holdingAt(Time.FOR_EVER, rowsUpTo(through)));
+      Version first = versions.firstEntry().getValue();
+      if (start + 2 <= through && start != Time.NEVER && versions.headMap(through).size() == 1) {
+        // Each tuple that has held throughout the longest wait is there, right after the start.
+        Set<List<Object>> model = modelOf(first);
+        long settled = through - LONGEST_WAIT - first.lateness;
+        Set<Object> steady = holdingAt(settled, model);
+        model.stream()
+            .filter(row -> at(row) > settled)
+            .forEach(row -> steady.remove(row.getFirst()));
+        assertThat(tuples).as("the reading at %d of %s", through, versions).containsAll(steady);
+      }
     }
 
     private boolean hasEnded() {

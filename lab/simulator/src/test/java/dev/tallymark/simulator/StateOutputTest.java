@@ -270,7 +270,6 @@ class StateOutputTest {
   }
 
   @Test
-  @KnownBug("the changes that were still waiting")
   void aChangeKeepsTheRowsThatAreDatedBeforeItAndFinalAfterIt() {
     String source =
         """
@@ -293,9 +292,7 @@ class StateOutputTest {
     List<List<Object>> both =
         List.of(List.of("brief", 1_000L, "insert"), List.of("brief", 2_000L, "delete"));
     assertThat(fleet.rows(kept)).containsExactlyInAnyOrderElementsOf(both);
-    assertThat(fleet.rows(edited))
-        .as("the changes that were still waiting")
-        .containsExactlyInAnyOrderElementsOf(both);
+    assertThat(fleet.rows(edited)).containsExactlyInAnyOrderElementsOf(both);
   }
 
   @Test

@@ -92,8 +92,12 @@ public final class CatchUpRules {
       }
     }
     for (String output : next.program().outputs()) {
-      // A state's first rows say which tuples hold, whatever the old version had open.
-      if (next.needs().timeless(output) || StateOutput.is(next.program().relation(output))) {
+      if (next.needs().timeless(output)) {
+        continue;
+      }
+      if (StateOutput.is(next.program().relation(output))) {
+        StateCatchUp.rulesOf(output, next, earlier, times)
+            .forEach(rule -> draft.addToOutput(output, rule));
         continue;
       }
       var tests = new ArrayList<OldOutput>();

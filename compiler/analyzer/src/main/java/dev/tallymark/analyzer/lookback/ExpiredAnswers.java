@@ -24,10 +24,16 @@ public final class ExpiredAnswers {
    */
   public static boolean mayComeAgain(Analysis old, long expiredThrough, Analysis next, long start) {
     for (String output : next.program().outputs()) {
-      if (StateOutput.is(next.program().relation(output))) {
-        continue; // It has no change from before its start.
-      }
       if (!old.program().outputs().contains(output)) {
+        continue;
+      }
+      if (StateOutput.is(next.program().relation(output))) {
+        // No change was final before its date.
+        var own = new StateWaits(next, output);
+        if (own.longestLag() > Math.min(LookBack.LAST_CLOCK, start - expiredThrough)
+            && !own.outlasting(new StateWaits(old, output)).isEmpty()) {
+          return true;
+        }
         continue;
       }
       var row = new ArrayList<Term>();

@@ -67,9 +67,6 @@ public final class KeptGuards {
     }
     // A catch-up's tests may reach further back than any open wait does.
     boolean isCatchUp = scope.catchUp().isPresent();
-    if (!isCatchUp && StateOutput.isAnyOf(whole.program())) {
-      return whole; // a tuple that it left out would be deleted
-    }
     // No wait of an aggregate or of a listed row is handed over, so their guards can drop none.
     BiPredicate<Literal.Point, List<Literal>> ofUntaken =
         (point, body) -> isCatchUp && (point instanceof Literal.Aggregate || isListed(body, whole));
@@ -165,6 +162,16 @@ public final class KeptGuards {
   private Program rewritten(Optional<Guard> single, Optional<Guard> other) {
     for (String output : version.program().outputs()) {
       for (Rule rule : version.rulesOf(output)) {
+        if (StateOutput.is(version.program().relation(output))
+            && start.scope().catchUp().isEmpty()) {
+          // Only a change up to the difference may be left out, since that puts the tuple right.
+          if (StateBeginnings.givesTuples(rule)) {
+            draft.addToOutput(output, rule);
+            continue;
+          }
+          long begins = start.scope().statesAfter().orElse(start.start());
+          draft.addToOutput(output, StateBeginnings.afterDifference(rule, begins));
+        }
         Optional<Guard> guard = restsOnOneFact(rule, 0) ? single : other;
         draft.addToOutput(output, guard.map(one -> guarded(rule, one)).orElse(rule));
       }

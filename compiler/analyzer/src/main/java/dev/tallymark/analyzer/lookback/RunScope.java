@@ -42,6 +42,7 @@ public record RunScope(
     Optional<TakenWaits> taken,
     Optional<List<String>> catchUp,
     OptionalLong statesAfter,
+    StateStart states,
     Optional<StoredDivision> division) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
@@ -59,6 +60,7 @@ public record RunScope(
         Optional.empty(),
         Optional.empty(),
         OptionalLong.empty(),
+        StateStart.FIRST,
         Optional.empty());
   }
 
@@ -93,17 +95,31 @@ public record RunScope(
 
   public RunScope endingAt(long time) {
     return new RunScope(
-        time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, division);
+        time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, states, division);
   }
 
   public RunScope withStatesAfter(long start) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, taken, catchUp, OptionalLong.of(start), division);
+        until,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        taken,
+        catchUp,
+        OptionalLong.of(start),
+        states,
+        division);
+  }
+
+  public RunScope withStates(StateStart how) {
+    return new RunScope(
+        until, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, how, division);
   }
 
   public RunScope keepingFrom(long firstKept) {
     return new RunScope(
-        until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, division);
+        until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, states, division);
   }
 
   public RunScope taking(TakenWaits waits) {
@@ -116,6 +132,7 @@ public record RunScope(
         Optional.of(waits),
         catchUp,
         statesAfter,
+        states,
         division);
   }
 
@@ -139,6 +156,7 @@ public record RunScope(
         taken,
         Optional.of(oldTables),
         statesAfter,
+        states,
         division);
   }
 
@@ -152,7 +170,7 @@ public record RunScope(
 
   public RunScope with(List<ColumnRange> known) {
     return new RunScope(
-        until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, division);
+        until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, states, division);
   }
 
   /** The names of the later tables that the run reads. */

@@ -9,7 +9,6 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.rules.LateUnions;
-import dev.tallymark.language.rules.StateOutputs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,10 +26,7 @@ public final class ScopedProgram {
   /** The rules of one run, which also hide the late facts from before its {@code since}. */
   public static Program of(Program program, StartPoint startPoint) {
     long start = startPoint.scope().statesAfter().orElse(startPoint.start());
-    Program own =
-        start < -LookBack.LAST_CLOCK
-            ? program
-            : StateOutputs.after(program, start, state -> StateLifetimes.of(program, state));
+    Program own = StateBeginnings.after(program, start, startPoint.scope().states());
     return of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
   }
 

@@ -29,6 +29,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int CATCH_UP_TAG = 9;
   private static final int TAKEN_WAITS_TAG = 10;
   private static final int STATES_AFTER_TAG = 12;
+  private static final int STATES_TAG = 20;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -60,10 +61,12 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
    * For a run that may go on in the middle of a version which began after {@code first}. Its states
    * must give the rows that they would have given.
    */
-  public StartPoint inVersionFrom(long first, String source) {
-    return first == start || !source.contains(".state")
-        ? this
-        : new StartPoint(start, since, scope.withStatesAfter(first));
+  public StartPoint inVersionFrom(long first, StateStart states, String source) {
+    if (!source.contains(".state")) {
+      return this;
+    }
+    RunScope own = scope.withStates(states);
+    return new StartPoint(start, since, first == start ? own : own.withStatesAfter(first));
   }
 
   /** A {@code since} of 0 counts as none, since that is how none is shown. */
@@ -96,7 +99,11 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                   (time, o) -> o.signed(time))
               .putIfPresent(
                   CATCH_UP_TAG, scope.catchUp(), (all, o) -> o.list(all, (one, to) -> to.text(one)))
-              .putIfPresent(TAKEN_WAITS_TAG, scope.taken(), TakenWaits::write);
+              .putIfPresent(TAKEN_WAITS_TAG, scope.taken(), TakenWaits::write)
+              .putIfPresent(
+                  STATES_TAG,
+                  Optional.of(scope.states()).filter(how -> !how.equals(StateStart.FIRST)),
+                  StateStart::write);
       scope
           .statesAfter()
           .ifPresent(time -> fields.put(STATES_AFTER_TAG, time, (it, o) -> o.signed(it)));
@@ -136,6 +143,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                 .get(STATES_AFTER_TAG, In::signed)
                 .map(OptionalLong::of)
                 .orElse(OptionalLong.empty()),
+            fields.get(STATES_TAG, StateStart::read).orElse(StateStart.FIRST),
             StoredDivision.read(fields)));
   }
 }

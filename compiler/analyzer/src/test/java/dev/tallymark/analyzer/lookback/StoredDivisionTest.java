@@ -63,6 +63,7 @@ class StoredDivisionTest {
             Optional.empty(),
             Optional.empty(),
             OptionalLong.empty(),
+            StateStart.FIRST,
             StartPoint.read(new In(STORED)).scope().division());
     var source = new Source("program", ".decl o(d: symbol) .output o o(d) :- s(d, _).");
     assertThat(

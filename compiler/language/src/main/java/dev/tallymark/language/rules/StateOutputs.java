@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Program;
@@ -49,10 +50,8 @@ public final class StateOutputs {
     for (Signature state : declarations.all()) {
       if (state.isState() && program.outputs().contains(state.name())) {
         relations.put(state.name(), StateOutput.changesOf(state.relation()));
-        String deletes = state.deletes().name();
-        rules.addAll(
-            new StateOutputs(state.relation())
-                .changes(rules.stream().anyMatch(rule -> rule.head().relation().equals(deletes))));
+        var output = new StateOutputs(state.relation());
+        rules.addAll(output.changes(output.hasDeletes(rules)));
       }
     }
     return new Program(
@@ -64,42 +63,20 @@ public final class StateOutputs {
   }
 
   /**
-   * The same program for a version that begins after a time. Each of its states first inserts all
-   * the tuples that hold, and then has only later changes.
+   * The rule that inserts each tuple of a state's output that holds just after some date.
    *
-   * @param lifetimes by state, the longest that a tuple can hold after its last insertion
+   * @param dateOf gives that date for the tuple's columns
+   * @param lifetime the longest that a tuple can hold after its last insertion
    */
-  public static Program after(
-      Program program, long start, Function<String, OptionalLong> lifetimes) {
-    List<Relation> states =
-        program.outputs().stream().map(program::relation).filter(StateOutput::is).toList();
-    if (states.isEmpty()) {
-      return program;
-    }
-    long first = StateOutput.firstChangeAfter(start);
-    var rules = new ArrayList<Rule>();
-    for (Rule rule : program.rules()) {
-      rules.add(
-          states.contains(program.relation(rule.head().relation())) ? later(rule, first) : rule);
-    }
-    states.forEach(
-        one ->
-            rules.add(
-                new StateOutputs(StateOutput.tuplesOf(one))
-                    .holding(first, lifetimes.apply(one.name()))));
-    return new Program(
-        program.schema(),
-        program.relations(),
-        List.copyOf(rules),
-        program.outputs(),
-        program.directives());
+  public static Rule holding(
+      Program program, String output, Function<List<Term>, Term> dateOf, OptionalLong lifetime) {
+    var rules = new StateOutputs(StateOutput.tuplesOf(program.relation(output)));
+    return rules.holding(
+        dateOf.apply(List.copyOf(rules.tuple)), rules.hasDeletes(program.rules()), lifetime);
   }
 
-  private static Rule later(Rule rule, long time) {
-    List<Term> row = rule.head().arguments();
-    var guard =
-        new Literal.Comparison(Operator.GREATER, row.get(row.size() - 2), time(time), rule.span());
-    return new Rule(rule.head(), with(rule.body(), guard), rule.span());
+  private boolean hasDeletes(List<Rule> rules) {
+    return rules.stream().anyMatch(rule -> rule.head().relation().equals(state.deletes().name()));
   }
 
   private List<Rule> changes(boolean hasDeletes) {
@@ -118,15 +95,22 @@ public final class StateOutputs {
   /**
    * It is read as if it had deletes, so that it waits for its time and is this version's to give.
    */
-  private Rule holding(long time, OptionalLong lifetime) {
-    List<Literal> body = holdsBefore(time(time + 1), true);
+  private Rule holding(Term date, boolean hasDeletes, OptionalLong lifetime) {
+    Term after = date instanceof Term.Numeric ? plus(date, 1) : at;
+    List<Literal> body = holdsBefore(after, true);
+    Term inserted = ((Literal.Atom) body.getFirst()).arguments().getLast();
+    if (!hasDeletes) {
+      body = body.subList(0, body.size() - 1); // That negation would read nothing.
+    }
+    if (after.equals(at)) {
+      body = with(body, new Literal.Comparison(Operator.EQUAL, at, plus(date, 1), span));
+    }
     if (lifetime.isPresent()) {
-      Term inserted = ((Literal.Atom) body.getFirst()).arguments().getLast();
-      Term earliest = time(time + 1 - lifetime.getAsLong());
+      Term earliest = plus(after, -lifetime.getAsLong());
       body =
           with(body, new Literal.Comparison(Operator.GREATER_OR_EQUAL, inserted, earliest, span));
     }
-    return rule(time(time), StateOutput.INSERT, body);
+    return rule(plus(after, -1), StateOutput.INSERT, body);
   }
 
   private List<Literal> holdsBefore(Term time, boolean hasDeletes) {
@@ -146,8 +130,11 @@ public final class StateOutputs {
         span);
   }
 
-  private static Term time(long millis) {
-    return new Term.Numeric(millis, Type.TIME);
+  private static Term plus(Term time, long millis) {
+    return time instanceof Term.Numeric(long value, _)
+        ? new Term.Numeric(value + millis, Type.TIME)
+        : new Term.Call(
+            Functor.ADD, List.of(time, new Term.Numeric(millis, Type.NUMBER)), Type.TIME);
   }
 
   private static <T> List<T> with(List<T> some, T last) {

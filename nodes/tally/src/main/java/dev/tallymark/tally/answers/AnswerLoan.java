@@ -305,6 +305,7 @@ public final class AnswerLoan {
     /** It is saved at once, since no twin states the progress of a program that is suspended. */
     private void takeProgress(AnswerLog log, long progress, int intact) {
       log.noteIntact(intact);
+      log.differences().copiedThrough(progress);
       log.progressed(progress);
       log.save();
     }

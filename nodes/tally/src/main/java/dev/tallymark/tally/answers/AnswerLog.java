@@ -27,8 +27,10 @@ import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.tally.replace.RunCoverage;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -350,11 +353,10 @@ final class AnswerLog {
   }
 
   /** Empty if no run of that version is left. */
-  Optional<LastChance> lastChanceOf(int version) {
+  Optional<Planned> planOf(int version) {
     return Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
         .filter(one -> one.program().tenure().version() == version && !one.program().isCatchUp())
-        .findFirst()
-        .map(one -> new LastChance(one.plan()));
+        .findFirst();
   }
 
   /** The latest stamp that any version which still runs could give that row. */
@@ -428,7 +430,8 @@ final class AnswerLog {
    */
   List<Disk.Item> parkedAfter(byte[] key) {
     List<Disk.Item> items = early.itemsAfter(key);
-    return items.isEmpty() ? gate.waiting().itemsAfter(key) : items;
+    items = items.isEmpty() ? gate.waiting().itemsAfter(key) : items;
+    return items.isEmpty() ? differences.backdated().itemsAfter(key) : items;
   }
 
   private void giveEarlyAnswers(long through) {
@@ -567,8 +570,9 @@ final class AnswerLog {
     wake();
   }
 
-  private void appendAll(List<Entry> answers) {
-    answers.stream().filter(differences::admits).forEach(this::append);
+  /** They have passed all tests but that for repeats. */
+  void appendAll(List<Entry> answers) {
+    answers.forEach(this::append);
     tail.write();
     writer.keepUp();
     wake();
@@ -587,11 +591,14 @@ final class AnswerLog {
   }
 
   void addTombstones(List<byte[]> rows) {
-    if (!rows.isEmpty()) {
-      tail.distrust();
+    if (rows.isEmpty()) {
+      return;
     }
+    tail.index();
     var batch = new Batch();
     for (byte[] row : rows) {
+      var in = new In(row);
+      tail.passOver(Sightings.dateOf(outputs().get(in.index()), in.rest()));
       byte[] identity = keyOf(BY_IDENTITY).raw(row).toBytes();
       // This node may keep the answer for longer, and must still find it.
       if (disk.get(identity) == null) {
@@ -599,6 +606,7 @@ final class AnswerLog {
       }
       batch.put(keyOf(TOMBSTONES).raw(row).toBytes(), new byte[0]);
     }
+    tail.write(); // the dates that it has passed over
     disk.write(batch);
   }
 
@@ -643,15 +651,23 @@ final class AnswerLog {
     };
   }
 
-  /** Frees the disk of expired answers, so many at each call. It says whether there are more. */
-  BooleanSupplier sweep(int step) {
+  /**
+   * Frees the disk of expired answers, so many at each call. It says whether there are more.
+   *
+   * @param isSpared is not asked about the changes of a state, which no catch-up gives again
+   */
+  BooleanSupplier sweep(int step, Predicate<Entry> isSpared) {
     long end = length();
     long[] next = {0};
     return () -> {
       List<Entry> entries = removed ? List.of() : entries(next[0], end, step);
       if (!entries.isEmpty()) {
         next[0] = entries.getLast().position + 1;
-        erase(entries.stream().filter(entry -> hasExpired(entry.tuple.stamp())).toList());
+        erase(
+            entries.stream()
+                .filter(entry -> hasExpired(entry.tuple.stamp()))
+                .filter(entry -> changesOf(entry.output).isPresent() || !isSpared.test(entry))
+                .toList());
       }
       return !entries.isEmpty();
     };
@@ -661,12 +677,14 @@ final class AnswerLog {
     tail.index();
     var batch = new Batch();
     var erased = new TreeMap<Long, Entry>();
+    var ended = new HashSet<List<Object>>(); // A tuple's changes are read once, however many.
     for (Entry entry : expired) {
       long last = lastChanceOf(entry.output, entry.tuple.values());
       if (last != Time.FOR_EVER
           && changesOf(entry.output).orElse(null) instanceof StateChanges changes) {
         Change change = changes.of(entry.tuple.values());
-        if (!change.inserts()) {
+        if (!change.inserts()
+            && ended.add(List.of(entry.output, ByteBuffer.wrap(change.tuple())))) {
           forget(
               entry.output,
               stateExpiry.forgettable(entry.output, changes.ofTuple(change.tuple())),
@@ -710,11 +728,11 @@ final class AnswerLog {
 
   private boolean offer(Entry answer) {
     if (answer.tuple.stamp() != Time.NEVER) {
-      boolean isAdmitted = gate.admits(answer);
+      boolean isAdmitted = !differences.holdsBack(answer) && gate.admits(answer);
       if (!isAdmitted) {
         releasing.within(0);
       }
-      return isAdmitted && differences.admits(answer) && append(answer);
+      return isAdmitted && append(answer);
     }
     if (!hasBegun(answer.version, progress())) {
       early.add(answer);
@@ -746,10 +764,10 @@ final class AnswerLog {
       giveEarlyAnswers(offered);
     }
     boolean isFenced = writer.isFenced(origin);
-    if (owesDeletions(isFenced)) {
+    if (owesChanges(isFenced)) {
       return;
     }
-    long reached = gate.release(offered, isFenced, this::appendAll);
+    long reached = gate.release(offered, isFenced, this::appendReleased);
     if (gate.isPreparing()) {
       releasing.within(1);
     }
@@ -761,22 +779,22 @@ final class AnswerLog {
   }
 
   /** Takes a step with those that a version's states begin with. The progress waits for them. */
-  private boolean owesDeletions(boolean isFenced) {
+  private boolean owesChanges(boolean isFenced) {
     OptionalLong start = differences.owingBy(offered);
-    if (start.isPresent() && !isFenced) {
-      var _ = gate.release(start.getAsLong(), false, this::appendAll);
-      if (!gate.isPreparing()) {
-        differences.giveSome(offered, this::appendDeletions);
-      }
-      releasing.within(1);
+    if (start.isEmpty() || isFenced) {
+      return start.isPresent();
     }
-    return start.isPresent();
+    var _ = gate.release(start.getAsLong(), false, this::appendReleased);
+    if (!gate.isPreparing()) {
+      differences.step(offered);
+    }
+    releasing.within(1);
+    return differences.owingBy(offered).isPresent();
   }
 
-  private void appendDeletions(List<Entry> deletions) {
-    deletions.forEach(this::append);
-    tail.write();
-    wake();
+  /** In formats 10, the insertions of a state's difference waited at the gate. */
+  private void appendReleased(List<Entry> answers) {
+    appendAll(answers.stream().filter(answer -> !differences.holdsBack(answer)).toList());
   }
 
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */

@@ -99,7 +99,7 @@ public final class Answers {
         .forEach(lane -> AnswerLane.erase(lane, host.disk()));
     addLanes();
 
-    new Reaper(host.clock(), this, evidence);
+    new Reaper(host.clock(), this, evidence, new ErasureSweeps(host, genesis, () -> this.fleet));
     host.clock().after(SAVE_MILLIS, this::savePlaces);
     Space.dropRemoved(host.disk(), AnswerLog.prefix().toBytes(), fleet.removedOrigins());
     fleet.programs().values().forEach(this::attach);

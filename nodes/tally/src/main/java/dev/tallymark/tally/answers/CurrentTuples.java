@@ -99,7 +99,8 @@ final class CurrentTuples {
     for (Change change : latestFirst) {
       Optional<AnswerLog.Stored> row =
           change.position().isEmpty() ? Optional.empty() : log.at(change.position().getAsLong());
-      if (row.isEmpty() ? !change.inserts() : row.get().tuple().stamp() <= through) {
+      if (change.at() <= through
+          && (row.isEmpty() ? !change.inserts() : row.get().tuple().stamp() <= through)) {
         return row.filter(_ -> change.inserts());
       }
     }

@@ -28,6 +28,7 @@ final class Reaper {
 
   private final Answers answers;
   private final EvidenceStore evidence;
+  private final ErasureSweeps erasure;
   private final Alarm look;
   private final Alarm turn;
 
@@ -40,7 +41,8 @@ final class Reaper {
   private Map<Long, Long> progressSeen = new HashMap<>();
   private long thinnedThrough = Time.NEVER;
 
-  Reaper(Clock clock, Answers answers, EvidenceStore evidence) {
+  Reaper(Clock clock, Answers answers, EvidenceStore evidence, ErasureSweeps erasure) {
+    this.erasure = erasure;
     this.answers = answers;
     this.evidence = evidence;
     look = new Alarm(clock, this::look);
@@ -77,8 +79,11 @@ final class Reaper {
           Math.max(log.expiredThrough(), searchedThrough.getOrDefault(log.program(), Time.NEVER));
       if (isDue(through, done, keep)) {
         expireIfAnyIsOld(log, through);
+      } else if (erasure.isDueAgain(log)) {
+        sweeps.add(erasure.sweep(log, ITEMS_A_TURN));
       }
     }
+    erasure.keepOnly(seen.keySet());
     searchedThrough.keySet().retainAll(seen.keySet());
     progressSeen = seen;
     if (isDue(latest, thinnedThrough, keep)) {
@@ -92,7 +97,7 @@ final class Reaper {
     Runnable expire =
         () -> {
           log.expireThrough(through);
-          sweeps.add(log.sweep(ITEMS_A_TURN));
+          sweeps.add(erasure.sweep(log, ITEMS_A_TURN));
         };
     if (log.expiredThrough() == Time.NEVER) {
       searchedThrough.put(log.program(), through);

@@ -234,10 +234,9 @@ final class Tail {
     coveredAt = Math.max(coveredAt, tuple.stamp() == Time.NEVER ? Time.FOR_EVER : tuple.stamp());
   }
 
-  /** The disk is about to get identities that have not passed through here. */
-  void distrust() {
-    sightings.giveUp();
-    index();
+  /** The disk is about to get an identity of this date that has not passed through here. */
+  void passOver(long date) {
+    sightings.passOver(date);
   }
 
   void expireThrough(long time) {

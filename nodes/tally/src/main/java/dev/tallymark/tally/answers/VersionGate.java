@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps some answers of a version out of the log until the earlier versions have given all of
  * theirs. So the order of messages picks neither a key's total, nor the version that a row bears.
  *
- * <p>Totals wait, and so do rows that catch up, and a state's first. So does a row that has waited
- * for every depot to close past the change, since the earlier versions then need no further close.
- * All others pass at once: they must not wait for a silent depot (I5).
+ * <p>Totals wait, and so do rows that catch up. So does a row that has waited for every depot to
+ * close past the change, since the earlier versions then need no further close. All others pass at
+ * once: they must not wait for a silent depot (I5).
  */
 final class VersionGate {
   private static final int WAITING = 17;
@@ -70,10 +70,7 @@ final class VersionGate {
     Report report = reportOf(period, answer.output());
     boolean waits =
         log.progress() < from
-            ? report != null
-                || answer.catchUp()
-                || hasWaitedForAll(answer, from)
-                || log.differences().isFirstChange(answer)
+            ? report != null || answer.catchUp() || hasWaitedForAll(answer, from)
             : report != null && !totals.isReady(report, answer.version());
     if (waits) {
       waiting.add(answer);

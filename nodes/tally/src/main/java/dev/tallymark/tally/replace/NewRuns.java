@@ -300,7 +300,9 @@ record NewRuns(
     return new StartPoint(
             from, program.requestedStart().since(), new RunScope(until, version.tables(), outputs))
         .inVersionFrom(
-            Math.max(version.from(), program.requestedStart().start()), version.source());
+            Math.max(version.from(), program.requestedStart().start()),
+            analyses.stateStart(version, program),
+            version.source());
   }
 
   private Optional<Deployment> plan(

@@ -385,9 +385,12 @@ final class RunPlanner {
    * fact.
    */
   OptionalLong lookBackOfChange(Deployment program, long at, Revisions revisions) {
+    return lookBackOfChange(program.history().getLast(), at, revisions);
+  }
+
+  OptionalLong lookBackOfChange(ProgramVersion version, long at, Revisions revisions) {
     var analyses = new VersionAnalyses(genesis, revisions);
-    LongUnaryOperator firstFact =
-        time -> analyses.firstFactOfChange(program.history().getLast(), time);
+    LongUnaryOperator firstFact = time -> analyses.firstFactOfChange(version, time);
     long first = firstFact.applyAsLong(at);
     if (first < -LookBack.LAST_CLOCK / 2) {
       return OptionalLong.empty();

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
 import dev.tallymark.analyzer.plan.Layout;
@@ -12,7 +13,9 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
@@ -25,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -119,6 +123,34 @@ public final class VersionAnalyses {
       ProgramVersion version, long first, FactDeadlines deadlines) {
     return ask(version, rules -> Changes.endsOfWaitsBefore(rules, first, deadlines, tables))
         .flatMap(found -> found);
+  }
+
+  /** The program may have the version already, or get it next. */
+  StateStart stateStart(ProgramVersion version, Deployment program) {
+    long start = program.requestedStart().start();
+    if (version.from() <= start || !version.source().contains(".state")) {
+      return StateStart.FIRST;
+    }
+    OptionalLong overdue = OptionalLong.empty();
+    long settled = Time.NEVER; // Each difference up to this date had become final.
+    long until = version.stoppedAt();
+    for (Timeline.Period old : new Timeline(program.fullHistory(revisions)).periods().reversed()) {
+      long from = old.tenure().from();
+      if (start < from && from < version.from()) {
+        long lag = ask(old.version(), Changes::lagOfStates).orElse(0L);
+        settled = Math.max(settled, Math.min(until, old.tenure().until()) - lag);
+        if (StateOutput.firstChangeAfter(from) <= settled) {
+          break;
+        }
+        overdue = OptionalLong.of(StateOutput.firstChangeAfter(from));
+      }
+    }
+    List<String> added =
+        version.handover().added().entrySet().stream()
+            .filter(output -> output.getValue() == version.from())
+            .map(Map.Entry::getKey)
+            .toList();
+    return new StateStart(true, added, overdue);
   }
 
   boolean waitsForListedRows(ProgramVersion version) {

@@ -172,7 +172,7 @@ class IndexSearchTest {
 
   private void expire(long through) {
     log.expireThrough(through);
-    var sweep = log.sweep(100);
+    var sweep = log.sweep(100, _ -> false);
     while (sweep.getAsBoolean() && random.nextInt(10) > 0) {
       // Some sweeps are left unfinished.
     }

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -107,11 +108,12 @@ public record Deployment(
     StartPoint asked = requestedStart();
     long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
     long first = Math.max(asked.start(), tenure().from());
+    StateStart states = startPoint().scope().states();
     return new StartPoint(
             Math.max(first, covered),
             asked.since(),
             startPoint().scope().endingAt(tenure().until()))
-        .inVersionFrom(first, source);
+        .inVersionFrom(first, first > asked.start() ? states.following() : states, source);
   }
 
   /** Whether this run gives only what the earlier versions were waiting on. */
