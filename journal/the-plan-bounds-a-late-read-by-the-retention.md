@@ -1,5 +1,7 @@
 # The plan bounds a late read of a reference by the retention
 
+Such rules [are now refused](bugs/w62-a-late-read-dropped-true-rows.md), and a program that meets a late read is suspended.
+
 In `missing(p, t), booked{parcel: p, customer: c}, account{customer: c, tier: k} @ t`, a booking may come at any time and ask for the row of an old `t`. The model needs that row for ever, and erasing forbids it.
 [The last design](every-read-of-a-reference-is-arranged.md#a-time-with-no-bound) checked each tuple that asks, and suspended the program. It had three faults:
 

@@ -43,7 +43,8 @@ public final class Compiler {
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   public static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
 
-  public record Explained(Plan plan, LookBack lookBack, Explanation explanation) {}
+  public record Explained(
+      Plan plan, LookBack lookBack, Explanation explanation, List<Diagnostic> warnings) {}
 
   /**
    * A plan that is right only on the facts of its look-back, and the analysis behind it.
@@ -156,7 +157,16 @@ public final class Compiler {
 
   /** Under a retention, no run that goes on may hold the purge back for ever (I8). */
   private static Result<LookBack> withLateReads(Compiled made, Run run, long keptMillis) {
-    boolean goesOn = made.lookBack.startPoint().scope().until() == Time.FOR_EVER;
+    RunScope scope = made.lookBack.startPoint().scope();
+    if (scope.until() != Time.FOR_EVER
+        && keptMillis == Time.FOR_EVER
+        && scope.catchUp().isEmpty()) {
+      // The guards of its end bound each read, but that end may be years away.
+      return Result.of(
+          LateReads.areIn(run.own) ? made.lookBack.readingLateBy(keptMillis) : made.lookBack,
+          List.of());
+    }
+    boolean goesOn = scope.until() == Time.FOR_EVER;
     Optional<Span> unbounded = PurgeWaits.unboundedRead(made.plan).filter(_ -> goesOn);
     if (unbounded.isPresent() && keptMillis != Time.FOR_EVER) {
       return Result.refused(List.of(LateReads.unbounded(unbounded.get())));
@@ -248,7 +258,8 @@ public final class Compiler {
                         compiled.plan,
                         compiled.lookBack,
                         Explainer.explain(
-                            written.orElseThrow(), compiled.plan, result.diagnostics()))),
+                            written.orElseThrow(), compiled.plan, result.diagnostics()),
+                        result.diagnostics())),
         result.diagnostics());
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.LateReads;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.rules.Sums;
@@ -17,6 +18,13 @@ public final class NewRules {
 
   public static List<Diagnostic> refusals(Program written, Plan plan) {
     return Stream.concat(Sums.refusals(written).stream(), OffsiteStay.ofKeptValues(plan).stream())
+        .toList();
+  }
+
+  /** The same for a program that is to go on, and so may outlast a purge. */
+  public static List<Diagnostic> refusals(Program written, Compiler.Explained made) {
+    return Stream.concat(
+            refusals(written, made.plan()).stream(), LateReads.refusals(made.warnings()).stream())
         .toList();
   }
 }

@@ -36,48 +36,34 @@ class PurgeCampaignTest {
 
   private static final Map<Integer, Long> READS_AT = Map.of(11, 9_000L, 12, 11_000L);
 
-  /**
-   * Readers whose time has no bound, and what the manual says that they mean under the retention.
-   * The first two are among the shapes.
-   */
-  private static final List<Late> LATE =
+  /** Readers whose time has no bound, as formats 10 accepted them. Two are among the shapes. */
+  private static final List<String> LATE =
       List.of(
-          new Late(
-              SHAPES.get(1),
-              late(
-                  "missing(p, t), booked{parcel: p, customer: c, at: b}, account{customer: c, tier: k, at: a} @ max(t, b - 4s), a < t")),
-          new Late(
-              SHAPES.get(34),
-              late("missing(p, t), scan{parcel: p, status: s, at: b}, account{tier: s, zone: k, at: a} @ max(t, b - 4s), a < t")
-                  .replace("k: symbol", "k: number")),
-          new Late(
-              late("missing(p, t), booked{parcel: p, customer: k}, !account{customer: k} @ t"),
-              late(
-                  "missing(p, t), booked{parcel: p, customer: k, at: b}, b <= t + 4s, !account{customer: k} @ t")),
-          new Late(
-              late("missing(p, t), booked{parcel: p, customer: k}, cancelled{parcel: \"p1\"} @ t"),
-              late(
-                  "missing(p, t), booked{parcel: p, customer: k, at: b}, cancelled{parcel: \"p1\", at: a} @ max(t, b - 4s), a < t")),
-          new Late(
-              late("missing(p, t), of(p, c), account{customer: c, tier: k} @ t")
-                  + ".decl of(p: symbol, c: symbol) of(p, c) :- booked{parcel: p, customer: c}.",
-              late(
-                  "missing(p, t), booked{parcel: p, customer: c, at: b}, account{customer: c, tier: k, at: a} @ max(t, b - 4s), a < t")),
-          new Late(
-              late(
-                  "missing(p, t), booked{parcel: p, customer: c}, k = cat(c, to_string(n)), n = count : { account{tier: \"gold\"} @ t }"),
-              late(
-                  "missing(p, t), booked{parcel: p, customer: c, at: b}, b <= t + 4s, k = cat(c, to_string(n)), n = count : { account{tier: \"gold\"} @ t }")),
-          new Late(
-              late(
-                  "scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s, account{customer: c, zone: z} @ b, rate{zone: z, cents: x} @ b, k = to_string(x)"),
-              late(
-                  "scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s, m = max(b, s - 4s), account{customer: c, zone: z, at: a} @ m, a < b, rate{zone: z, cents: x, at: e} @ m, e < b, k = to_string(x)")));
+          SHAPES.get(1),
+          SHAPES.get(34),
+          late("missing(p, t), booked{parcel: p, customer: k}, !account{customer: k} @ t"),
+          late("missing(p, t), booked{parcel: p, customer: k}, cancelled{parcel: \"p1\"} @ t"),
+          late("missing(p, t), of(p, c), account{customer: c, tier: k} @ t")
+              + ".decl of(p: symbol, c: symbol) of(p, c) :- booked{parcel: p, customer: c}.",
+          late(
+              "missing(p, t), booked{parcel: p, customer: c}, k = cat(c, to_string(n)), n = count : { account{tier: \"gold\"} @ t }"),
+          late(
+              "scan{parcel: p, at: s}, booked{parcel: p, customer: c, at: b}, b <= s, account{customer: c, zone: z} @ b, rate{zone: z, cents: x} @ b, k = to_string(x)"));
+
+  /** Such readers with bounds, some of which reach further back than the retention. */
+  private static final List<String> BOUNDED =
+      List.of(
+          late(
+              "missing(p, t), booked{parcel: p, customer: c, at: b}, b <= t + 6s, t <= b + 6s, account{customer: c, tier: k} @ t"),
+          late(
+              "missing(p, t), booked{parcel: p, customer: k, at: b}, b <= t + 4s, t <= b + 4s, !account{customer: k} @ t"),
+          late(
+              "booked{parcel: p, customer: c, at: b}, w = max u : { scan{parcel: p, at: u}, b - 6s < u, u <= b }, account{customer: c, tier: k} @ w"),
+          late(
+              "missing(p, t), booked{parcel: p, customer: k, at: b}, b <= t + 2s, t <= b + 2s, cancelled{parcel: \"p1\"} @ t"));
 
   /** Their answers show customers who have no booking. */
   private static final List<Integer> LISTING = List.of(10, 11, 32, 33);
-
-  private record Late(String source, String meaning) {}
 
   private static String late(String body) {
     return ReferenceCampaignTest.program(
@@ -118,7 +104,7 @@ class PurgeCampaignTest {
   void aLateReaderIsReplacedBeforeAnythingExpires(int shape) {
     var play = new ReferencePlay(shape);
     play.fleet.retain(1_000 * RETENTION);
-    play.replacing(LATE.get(shape).source, OptionalLong.empty(), StartPoint.hidingBefore(0));
+    play.replacing(LATE.get(shape), OptionalLong.empty(), StartPoint.hidingBefore(0));
   }
 
   private static final class Purging extends ReferencePlay {
@@ -141,15 +127,16 @@ class PurgeCampaignTest {
       fleet.change("account", true, "customer who left", 5 * STEP, "", 0L);
       fleet.change("account", false, "gold one who left", Reference.BEGINNING, "gold", 1L);
       fleet.change("account", true, "gold one who left", 5 * STEP, "", 0L);
-      for (int shape = firstLateShape; shape < LATE.size(); shape += 2) {
-        Late late = LATE.get(shape);
-        Deployment program =
-            fleet.deploy(
-                "p" + readers.size(),
-                late.source,
-                StartPoint.BEGINNING,
-                pick(List.of(LocalWork.values())));
-        readers.add(new Reader(program, late.source, 0));
+      for (List<String> sources : List.of(LATE, BOUNDED)) {
+        for (int shape = firstLateShape; shape < sources.size(); shape += 2) {
+          Deployment program =
+              fleet.deploy(
+                  "p" + readers.size(),
+                  sources.get(shape),
+                  StartPoint.BEGINNING,
+                  pick(List.of(LocalWork.values())));
+          readers.add(new Reader(program, sources.get(shape), 0));
+        }
       }
       fleet.nodes.world.network().setWeather(random.nextInt(3) == 0 ? Weather.STORM : Weather.CALM);
       for (int step = 0; step < STEPS; step++) {
@@ -178,20 +165,22 @@ class PurgeCampaignTest {
             .allMatch(node -> mayKeepRows && !node.startsWith(OFFICE));
       }
       sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
-      readers.forEach(this::judgeByItsMeaning);
+      readers.forEach(this::judgeUnlessSuspended);
     }
 
-    /** A late reader may lack rows of its model, but no others than the manual says. */
-    private void judgeByItsMeaning(Reader reader) {
-      String meaning =
-          LATE.stream()
-              .filter(late -> late.source.equals(reader.source()))
-              .map(Late::meaning)
-              .findFirst()
-              .orElse(reader.source());
-      var meant = new Reader(reader.program(), meaning, reader.since());
-      assertThat(modelOf(meant)).as(meaning).isSubsetOf(modelOf(reader));
-      judge(meant);
+    /** A late reader gives its whole model, or a part of it and then says why it has stopped. */
+    private void judgeUnlessSuspended(Reader reader) {
+      fleet.nodes.settle();
+      if (LATE.contains(reader.source())
+          && fleet.nodes.tally("t0").node().suspended(reader.program()).isPresent()) {
+        assertThat(fleet.nodes.tally("t0").node().suspended(reader.program()))
+            .get()
+            .asString()
+            .contains("late-read");
+        assertThat(fleet.rows(reader.program())).as(reader.source()).isSubsetOf(modelOf(reader));
+      } else {
+        judge(reader);
+      }
     }
 
     private void deployOrBeRefused() {

@@ -5,16 +5,25 @@ import static dev.tallymark.simulator.OfficeFleet.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
-import java.util.ArrayList;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -410,42 +419,102 @@ class PurgeTest {
   }
 
   @Test
-  void aSecondBookingOfAnOldParcelFindsOnlyARowThatHasHeldSince() {
-    fleet.change("account", false, "bob", Reference.BEGINNING, "gold", 1L);
-    fleet.change("account", false, "bob", 10_000L, "basic", 1L);
-    Deployment alert = fleet.deploy("alert", ALERT);
-    deleteTheLeaver();
-    List<String> customers = List.of("ann", "bob", "one who leaves");
-    customers.forEach(name -> fleet.send("scan", "of " + name.charAt(0), "d000", 2_000L, "arrive"));
-    closeAll(100_000);
-    rest();
-
-    customers.forEach(name -> fleet.send("booked", "of " + name.charAt(0), "d000", 110_000L, name));
-    fleet.send("scan", "new", "d001", 111_000L, "arrive");
-    fleet.send("booked", "new", "d001", 111_000L, "nobody");
-    closeAll(120_000);
-    rest();
-
-    assertThat(fleet.rows(alert))
-        .as("bob was not basic then, and nobody of the three was unknown")
-        .containsExactlyInAnyOrder(List.of("of a", "gold and more"), List.of("new", "unknown"));
-    assertThat(fleet.nodes.tally("t0").node().suspended(alert)).isEmpty();
-  }
-
-  @Test
-  void eachReadFromBeforeTheRetentionIsCounted() {
-    Deployment alert = fleet.deploy("alert", ReferenceCampaignTest.SHAPES.get(1));
+  void aRunningReaderThatMeetsALateReadIsSuspendedBeforeItsProgressPassesIt() {
+    List<Deployment> readers =
+        List.of(
+            fleet.deploy("row", ReferenceCampaignTest.SHAPES.get(1)),
+            fleet.deploy("none", ALERT.replaceFirst("o\\(p, k\\) :- .*\n", "")));
     deleteTheLeaver();
     fleet.send("scan", "p", "d000", 2_000L, "arrive");
     fleet.send("booked", "p", "d000", 2_000 + RETENTION, "one who leaves");
     closeAll(2_000 + RETENTION);
-    assertThat(fleet.rows(alert)).containsExactly(List.of("p", "a secret tier"));
-    assertThat(undefinedResults(alert)).isZero();
+    assertThat(fleet.rows(readers.getFirst())).containsExactly(List.of("p", "a secret tier"));
+    readers.forEach(one -> assertThat(fleet.nodes.tally("t0").node().suspended(one)).isEmpty());
 
-    fleet.send("booked", "p", "d000", 110_000L, "one who leaves");
-    closeAll(110_000);
+    fleet.send("booked", "p", "d000", 110_000L, "nobody");
+    closeAll(120_000);
+    rest();
 
-    assertThat(undefinedResults(alert)).isPositive();
+    for (Deployment reader : readers) {
+      assertThat(fleet.nodes.tally("t0").node().suspended(reader))
+          .get()
+          .asString()
+          .contains("late-read");
+      assertThat(fleet.nodes.progressOf("t0", reader)).isLessThan(110_000);
+    }
+  }
+
+  @Test
+  void newRulesWithALateReadAreRefusedAndTheBoundsThatAreAdvisedPass() {
+    String rules = ALERT.replace("customer: c},", "customer: c, at: b},");
+    List<Diagnostic> refusals = refusalsOf(rules);
+    assertThat(refusals).extracting(Diagnostic::code).containsExactly("late-read", "late-read");
+    String advised = refusals.getFirst().help().orElseThrow().split("`", -1)[1];
+
+    assertThat(refusalsOf(rules.replace("@ t.", "@ t, " + advised + "."))).isEmpty();
+    assertThat(refusalsOf(ALERT)).allMatch(one -> one.help().orElseThrow().contains("`at: b`"));
+  }
+
+  @Test
+  void aReadAsOfARecentMaximumIsBounded() {
+    Deployment last =
+        fleet.deploy(
+            "last",
+            """
+            .decl o(p: symbol, k: symbol) .output o
+            o(p, k) :- booked{parcel: p, customer: c, at: t}, account{customer: c, tier: k} @ w,
+                       w = max u : { scan{parcel: p, at: u}, t - 60s < u, u <= t }.
+            """);
+    deleteTheLeaver();
+    fleet.send("scan", "p", "d000", 9_000L, "arrive");
+    closeAll(68_000);
+    rest();
+    fleet.send("booked", "p", "d000", 68_999L, "one who leaves");
+    closeAll(200_000);
+    rest();
+
+    assertThat(fleet.rows(last)).containsExactly(List.of("p", "a secret tier"));
+    assertThat(fleet.nodesWith("one who leaves")).isEmpty();
+  }
+
+  @Test
+  void soIsAStateThatFollowsAReferenceFromAStart() {
+    String gold =
+        """
+        .state o(c: symbol) .output o
+        +o(c) @ w :- tick(2s, w), account{customer: c, tier: "gold and more"} @ w + 1.
+        -o(c) @ w :- tick(2s, w), account{customer: c, tier: "gold and more"} @ w + 1 - 2s,
+                     !account{customer: c, tier: "gold and more"} @ w + 1.
+        """;
+    Deployment state = fleet.deploy("gold", gold, StartPoint.at(5_000), LocalWork.AT_DEPOTS);
+    deleteTheLeaver();
+    closeAll(100_000);
+    rest();
+
+    assertThat(fleet.holding("t0", state)).extracting(List::getFirst).containsExactly("ann");
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+  }
+
+  @Test
+  void aLateReaderOutlastsARetentionUntilItsScheduledSuccessorIsNear() {
+    var open = new OfficeFleet(1, 2, 2, 1).withOffice();
+    Deployment alert = open.deploy("alert", ALERT);
+    String bounded =
+        ALERT.replace("customer: c},", "customer: c, at: b}, b <= t + 1s, t <= b + 1s,");
+    open.close(1_000, "d000", "d001", OFFICE);
+    assertThat(new Reviser(open.nodes, "t0").replace(alert, bounded, 900_000))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    Retention wanted = Retention.FOR_EVER.keeping(OptionalLong.of(RETENTION), OptionalLong.empty());
+
+    assertThat(wanted.outlastedBy(open.nodes.catalog.fleet(), _ -> 1_000)).containsExactly("alert");
+    assertThat(wanted.outlastedBy(open.nodes.catalog.fleet(), _ -> 899_000)).isEmpty();
+  }
+
+  private static List<Diagnostic> refusalsOf(String rules) {
+    Result<Program> checked = Language.check(OfficeFleet.SCHEMA, new Source("p.dl", rules));
+    return NewRules.refusals(
+        checked.orElseThrow(),
+        Compiler.compileAndExplain(checked, new Layout.Fleet(1).keeping(RETENTION)).orElseThrow());
   }
 
   @Test
@@ -484,13 +553,6 @@ class PurgeTest {
 
     var plannedBefore = new Change.AddProgram("alert", ALERT, 0, true).with(alert.options());
     assertThat(fleet.nodes.catalog.apply(plannedBefore)).isEqualTo(Catalog.Outcome.REFUSED);
-  }
-
-  private long undefinedResults(Deployment program) {
-    var counts = new ArrayList<OptionalLong>();
-    fleet.nodes.tally("t0").call(node -> node.undefinedResults(program, counts::add));
-    fleet.nodes.settle();
-    return counts.getFirst().orElseThrow();
   }
 
   private Deployment deploy(String name, long since) {

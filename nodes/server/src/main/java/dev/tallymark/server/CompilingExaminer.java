@@ -494,7 +494,7 @@ public final class CompilingExaminer implements Examiner {
             Estimate.NOTHING,
             guesses,
             both.plan().outputs(),
-            NewRules.refusals(written, both.plan()));
+            NewRules.refusals(written, both));
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

@@ -15,6 +15,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +69,14 @@ final class Lifetimes {
     this.arranged = arranged;
     this.names = names;
     this.needLiterals = new NeedLiterals(names);
-    this.needs = Needs.of(names.program(steps.stream().map(needLiterals::timing).toList()));
+    // A reference may be read as of such a result. Other plans are spared those further bounds.
+    boolean readsAReference =
+        steps.stream()
+            .flatMap(step -> Steps.inputs(step).stream())
+            .anyMatch(input -> names.relation(input).isReference());
+    Function<Step, Rule> timing =
+        readsAReference ? needLiterals::timingWithMembers : needLiterals::timing;
+    this.needs = Needs.of(names.program(steps.stream().map(timing).toList()));
   }
 
   /** The table of a relation in a stage where these steps read it. */
@@ -139,6 +148,17 @@ final class Lifetimes {
     return needs.upperBounds(body, Set.of(limit), value).stream()
         .map(bound -> Order.excess(Linear.of(bound), Linear.of(limit)))
         .filter(excess -> excess != Order.UNBOUNDED)
+        .min(Long::compare)
+        .orElse(null);
+  }
+
+  /**
+   * By how much a constant may exceed a variable, wherever the body holds. Null if by any amount.
+   */
+  @Nullable Long lead(Term constant, Variable time, List<Literal> body) {
+    return needs.upperBounds(body).apply(Linear.of(constant).minus(Linear.of(time))).stream()
+        .filter(Linear::isConstant)
+        .map(Linear::constant)
         .min(Long::compare)
         .orElse(null);
   }

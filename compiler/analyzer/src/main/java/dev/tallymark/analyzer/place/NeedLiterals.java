@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Step;
@@ -61,6 +62,23 @@ final class NeedLiterals {
       }
     }
     return new Rule(decide.head(), body, decide.head().span());
+  }
+
+  /** The same, where the result of a minimum or a maximum also keeps the bounds of its members. */
+  Rule timingWithMembers(Step step) {
+    Rule rule = timing(step);
+    if (!(step instanceof Step.Decide decide
+        && decide.point() instanceof Literal.Aggregate extreme
+        && Points.isExtreme(extreme))) {
+      return rule;
+    }
+    Substitution member = names.apart(extreme.outer());
+    var body = new ArrayList<>(rule.body());
+    extreme.body().stream()
+        .filter(Literal.Comparison.class::isInstance)
+        .forEach(test -> body.add(member.apply(test)));
+    body.add(Literals.equal(extreme.result(), member.apply(extreme.target().orElseThrow())));
+    return new Rule(rule.head(), body, rule.span());
   }
 
   /** A body that is settled when its candidates are all there and all decided. */

@@ -2,7 +2,7 @@ package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.place.Lifetimes.Use;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
@@ -74,20 +75,24 @@ public final class PurgeWaits {
     Set<Wait> all = waitsByStream.computeIfAbsent(spec.stream(), _ -> new LinkedHashSet<>());
     for (Term time : use.readTimes(clock)) {
       List<Wait> waits = lifetimes.settledUpTo(use, time, clock, row);
-      waits.forEach(wait -> all.add(time instanceof Term.Numeric at ? after(at, wait) : wait));
+      waits.forEach(wait -> all.add(afterRead(use, time, wait)));
     }
   }
 
-  /** A read as of a constant concerns no purge through an earlier time. */
-  private static Wait after(Term.Numeric read, Wait wait) {
+  /**
+   * A wait that ends at a constant, as one from the read's time, if a constant bounds that from
+   * below. Such a read concerns no purge through an earlier time.
+   */
+  private Wait afterRead(Use use, Term read, Wait wait) {
+    var limit = new Variable("read at!", Type.TIME);
+    List<Literal> body = Literals.concat(use.others(), List.of(Literals.equal(limit, read)));
     List<Term> through =
         wait.through().stream()
             .map(
                 end ->
                     end instanceof Term.Numeric
-                        ? Linear.of(TIME)
-                            .plus(Order.excess(Linear.of(end), Linear.of(read)))
-                            .toTerm()
+                            && lifetimes.lead(end, limit, body) instanceof Long lead
+                        ? Linear.of(TIME).plus(lead).toTerm()
                         : end)
             .toList();
     return wait instanceof Wait.Close close

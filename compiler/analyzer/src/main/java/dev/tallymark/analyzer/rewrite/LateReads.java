@@ -24,33 +24,39 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Bounds by the retention how late a rule can read a reference, so that no reader keeps a deleted
- * row for ever (I8). In {@code missing(p, t), booked(p, c, b), account(c, k) @ t}, a booking of any
- * later time would ask for the row of {@code t}. The read becomes
+ * Finds the reads of a reference that a purge could outrun (I8). In {@code missing(p, t), booked(p,
+ * c, b), account(c, k) @ t}, a booking of any later time would ask for the row of {@code t}. A
+ * fleet with a retention refuses that in new rules.
+ *
+ * <p>A program that formats 10 accepted goes on until it meets such a booking. Its read becomes
  *
  * <pre>
- * kept = max(t, b - retention), account(c, k, changed) @ kept, changed &lt; t
+ * kept = max(t, b - retention), account(c, k) @ kept
  * </pre>
  *
- * A row that held then and is older than {@code t} also held at {@code t}. A read in a negation or
- * an aggregate cannot tell that nothing was purged, so it derives nothing unless {@code kept = t}.
- * Each read with a later {@code kept} is counted.
- *
- * <p>So the rules give a part of their model, which the facts alone decide, and never the moment of
- * a twin's purge. Where a missing row could make another one false, the program is refused.
+ * which lets the purge go on, and {@link Functor#IS_KEPT} suspends it unless {@code kept = t}.
  */
 public final class LateReads {
+  private static final String CODE = "late-read";
+
+  private static final String OR_READ_APART =
+      ". Or read in a rule of its own, beside the fact that gives the time";
+
   private static final String HELP =
       "bound the read's time from below by the clock of each fact that the rule joins, and by the"
-          + " end of each wait, as in `b <= t + 7d`. Or read in a rule of its own, beside the fact that gives the time";
+          + " end of each wait, as in `b <= t + 7d`"
+          + OR_READ_APART;
 
   /** A literal that reads references, and what belongs to it. */
   private record Reader(Literal literal, List<Literal> parts, List<Variable> given) {}
@@ -66,6 +72,10 @@ public final class LateReads {
     this.keptMillis = keptMillis;
     needs = Needs.of(program);
     beneathPoints = needs.dependencies().beneath(waitedFor, needs::timeless);
+  }
+
+  public static boolean areIn(Analysis written) {
+    return !bound(written.withBoundsAwaited().orElse(written), 1).diagnostics().isEmpty();
   }
 
   /** Empty if the rules bound every read themselves. */
@@ -187,8 +197,6 @@ public final class LateReads {
     body.set(body.indexOf(read.negation()), read.asOf(kept));
     body.remove(new Comparison(Operator.LESS, read.changed(), time, read.negation().span()));
     body.add(new Comparison(Operator.LESS, read.changed(), kept, read.negation().span()));
-    // Only a `<` gives a read its time.
-    body.add(Literals.compare(Operator.GREATER, time, read.changed()));
   }
 
   /** The point gets another variable in place of each that bounds one of its reads from below. */
@@ -232,7 +240,8 @@ public final class LateReads {
       }
     }
     if (!late.isEmpty()) {
-      diagnostics.add(beneathPoints.contains(rule.head().relation()) ? refusal(read) : note(read));
+      Diagnostic warning = warning(read).help(help(late, time));
+      diagnostics.add(beneathPoints.contains(rule.head().relation()) ? asError(warning) : warning);
     }
     return List.copyOf(late);
   }
@@ -269,36 +278,52 @@ public final class LateReads {
     return new Term.Numeric(value, Type.NUMBER);
   }
 
-  private Diagnostic note(Span read) {
+  private Diagnostic warning(Span read) {
     return Diagnostic.warning(
-            "late-read",
-            "a fact may come after this read's row is purged",
+            CODE,
+            "this read could need a row that the retention has purged",
             read,
             "a fact or the end of a wait may be any time later than this")
         .note(
-            ("if it is over %s later, which is the retention, the read finds only a row that has"
-                    + " not changed meanwhile, and in a negation or an aggregate it derives"
-                    + " nothing. Each such read is counted as an undefined result")
-                .formatted(Printer.duration(keptMillis)))
-        .help(HELP);
+            "the retention is %s. A running program is suspended when it meets a read that is so late"
+                .formatted(Printer.duration(keptMillis)));
+  }
+
+  /** Both sides are bounded, so that the program can also begin once facts have expired. */
+  private String help(Collection<Term> late, Term time) {
+    List<Term> terms = Stream.concat(late.stream(), Stream.of(time)).toList();
+    if (!Variables.ofTerms(terms).stream().allMatch(one -> one.name().matches("\\w+"))) {
+      return "give a variable to each fact's clock, as in `at: b`, and " + HELP;
+    }
+    String length = Printer.duration(Math.max(keptMillis / 2, 1));
+    return late.stream()
+        .map(
+            one ->
+                "%1$s <= %2$s + %3$s, %2$s <= %1$s + %3$s"
+                    .formatted(Printer.print(one), Printer.print(time), length))
+        .collect(Collectors.joining(", ", "add bounds such as `", "`" + OR_READ_APART));
+  }
+
+  /** An error for each warning of a late read among these. */
+  public static List<Diagnostic> refusals(List<Diagnostic> warnings) {
+    return warnings.stream()
+        .filter(one -> one.code().equals(CODE))
+        .map(LateReads::asError)
+        .toList();
+  }
+
+  private static Diagnostic asError(Diagnostic late) {
+    return new Diagnostic(
+        Diagnostic.Severity.ERROR, CODE, late.message(), late.labels(), List.of(), late.help());
   }
 
   /** For a plan that would keep purged rows all the same. */
   public static Diagnostic unbounded(Span read) {
     return Diagnostic.error(
-            "late-read",
+            CODE,
             "this program would keep a reference's deleted rows for longer than the retention",
             read,
             "a fact may make it read the reference as of any earlier time")
-        .help(HELP);
-  }
-
-  private static Diagnostic refusal(Span read) {
-    return Diagnostic.error(
-            "late-read",
-            "a negation or an aggregate could rest on a row that the retention has purged",
-            read,
-            "a fact or the end of a wait may be any time later than this")
         .help(HELP);
   }
 }

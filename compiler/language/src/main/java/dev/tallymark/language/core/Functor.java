@@ -99,7 +99,7 @@ public enum Functor {
   IN_ZONE,
   /**
    * 1 if a read of a reference as of its first argument finds all rows, since they are kept from
-   * its second on. Otherwise it is 0, and counts as an undefined result. No program can spell it.
+   * its second on. Otherwise it suspends the program. No program can spell it.
    */
   IS_KEPT;
 

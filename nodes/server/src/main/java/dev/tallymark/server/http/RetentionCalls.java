@@ -102,6 +102,10 @@ final class RetentionCalls {
 
   private void put(Exchange exchange, Change.Retain change) {
     var session = new Session<>(exchange, supervisor);
+    if (change.factsMillis().orElse(Time.FOR_EVER) < retention(session).keptMillis()
+        && !lateReaders(change, session).isEmpty()) {
+      throw refusalOf(change, session);
+    }
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
@@ -113,24 +117,35 @@ final class RetentionCalls {
         });
   }
 
+  /** The catalog knows no progress, and so refuses only for the programs' newest versions. */
+  private static List<String> lateReaders(Change.Retain change, Session<Tally> session) {
+    return session.ask(
+        machines -> {
+          Fleet fleet = machines.catalog().current();
+          return fleet
+              .retention()
+              .keeping(change.factsMillis(), change.answersMillis())
+              .outlastedBy(fleet, machines.role().replacements()::progress);
+        });
+  }
+
   private static Problem refusalOf(Change.Retain change, Session<Tally> session) {
     Fleet fleet = session.ask(machines -> machines.catalog().current());
-    if (RetentionChanges.mayBeALateCall(fleet, change)) {
+    List<String> readers = lateReaders(change, session);
+    if (readers.isEmpty() && RetentionChanges.mayBeALateCall(fleet, change)) {
       return session
           .exchange()
           .conditional()
           .lacksTag(
               "This would shorten a retention that another call has set, and could be a late call that was meant for an earlier one.");
     }
-    List<String> readers =
-        fleet.retention().keeping(change.factsMillis(), change.answersMillis()).outlastedBy(fleet);
     return readers.isEmpty()
         ? new Problem(
             409,
             "Facts may expire only once their effects are on two tally nodes, and this fleet has one.")
         : new Problem(
                 409,
-                "These programs read a reference as of a time with no bound, and would keep its deleted rows for longer than that: %s. Replace each by rules that bound the time, or remove it and add it again afterwards."
+                "These programs read a reference as of a time with no bound, and would keep its deleted rows for longer than that: %s. Replace each by rules that bound the time, and if that is scheduled, wait until it has begun."
                     .formatted(String.join(", ", readers)))
             .with("programs", readers);
   }

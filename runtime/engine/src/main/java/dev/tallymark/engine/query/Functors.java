@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.NumberText;
@@ -79,7 +80,7 @@ final class Functors {
                   : binary(unsigned ? Long::remainderUnsigned : (x, y) -> x % y));
       case POWER -> real ? floats(StrictMath::pow) : r -> wholePower(r, unsigned);
       case WRAPPING, AT_PERCENTILE, WAIT_TIME -> unary(x -> x);
-      case IS_KEPT -> binary((time, kept) -> kept <= time || machine.noValue() ? 1 : 0);
+      case IS_KEPT -> binary(Functors::requireKept);
       case REVEAL -> throw new IllegalArgumentException("only a depot knows a token's value");
       case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
       case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();
@@ -269,5 +270,15 @@ final class Functors {
   private boolean put(long[] registers, long value) {
     registers[result] = value;
     return true;
+  }
+
+  /** To go on without the row would let the progress pass an answer that is true. */
+  private static long requireKept(long time, long keptSince) {
+    if (keptSince > time) {
+      throw new Runaway(
+          "a fact made it read a reference as of a time over one retention earlier, whose rows may"
+              + " be purged (`late-read`). Replace it with rules that bound that time");
+    }
+    return 1;
   }
 }

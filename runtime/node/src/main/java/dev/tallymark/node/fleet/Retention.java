@@ -1,10 +1,12 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -72,6 +74,22 @@ public record Retention(
   public List<String> outlastedBy(Fleet fleet) {
     return fleet.programs().values().stream()
         .filter(this::isOutlastedBy)
+        .map(Deployment::name)
+        .toList();
+  }
+
+  /** Those, and the programs with such a run that ends over one retention after their progress. */
+  public List<String> outlastedBy(Fleet fleet, ToLongFunction<Deployment> progress) {
+    return fleet.programs().values().stream()
+        .filter(
+            program ->
+                isOutlastedBy(program)
+                    || program.versionRuns().stream()
+                        .filter(this::isOutlastedBy)
+                        .map(run -> run.tenure().until())
+                        .anyMatch(
+                            end ->
+                                end > Saturating.add(progress.applyAsLong(program), keptMillis())))
         .map(Deployment::name)
         .toList();
   }

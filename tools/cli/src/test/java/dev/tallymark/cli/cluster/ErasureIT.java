@@ -26,10 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ErasureIT {
   private static final long START = 1_800_000_000_000L;
   private static final long HOUR = 3_600_000;
-  private static final long RETENTION = 4 * HOUR;
   private static final long DELETED_AT = START + 2 * HOUR;
   private static final long END = START + 12 * HOUR;
   private static final List<String> NODES = List.of("office-a", "office-b", "office-c", "t0", "t1");
+
+  private static final String BOUNDS = "b <= t + 2h, t <= b + 2h";
 
   private static final String HEAD =
       """
@@ -46,11 +47,11 @@ class ErasureIT {
               "bounded",
               "booked{parcel: p, customer: c, at: t}, bounded{customer: c, zone: z, name: n} @ t.",
               "by_key",
-              "missing(p, t), booked{parcel: p, customer: c}, by_key{customer: c, zone: z, name: n} @ t.",
+              "missing(p, t), booked{parcel: p, customer: c, at: b}, by_key{customer: c, zone: z, name: n} @ t.",
               "by_value",
-              "missing(p, t), scan{parcel: p, status: s}, by_value{tier: s, zone: z, name: n} @ t.",
+              "missing(p, t), scan{parcel: p, status: s, at: b}, by_value{tier: s, zone: z, name: n} @ t.",
               "tested",
-              "missing(p, t), booked{parcel: p}, tested{mail: m, zone: z, name: n} @ t, contains(\"@\", m)."));
+              "missing(p, t), booked{parcel: p, at: b}, tested{mail: m, zone: z, name: n} @ t, contains(\"@\", m)."));
 
   private record Account(String key, long zone, String name, boolean leaves) {}
 
@@ -78,7 +79,12 @@ class ErasureIT {
         load(reader.getKey());
         String path =
             "/v1/programs/%s?local_work=shards&since=%d".formatted(reader.getKey(), START);
-        cluster.node("t0").insist("PUT", path, HEAD + reader.getValue()).is(201);
+        String rules = HEAD + reader.getValue();
+        if (rules.contains("at: b")) {
+          assertThat(cluster.node("t0").insist("PUT", path, rules).is(422).text())
+              .contains("late-read", BOUNDS);
+        }
+        cluster.node("t0").insist("PUT", path, bounded(rules)).is(201);
       }
       for (String parcel : List.of("a", "b", "old a", "old b")) {
         send("scan", "status", scans, new Fact(parcel, START + HOUR, "gold"));
@@ -108,21 +114,26 @@ class ErasureIT {
           assertThat(given).as(reader).containsExactlyInAnyOrderElementsOf(model(reader));
         }
       }
-      Shell.eventually(
-          "the count of late reads",
-          () ->
-              cluster
-                  .node("t0")
-                  .get("/v1/programs/by_key")
-                  .text()
-                  .matches("(?s).*\"undefined_results\": ?[1-9].*"));
-      cluster
-          .node("t0")
-          .as(cluster.adminToken())
-          .insist("PUT", "/v1/retention", "{\"facts_ms\": 3600000, \"answers_ms\": null}")
-          .is(409)
-          .includes("{\"programs\": [\"by_key\", \"by_value\", \"tested\"]}");
+      expectNoRetentionBesideALateReader();
     }
+  }
+
+  private void expectNoRetentionBesideALateReader() throws Exception {
+    var admin = cluster.node("t0").as(cluster.adminToken());
+    String late = HEAD + READERS.get("by_key");
+    admin.insist("PUT", "/v1/retention", "{\"facts_ms\": null, \"answers_ms\": null}").is(200);
+    admin.insist("PUT", "/v1/programs/late?since=" + END, late).is(201);
+    admin
+        .insist("PUT", "/v1/programs/late?replace=true&start=" + (END + 900 * HOUR), bounded(late))
+        .is(200);
+    admin
+        .insist("PUT", "/v1/retention", "{\"facts_ms\": 3600000, \"answers_ms\": null}")
+        .is(409)
+        .includes("{\"programs\": [\"late\"]}");
+  }
+
+  private static String bounded(String rules) {
+    return rules.replace("at: b},", "at: b}, " + BOUNDS + ",");
   }
 
   private static String schema() {
@@ -193,13 +204,14 @@ class ErasureIT {
     sent.add(fact);
   }
 
-  /** Every scan is missing. A fact sees no row that was deleted over a retention before it. */
+  /** Every scan is missing. A fact meets those within two hours of it. */
   private Set<String> model(String reader) {
     var rows = new ArrayList<String>();
     for (Fact fact : reader.equals("by_value") ? scans : bookings) {
       for (Fact time : reader.equals("bounded") ? List.of(fact) : scans) {
         for (Account one : accounts.getOrDefault(reader, List.of())) {
-          boolean isSeen = !one.leaves || Math.max(time.at, fact.at - RETENTION) <= DELETED_AT;
+          boolean isSeen =
+              (!one.leaves || time.at <= DELETED_AT) && Math.abs(fact.at - time.at) <= 2 * HOUR;
           boolean isJoined =
               reader.equals("by_value") || reader.equals("tested") || one.key.equals(fact.value);
           if (time.parcel.equals(fact.parcel) && isSeen && isJoined) {
