@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.OldFactWaits;
+import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RuleTexts;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
@@ -107,6 +108,12 @@ public final class Changes {
                         ended ->
                             Compiler.planToStore(
                                 new Compiler.Run(own, ended, false), layout, marked)));
+  }
+
+  /** What the version's reports take for their keys, for a change at this time. */
+  public static ReportKeys keys(VersionRules version, long at, TableReader tables) {
+    RunScope scope = startOf(version, Time.NEVER, OptionalLong.empty()).scope();
+    return new ReportKeys(ScopedProgram.of(version.rules(), scope), tables, at);
   }
 
   /** Whether two texts differ only in layout, comments, order and the names of variables. */

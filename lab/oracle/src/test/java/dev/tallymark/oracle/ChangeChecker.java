@@ -74,7 +74,7 @@ final class ChangeChecker {
 
   /** Gives the rows that came, if no goal is broken. */
   static Set<Row> rowsOf(ChangeChain chain) {
-    assertThat(new ChangeChecker().breaches(chain, 0)).isEmpty();
+    assertThat(new ChangeChecker().breaches(chain, 0)).as("%s", chain).isEmpty();
     return allOf(plan(chain, 0).run().given());
   }
 

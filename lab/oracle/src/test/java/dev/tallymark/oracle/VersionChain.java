@@ -10,7 +10,6 @@ import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -37,12 +36,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -95,6 +96,7 @@ final class VersionChain {
   private final Schema schema;
   private final List<Version> versions = new ArrayList<>();
   private final Map<List<Object>, Compiler.Compiled> plans = new HashMap<>();
+  private final Map<List<Integer>, Map<String, List<Integer>>> reportKeys = new HashMap<>();
   private final List<Refusal> refused = new ArrayList<>();
 
   private int handedOver;
@@ -336,14 +338,28 @@ final class VersionChain {
     int caughtUp = 0;
     for (int place = 0; place < versions.size(); place++) {
       Version version = versions.get(place);
-      UnaryOperator<Row> keyOf = keysOf(version.rules.rules());
+      Map<String, List<Integer>> own = keysOf(place, place);
+      UnaryOperator<Row> keyOf =
+          row ->
+              own.get(row.relation()) instanceof List<Integer> key
+                  ? new Row(row.relation(), key.stream().map(row.values()::get).toList())
+                  : row;
       var keys = new HashSet<Row>();
-      given.forEach(earlier -> earlier.forEach(row -> keys.add(keyOf.apply(row))));
+      // Only the versions since the last that had another key keep their totals.
+      var kept = new HashSet<>(own.keySet());
+      for (int old = place - 1; old >= 0; old--) {
+        Map<String, List<Integer>> theirs = keysOf(old, place);
+        kept.removeIf(output -> !Objects.equals(own.get(output), theirs.get(output)));
+        given
+            .get(old)
+            .forEach(row -> keys.add(kept.contains(row.relation()) ? keyOf.apply(row) : row));
+      }
       Set<Row> rows = inForce(place);
-      rows.removeIf(row -> keys.contains(keyOf.apply(row)));
+      Predicate<Row> hasCome = row -> keys.contains(row) || keys.contains(keyOf.apply(row));
+      rows.removeIf(hasCome);
       if (version.catchUp.isPresent()) {
         for (Row row : rowsOf(version.catchUp.get())) {
-          caughtUp += !keys.contains(keyOf.apply(row)) && rows.add(row) ? 1 : 0;
+          caughtUp += !hasCome.test(row) && rows.add(row) ? 1 : 0;
         }
       }
       given.add(rows);
@@ -357,13 +373,17 @@ final class VersionChain {
         precededScans);
   }
 
-  private static UnaryOperator<Row> keysOf(Program program) {
-    var keys = new HashMap<String, List<Integer>>();
-    program.outputs().forEach(o -> ReportKeys.of(program, o).ifPresent(key -> keys.put(o, key)));
-    return row ->
-        keys.get(row.relation()) instanceof List<Integer> key
-            ? new Row(row.relation(), key.stream().map(row.values()::get).toList())
-            : row;
+  private Map<String, List<Integer>> keysOf(int place, int change) {
+    return change == 0
+        ? Map.of()
+        : reportKeys.computeIfAbsent(
+            List.of(place, change),
+            _ ->
+                Changes.keys(
+                        versions.get(place).rules,
+                        versions.get(change).start.start(),
+                        this::answers)
+                    .all());
   }
 
   /**
@@ -464,6 +484,10 @@ final class VersionChain {
   }
 
   private Optional<List<List<Object>>> answers(Program probe) {
+    return answers(probe, new Case(first.schema(), tables, first.depots(), "", 0, List.of()));
+  }
+
+  static Optional<List<List<Object>>> answers(Program probe, Case withTables) {
     Plan plan =
         QuestionPlan.ofProbe(probe, new Layout.OneProcess(), StartPoint.BEGINNING, Time.NEVER)
             .orElseThrow()
@@ -472,7 +496,7 @@ final class VersionChain {
     var rows = new ArrayList<List<Object>>();
     Runner runner =
         new OneProcess(
-            new Case(first.schema(), tables, first.depots(), "", 0, List.of()),
+            withTables,
             plan,
             new SplittableRandom(0),
             answer -> rows.add(answer.row().values().stream().map(VersionChain::bitsOf).toList()));

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -108,10 +109,10 @@ public final class CatchUpRules {
         }
       }
       long givesAllAfter = times.stoppedAt < times.until ? times.stoppedAt : Time.FOR_EVER;
-      if (tests.stream().anyMatch(OldOutput::isEditWithNoTime)) {
-        givesAllAfter = Math.min(givesAllAfter, times.requestedStart);
+      for (OldOutput old : tests) {
+        givesAllAfter = Math.min(givesAllAfter, old.givesAllAfter());
       }
-      var rules = new ArrayList<>(finalAfter(output, givesAllAfter));
+      var rules = new ArrayList<>(finalAfter(output, givesAllAfter, "/later for "));
       if (givesAllAfter != Time.NEVER) {
         tests.forEach(old -> rules.addAll(old.openRows()));
       }
@@ -120,7 +121,7 @@ public final class CatchUpRules {
     return draft.finish();
   }
 
-  private List<Rule> finalAfter(String output, long time) {
+  private List<Rule> finalAfter(String output, long time, String suffix) {
     if (time >= times.until) {
       return List.of();
     }
@@ -129,8 +130,7 @@ public final class CatchUpRules {
             next.waitsOf(literal).stream()
                 .map(wait -> new RowTest(List.of(), wait).after(time))
                 .toList();
-    return new RowParts(next, draft, "/later for " + output, _ -> time == Time.NEVER, isLater)
-        .of(output);
+    return new RowParts(next, draft, suffix + output, _ -> time == Time.NEVER, isLater).of(output);
   }
 
   private static List<Way> all(Optional<List<Way>> ways) {
@@ -151,6 +151,8 @@ public final class CatchUpRules {
     private final List<Way> ways;
     private final OpenWaits waits;
     private final EarlierTables oldTables;
+    private final OpenDeadlines deadlines;
+    private final boolean isReport;
     private final List<RowTest> ofRow;
     private final Set<Integer> shownTimes = new TreeSet<>();
     private final Set<Integer> shownNames = new TreeSet<>();
@@ -166,9 +168,12 @@ public final class CatchUpRules {
       ways = all(old.waysOf(output));
       waits = new OpenWaits(old, ways);
       oldTables = new EarlierTables(version.analysis, prefix, draft, next.program().schema());
-      List<Integer> key =
-          ReportKeys.of(old.program(), output)
-              .orElseGet(() -> IntStream.range(0, row.size()).boxed().toList());
+      deadlines =
+          new OpenDeadlines(
+              old, ways, draft, oldTables, tables, prefix + output + "/", times.stoppedAt);
+      Optional<List<Integer>> own = new ReportKeys(old, tables, times.stoppedAt).of(output);
+      isReport = own.isPresent();
+      List<Integer> key = own.orElseGet(() -> IntStream.range(0, row.size()).boxed().toList());
       ofRow = waits.boundedByRow(new TreeSet<>(key));
       Set<Variable> bounding =
           Variables.ofTerms(ofRow.stream().flatMap(test -> test.ends().stream()).toList());
@@ -182,12 +187,53 @@ public final class CatchUpRules {
       }
     }
 
-    /** A total with no key would come a second time, with another value. */
-    boolean isEditWithNoTime() {
-      return version.ranToTheChange
-          && version.edited.contains(output)
-          && (shownTimes.isEmpty() || waits.waitsForEverOnAShownFact())
-          && shownAggregates.stream().noneMatch(this::nextShowsAnAggregate);
+    /** Every row that is final after this time catches up, since no test can tell. */
+    long givesAllAfter() {
+      if (!version.ranToTheChange || !shownTimes.isEmpty()) {
+        return Time.FOR_EVER;
+      }
+      // It shows its window by a label. The log withholds each total that has come.
+      if (isReport
+          && shownNames.stream().noneMatch(this::isLabelOfTicks)
+          && firstFact() != Time.NEVER) {
+        return Math.max(times.requestedStart, firstFact() - 1);
+      }
+      // A total with no key would come a second time, with another value.
+      return isEdited()
+              && shownNames.stream().noneMatch(this::isLabelOfTicks)
+              && shownAggregates.stream().noneMatch(this::nextShowsAnAggregate)
+          ? times.requestedStart
+          : Time.FOR_EVER;
+    }
+
+    private boolean isEdited() {
+      return version.ranToTheChange && version.edited.contains(output);
+    }
+
+    /** Whether it shows when a row is, and no row of either version rests on a fact. */
+    private boolean isLabelOfTicks(int column) {
+      return deadlines.isLabel(column)
+          && ways.stream().allMatch(way -> old.mayLackFacts(way.body()))
+          && next.waysOf(output)
+              .map(List::size)
+              .equals(next.factlessWaysOf(output).map(List::size));
+    }
+
+    /** No wait that was open at the change reads or rests on an earlier fact or tick. */
+    private long firstFact() {
+      Analysis whole = version.analysis;
+      Program program = whole.program();
+      var alone =
+          new Analysis(
+              new Program(program.schema(), program.relations(), program.rules(), List.of(output)),
+              whole.needs(),
+              whole.strata(),
+              whole.points(),
+              Optional.empty());
+      RunScope scope = RunScope.WHOLE.with(ColumnRange.after(times.stoppedAt, alone, tables));
+      long first =
+          FirstFact.neededFor(alone, new StartPoint(times.stoppedAt, OptionalLong.empty(), scope));
+      return first < -LookBack.LAST_CLOCK / 2 ? Time.NEVER : first;
     }
 
     private boolean nextShowsAnAggregate(int column) {
@@ -199,21 +245,71 @@ public final class CatchUpRules {
     List<Rule> openRows() {
       List<List<Literal>> rowTests = ready(ofRow);
       var rules = new ArrayList<Rule>();
-      var onFacts =
-          new RowParts(
-              next,
-              draft,
-              "/on facts for " + prefix + output,
-              b -> !next.mayLackFacts(b),
-              _ -> List.of());
-      for (Rule rule : onFacts.of(output)) {
+      for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
         rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
       }
+      rules.addAll(onFactsAwaitedForEver());
       rules.addAll(
           new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
               .of(output));
       rules.addAll(factless(rowTests));
       return rules.isEmpty() ? rules : unlessFinished(rules);
+    }
+
+    /** A row that shows its day can have been final before a start that came in that day. */
+    private List<Rule> onFacts() {
+      if (times.requestedStart != Time.NEVER
+          && all(next.factlessWaysOf(output)).isEmpty()
+          && !new ExactStamps(version.analysis).isExact(output)) {
+        return finalAfter(output, times.requestedStart, "/after the start for " + prefix);
+      }
+      return new RowParts(
+              next,
+              draft,
+              "/on facts for " + prefix + output,
+              b -> !next.mayLackFacts(b),
+              _ -> List.of())
+          .of(output);
+    }
+
+    /**
+     * After an edit, the rows of each fact whose clock the old rules show and join with no bound.
+     */
+    private List<Rule> onFactsAwaitedForEver() {
+      if (!isEdited() || shownAggregates.stream().anyMatch(this::nextShowsAnAggregate)) {
+        return List.of();
+      }
+      var tests = new HashMap<String, List<List<Literal>>>();
+      waits.forEverOnAShownFact().forEach((stream, own) -> tests.put(stream, ready(own)));
+      if (tests.isEmpty()) {
+        return List.of();
+      }
+      Function<Literal, List<List<Literal>>> isAwaited =
+          literal ->
+              next.streamOf(literal).stream()
+                  .flatMap(stream -> tests.getOrDefault(stream.name(), List.of()).stream())
+                  .map(test -> applied(test, ((Literal.Atom) literal).arguments()))
+                  .toList();
+      List<Rule> rules =
+          new RowParts(next, draft, "/for ever for " + prefix + output, _ -> false, isAwaited)
+              .of(output);
+      if (times.requestedStart == Time.NEVER) {
+        return rules;
+      }
+      String started = prefix + "after the start of " + output;
+      draft.declareLike(started, output);
+      finalAfter(output, times.requestedStart, "/since the start for " + prefix)
+          .forEach(rule -> draft.add(started, rule));
+      String awaited = prefix + "awaited for ever of " + output;
+      draft.declareLike(awaited, output);
+      rules.forEach(rule -> draft.add(awaited, rule));
+      return List.of(
+          new Rule(
+              new Literal.Atom(output, row, Span.NOWHERE),
+              List.of(
+                  new Literal.Atom(awaited, row, Span.NOWHERE),
+                  new Literal.Atom(started, row, Span.NOWHERE)),
+              Span.NOWHERE));
     }
 
     /** A fact that came late is tested as the fact that it would have been. */
@@ -230,23 +326,74 @@ public final class CatchUpRules {
 
     private List<Rule> factless(List<List<Literal>> rowTests) {
       List<Way> own = all(next.factlessWaysOf(output));
-      List<List<Literal>> isOpen =
-          own.isEmpty() || !version.ranToTheChange
-              ? List.of()
-              : ready(waits.unfinished(shownNames));
-      String last = isOpen.isEmpty() ? "" : declareLastDeadlines();
+      var names = new TreeSet<>(shownNames);
+      names.removeIf(deadlines::isLabel);
+      boolean hadDeadlines = !own.isEmpty() && version.ranToTheChange && !ways.isEmpty();
+      List<List<Literal>> isOpen = hadDeadlines ? ready(waits.unfinished(names)) : List.of();
+      String last = hadDeadlines ? deadlines.declareLast(names) : "";
       var rules = new ArrayList<Rule>();
-      for (Way way : own) {
+      for (Way way : own.stream().filter(one -> !one.waits().isEmpty()).toList()) {
+        var deadline = new Variable("last past deadline", Type.TIME);
+        var arguments = new ArrayList<>(names.stream().map(way.row()::get).toList());
+        arguments.add(deadline);
+        var lastPast = new Literal.Atom(last, arguments, Span.NOWHERE);
         var tests = new ArrayList<List<Literal>>();
-        rowTests.forEach(test -> tests.add(applied(test, way.row())));
-        for (List<Term> wait : isOpen.isEmpty() ? List.<List<Term>>of() : latestWaits(way)) {
-          tests.add(Literals.concat(anyOf(isOpen, way.row()), afterLast(last, way, wait)));
+        boolean ticks = !OpenDeadlines.freeTicks(way, next).isEmpty();
+        List<Literal> undecided = hadDeadlines && ticks ? undecided(way) : List.of();
+        for (List<Term> wait : latestWaits(way)) {
+          List<Literal> started = after(wait, times.requestedStart);
+          rowTests.forEach(test -> tests.add(Literals.concat(applied(test, way.row()), started)));
+          if (!isOpen.isEmpty()) {
+            List<Literal> later = afterLast(lastPast, way, wait);
+            tests.add(Literals.concat(Literals.concat(anyOf(isOpen, way.row()), later), undecided));
+          }
+          if (hadDeadlines && ticks) {
+            recent(lastPast, way, wait).ifPresent(it -> tests.add(Literals.concat(it, undecided)));
+          }
         }
-        for (List<Literal> test : way.waits().isEmpty() ? List.<List<Literal>>of() : tests) {
-          narrowed(way, test).ifPresent(rules::add);
-        }
+        new LinkedHashSet<>(tests).forEach(test -> narrowed(way, test).ifPresent(rules::add));
       }
       return rules;
+    }
+
+    /**
+     * A row on a tick may show its time in any form, or not at all. So it catches up if it became
+     * final within the time for which the old version could wait after a tick.
+     */
+    private Optional<List<Literal>> recent(Literal.Atom lastPast, Way way, List<Term> wait) {
+      long delay = deadlines.longestDelay().orElse(Time.FOR_EVER);
+      long first = delay < Time.FOR_EVER ? times.stoppedAt + 1 - delay : firstFact();
+      if (first > times.stoppedAt || (first == Time.NEVER && deadlines.longestDelay().isEmpty())) {
+        return Optional.empty();
+      }
+      List<Literal> test =
+          after(wait, Math.max(times.requestedStart, first == Time.NEVER ? first : first - 1));
+      // If a table moves a time that the row shows, the rows before the last past deadline have
+      // all come with their old times.
+      return Optional.of(
+          isEdited() || deadlines.datedIn(way, shownTimes).equals(shownTimes)
+              ? test
+              : Literals.concat(
+                  test, List.of(StampTests.none(List.of(lastPast), Variables.of(way.body())))));
+    }
+
+    /** Unless the old version's ticks had decided the row. */
+    private List<Literal> undecided(Way way) {
+      var shown = new TreeSet<>(shownTimes);
+      shown.addAll(shownNames);
+      if (!Variables.bound(
+              way.body().stream()
+                  .filter(one -> !(one instanceof Literal.Point) || next.needs().timeless(one))
+                  .toList(),
+              Set.of())
+          .containsAll(Variables.ofTerms(shown.stream().map(way.row()::get).toList()))) {
+        return List.of();
+      }
+      return deadlines.undecided(way, shown).stream().toList();
+    }
+
+    private static List<Literal> after(List<Term> wait, long time) {
+      return time == Time.NEVER ? List.of() : new RowTest(List.of(), wait).after(time);
     }
 
     private List<List<Term>> latestWaits(Way way) {
@@ -254,26 +401,10 @@ public final class CatchUpRules {
       return RowTest.widest(each, next.needs()).stream().map(RowTest::ends).toList();
     }
 
-    private String declareLastDeadlines() {
-      var columns = new ArrayList<>(shownNames.stream().map(row::get).toList());
-      columns.add(new Term.Numeric(0, Type.TIME));
-      Relation past = ProgramDraft.derived(prefix + "past deadlines of " + output, columns);
-      String last = prefix + "last deadline of " + output;
-      draft.declare(past);
-      draft.declareLike(last, past.name());
-      for (Rule rule : OpenDeadlines.past(past.name(), old, ways, shownNames, times.stoppedAt)) {
-        draft.add(past.name(), new Rule(rule.head(), oldTables.imported(rule.body()), rule.span()));
-      }
-      draft.add(last, OpenDeadlines.last(last, past));
-      return last;
-    }
-
     /** Ticks have no beginning, so a row on one needs a past deadline to be later than. */
-    private List<Literal> afterLast(String last, Way way, List<Term> wait) {
-      var deadline = new Variable("last past deadline", Type.TIME);
-      var arguments = new ArrayList<>(shownNames.stream().map(way.row()::get).toList());
-      arguments.add(deadline);
-      var body = new ArrayList<Literal>(List.of(new Literal.Atom(last, arguments, Span.NOWHERE)));
+    private List<Literal> afterLast(Literal.Atom lastPast, Way way, List<Term> wait) {
+      Term deadline = lastPast.arguments().getLast();
+      var body = new ArrayList<Literal>(List.of(lastPast));
       if (OpenDeadlines.freeTicks(way, next).isEmpty()) {
         body.add(
             Literals.compare(Literal.Operator.LESS_OR_EQUAL, StampTests.least(wait), deadline));

@@ -36,6 +36,8 @@ final class Derivations {
   /** A recursion is written out this often, so that a fact is met both as its base and its step. */
   private static final int LAPS = 2;
 
+  private static final int FEW_STRATA = 12;
+
   /** Carries a wait through the renamings of its body. */
   private static final String WAIT = "a wait";
 
@@ -56,11 +58,23 @@ final class Derivations {
   private final Map<Literal.Point, List<Wait>> needOf = new IdentityHashMap<>();
   private final StampTests names = new StampTests("way");
 
+  /** How many strata are being written out. */
+  private int deepest = Integer.MAX_VALUE;
+
   Derivations(Analysis analysis) {
-    program = analysis.program();
-    needs = analysis.needs();
+    this(analysis.program(), analysis.needs(), analysis.points());
+  }
+
+  /** Of rules that have not been analyzed, so that each threshold is taken to wait. */
+  Derivations(Program program) {
+    this(program, Needs.of(program), List.of());
+  }
+
+  private Derivations(Program program, Needs needs, List<Analysis.Verdict> points) {
+    this.program = program;
+    this.needs = needs;
     lateness = LateUnions.latenessIn(program);
-    for (Analysis.Verdict verdict : analysis.points()) {
+    for (Analysis.Verdict verdict : points) {
       if (verdict instanceof Analysis.Streams) {
         thresholds.add(verdict.point());
       }
@@ -109,6 +123,10 @@ final class Derivations {
   /** How long after its clock a fact of the stream still counts. */
   long latenessOf(Relation stream) {
     return lateness.getOrDefault(stream.name(), 0L);
+  }
+
+  long longestLateness() {
+    return lateness.values().stream().reduce(0L, Math::max);
   }
 
   /** The stream of which the literal is a fact. */
@@ -167,6 +185,24 @@ final class Derivations {
     return waysOf(relation, _ -> true);
   }
 
+  /**
+   * Writes the relation's rules out only as deeply as gives so many ways, and leaves the atoms
+   * beneath as they are. There are none if even its own rules are too many.
+   */
+  List<Way> fewWaysOf(String relation, int most) {
+    var row = new Literal.Atom(relation, RowTest.rowOf(program.relation(relation)), Span.NOWHERE);
+    try {
+      deepest = 2;
+      while (deepest <= FEW_STRATA && count(List.of(row), List.of()) <= most) {
+        deepest++;
+      }
+      deepest--;
+      return waysOf(relation).orElse(List.of());
+    } finally {
+      deepest = Integer.MAX_VALUE;
+    }
+  }
+
   /** Whether {@link #waysOf} would be empty. It only counts them, which is far quicker. */
   boolean hasTooManyWays(String relation) {
     var row = new Literal.Atom(relation, RowTest.rowOf(program.relation(relation)), Span.NOWHERE);
@@ -192,7 +228,9 @@ final class Derivations {
   }
 
   private boolean isUnfolded(Literal.Atom atom, List<String> within) {
-    return isDerived(atom) && Collections.frequency(within, atom.relation()) < LAPS;
+    return isDerived(atom)
+        && within.size() < deepest
+        && Collections.frequency(within, atom.relation()) < LAPS;
   }
 
   /** Those that may rest on no fact. */

@@ -12,60 +12,347 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The deadlines that an old version's tables and ticks had set by the time of a change. */
+/**
+ * The deadlines that an old version's tables and ticks had set around the time of a change, and the
+ * tests that a row with no fact makes against them.
+ */
 final class OpenDeadlines {
-  /** So many ticks are looked at on each side of the last one whose wait has ended. */
-  private static final int TICKS = 32;
+  /** So many ticks are looked at on each side of those whose waits can be open. */
+  private static final int FEWEST_TICKS = 32;
 
-  private OpenDeadlines() {}
+  /** If rules pick few of their ticks, the search for a past deadline goes on up to so many. */
+  private static final int MOST_TICKS = 16_384;
+
+  private static final long FURTHEST = Duration.ofDays(400).toMillis();
+
+  /** A row's values for some columns, and its deadline, as tables and recent ticks give them. */
+  private record Listed(List<Term> values, List<Literal> body, Term deadline) {}
+
+  private final Derivations old;
+  private final List<Way> ways;
+  private final ProgramDraft draft;
+  private final EarlierTables oldTables;
+  private final TableReader tables;
+  private final String prefix;
+  private final long at;
+  private final Map<Way, Long> delays = new HashMap<>();
+  private final Map<Way, Long> foundDelays = new HashMap<>();
+
+  OpenDeadlines(
+      Derivations old,
+      List<Way> ways,
+      ProgramDraft draft,
+      EarlierTables oldTables,
+      TableReader tables,
+      String prefix,
+      long at) {
+    this.old = old;
+    this.ways = ways;
+    this.draft = draft;
+    this.oldTables = oldTables;
+    this.tables = tables;
+    this.prefix = prefix;
+    this.at = at;
+  }
+
+  /** The ticks of a way that no table picks. */
+  static List<Literal> freeTicks(Way way, Derivations version) {
+    Set<Variable> listed = listedBy(way, version);
+    return way.body().stream()
+        .filter(one -> version.tickOf(one).isPresent() && !listed.containsAll(Variables.of(one)))
+        .toList();
+  }
+
+  private static Set<Variable> listedBy(Way way, Derivations version) {
+    return Variables.bound(
+        way.body().stream().filter(version.needs()::timeless).toList(), Set.of());
+  }
+
+  /** Whether the column is made from a tick, as a date is. It then says when, and not who. */
+  boolean isLabel(int column) {
+    return onTicks().stream()
+        .anyMatch(way -> !listedBy(way, old).containsAll(Variables.of(way.row().get(column))));
+  }
+
+  /** How long after its tick a row can be final. Empty if no row rests on ticks alone. */
+  OptionalLong longestDelay() {
+    return onTicks().stream()
+        .mapToLong(way -> foundDelays.computeIfAbsent(way, this::foundDelayOf))
+        .max();
+  }
+
+  /** The tables know better than the rules, which must allow for the longest day of any zone. */
+  private long foundDelayOf(Way way) {
+    Term tick = Variables.of(freeTicks(way, old).getFirst()).iterator().next();
+    if (delayOf(way) == 0
+        || !isListedInFull(way)
+        || !(listed(way, List.of(), FEWEST_TICKS).orElse(null) instanceof Listed one)) {
+      return delayOf(way);
+    }
+    Term delay = Linear.of(one.deadline).minus(Linear.of(tick)).toTerm();
+    return new TableQuestions(old.program(), tables)
+        .ranges(List.of(delay), one.body)
+        .map(found -> found.isEmpty() ? 0 : Math.max(0, found.getFirst().getMax()))
+        .orElse(delayOf(way));
+  }
+
+  private List<Way> onTicks() {
+    return ways.stream()
+        .filter(way -> old.mayLackFacts(way.body()) && !freeTicks(way, old).isEmpty())
+        .toList();
+  }
 
   /**
-   * A rule for each way whose deadlines need no fact. It gives the names, and then each of their
-   * deadlines up to that time.
+   * Declares the relation that has the last past deadline for each of the names, and gives its
+   * name. Where ticks set none that can be found, it has the time at which the search ended.
    */
-  static List<Rule> past(
-      String relation, Derivations old, List<Way> ways, Set<Integer> names, long at) {
-    var rules = new ArrayList<Rule>();
-    for (Way way : ways) {
-      OpenWaits.Evaluated listed =
-          OpenWaits.evaluate(withRecentTicks(way, old, at), way.waits(), Set.of(), old.needs());
-      var row = new ArrayList<>(names.stream().map(way.row()::get).toList());
-      if (!listed.ends().isEmpty()
-          && listed.ends().stream().noneMatch(List::isEmpty)
-          && listed.known().containsAll(Variables.ofTerms(row))) {
-        var deadline = new Variable("the deadline", Type.TIME);
-        row.add(deadline);
-        List<Literal> isPast =
-            List.of(
-                Literals.equal(deadline, StampTests.greatest(listed.ends())),
-                ImpliedBounds.atMost(deadline, at));
-        rules.add(
-            new Rule(
-                new Literal.Atom(relation, List.copyOf(row), Span.NOWHERE),
-                Literals.concat(listed.conditions(), isPast),
-                Span.NOWHERE));
+  String declareLast(Set<Integer> names) {
+    for (int ticks = FEWEST_TICKS; ; ticks *= 8) {
+      String last = declareLast(names, ticks);
+      long end = at - reachOf(ticks);
+      List<Term> row = RowTest.rowOf(draft.relation(last));
+      if (onTicks().isEmpty() || ticks >= MOST_TICKS || reachOf(ticks) >= FURTHEST) {
+        return last;
+      }
+      Optional<List<LongSummaryStatistics>> found =
+          new TableQuestions(draft.current(), tables)
+              .ranges(List.of(row.getLast()), List.of(new Literal.Atom(last, row, Span.NOWHERE)));
+      if (found.isEmpty()) {
+        return declareLast(names, Math.max(FEWEST_TICKS, ticks / 8));
+      }
+      if (found.get().stream().allMatch(deadlines -> deadlines.getMin() > end)) {
+        return last;
       }
     }
-    return rules;
+  }
+
+  private String declareLast(Set<Integer> names, int ticks) {
+    String past = "%spast deadlines within %d ticks".formatted(prefix, ticks);
+    String last = "%slast deadline within %d ticks".formatted(prefix, ticks);
+    var columns = new ArrayList<>(valuesOf(ways.getFirst(), names));
+    columns.add(new Term.Numeric(0, Type.TIME));
+    draft.declare(ProgramDraft.derived(past, columns));
+    draft.declareLike(last, past);
+    for (Way way : ways) {
+      listed(way, valuesOf(way, names), ticks)
+          .ifPresent(
+              it ->
+                  add(
+                      past,
+                      with(it.values, it.deadline),
+                      it.body,
+                      ImpliedBounds.atMost(it.deadline, at)));
+    }
+    for (Way way : onTicks()) {
+      List<Literal> body =
+          OpenWaits.evaluate(way.body(), List.of(), Set.of(), old.needs()).conditions();
+      add(past, with(valuesOf(way, names), new Term.Numeric(at - reachOf(ticks), Type.TIME)), body);
+    }
+    draft.add(last, greatest(last, draft.relation(past)));
+    return last;
+  }
+
+  /** How far before the change a search of so many ticks finds every deadline. */
+  private long reachOf(int ticks) {
+    return onTicks().stream()
+        .flatMap(way -> freeTicks(way, old).stream())
+        .mapToLong(atom -> span(ticks, old.tickOf(atom).orElseThrow().period()))
+        .min()
+        .orElse(0);
+  }
+
+  private static long span(int ticks, long period) {
+    return Math.min(ticks, Math.max(FEWEST_TICKS, FURTHEST / period + 1))
+        * Math.min(period, FURTHEST);
+  }
+
+  /**
+   * Holds unless the old version had decided, on its own ticks, the very row that these columns of
+   * a new way show. A local day is the same day in any zone, so its start or end counts as its
+   * date. Empty if the ticks are too many to list.
+   */
+  Optional<Literal> undecided(Way own, Set<Integer> columns) {
+    Set<Integer> dated = datedIn(own, columns);
+    String decided = "%sdecided by date %s".formatted(prefix, dated);
+    String open = "%sopen by date %s".formatted(prefix, dated);
+    List<Term> row = identityOf(own, columns, dated);
+    var all = new ArrayList<Listed>();
+    for (Way way : onTicks()) {
+      if (!(listed(way, identityOf(way, columns, dated), FEWEST_TICKS).orElse(null)
+              instanceof Listed one)
+          || !isListedInFull(way)) {
+        return Optional.empty();
+      }
+      all.add(one);
+    }
+    if (all.isEmpty() || row.isEmpty()) {
+      return Optional.empty();
+    }
+    draft.declare(ProgramDraft.derived(open, row));
+    draft.declareLike(decided, open);
+    for (Listed one : all) {
+      add(open, one.values, one.body, ImpliedBounds.atLeast(one.deadline, at + 1));
+      add(decided, one.values, one.body, ImpliedBounds.atMost(one.deadline, at));
+    }
+    List<Term> given =
+        IntStream.range(0, row.size())
+            .<Term>mapToObj(i -> new Variable(prefix + "shown " + i, row.get(i).type()))
+            .toList();
+    var body = new ArrayList<Literal>();
+    IntStream.range(0, row.size()).forEach(i -> body.add(Literals.equal(given.get(i), row.get(i))));
+    body.add(new Literal.Atom(decided, given, Span.NOWHERE));
+    body.add(
+        StampTests.none(
+            List.of(new Literal.Atom(open, given, Span.NOWHERE)), Variables.ofTerms(given)));
+    return Optional.of(StampTests.none(body, Variables.of(own.body())));
+  }
+
+  /** Those of the columns in which this way and all old ones show the edge of a local period. */
+  Set<Integer> datedIn(Way own, Set<Integer> columns) {
+    var dated = new TreeSet<>(columns);
+    Stream.concat(Stream.of(own), onTicks().stream())
+        .forEach(way -> dated.removeIf(column -> edgeOf(way, column).isEmpty()));
+    return dated;
+  }
+
+  private static Optional<CalendarCall> edgeOf(Way way, int column) {
+    var equal = new ArrayList<>(List.of(way.row().get(column)));
+    for (Literal literal : way.body()) {
+      if (literal instanceof Literal.Comparison(var operator, var left, var right, _)
+          && operator == Literal.Operator.EQUAL
+          && (left.equals(equal.getFirst()) || right.equals(equal.getFirst()))) {
+        equal.addAll(List.of(left, right));
+      }
+    }
+    return equal.stream()
+        .flatMap(term -> CalendarCall.of(term).stream())
+        .filter(CalendarCall::isAnEdge)
+        .findFirst();
+  }
+
+  private static List<Term> identityOf(Way way, Set<Integer> columns, Set<Integer> dated) {
+    return columns.stream()
+        .map(
+            column ->
+                dated.contains(column)
+                    ? edgeOf(way, column).orElseThrow().format(way.row().get(column), "%F")
+                    : way.row().get(column))
+        .toList();
+  }
+
+  /** Empty unless tables and ticks alone give the values, and bound every wait. */
+  private Optional<Listed> listed(Way way, List<Term> values, int ticks) {
+    OpenWaits.Evaluated found =
+        OpenWaits.evaluate(withRecentTicks(way, ticks), way.waits(), Set.of(), old.needs());
+    if (found.ends().isEmpty()
+        || found.ends().stream().anyMatch(List::isEmpty)
+        || !found.known().containsAll(Variables.ofTerms(values))) {
+      return Optional.empty();
+    }
+    var deadline = new Variable("the deadline", Type.TIME);
+    Literal defined = Literals.equal(deadline, StampTests.greatest(found.ends()));
+    return Optional.of(
+        new Listed(values, Literals.concat(found.conditions(), List.of(defined)), deadline));
+  }
+
+  private List<Literal> withRecentTicks(Way way, int ticks) {
+    var body = new ArrayList<>(way.body());
+    for (Literal atom : freeTicks(way, old)) {
+      long period = old.tickOf(atom).orElseThrow().period();
+      Variable tick = Variables.of(atom).iterator().next();
+      long delay = delayOf(way) == Time.FOR_EVER ? 0 : delayOf(way);
+      // A row that catches up is final within one delay of the change, and its tick is one more
+      // before that.
+      long first = at - (isListedInFull(way) ? 2 : 1) * delay - span(ticks, period);
+      long last = (isListedInFull(way) ? at : at - delay) + span(ticks, period);
+      body.add(
+          new Literal.Range(
+              tick,
+              new Term.Numeric(Math.floorDiv(first, period) * period, tick.type()),
+              new Term.Numeric(last, tick.type()),
+              Optional.of(new Term.Numeric(period, tick.type())),
+              Span.NOWHERE));
+    }
+    return body;
+  }
+
+  private boolean isListedInFull(Way way) {
+    List<Literal> ticks = freeTicks(way, old);
+    return ticks.size() == 1
+        && delayOf(way) / old.tickOf(ticks.getFirst()).orElseThrow().period() < MOST_TICKS / 8;
+  }
+
+  /** {@link Time#FOR_EVER} if not even the tables' ranges bound it. */
+  private long delayOf(Way way) {
+    return delays.computeIfAbsent(
+        way,
+        _ -> {
+          long delay = delayBy(new ImpliedBounds(old.needs(), way.body()), way);
+          return delay < Time.FOR_EVER || !old.mayLackFacts(way.body())
+              ? delay
+              : delayBy(
+                  ImpliedBounds.given(ColumnRange.allIn(old.program(), tables), old.program())
+                      .and(way.body()),
+                  way);
+        });
+  }
+
+  private long delayBy(ImpliedBounds bounds, Way way) {
+    long longest = 0;
+    for (Literal atom : freeTicks(way, old)) {
+      Linear tick = Linear.of(Variables.of(atom).iterator().next());
+      for (List<Term> wait : way.waits()) {
+        long delay =
+            wait.stream()
+                .mapToLong(
+                    time -> bounds.upperBound(Linear.of(time).relaxed().minus(tick).toTerm()))
+                .filter(millis -> millis < LookBack.LAST_CLOCK / 8)
+                .min()
+                .orElse(Time.FOR_EVER);
+        longest = Math.max(longest, delay);
+      }
+    }
+    return longest;
+  }
+
+  private void add(String relation, List<Term> row, List<Literal> body, Literal... tests) {
+    draft.add(
+        relation,
+        new Rule(
+            new Literal.Atom(relation, row, Span.NOWHERE),
+            oldTables.imported(Literals.concat(body, List.of(tests))),
+            Span.NOWHERE));
+  }
+
+  private static List<Term> valuesOf(Way way, Set<Integer> columns) {
+    return columns.stream().map(way.row()::get).toList();
+  }
+
+  private static List<Term> with(List<Term> names, Term time) {
+    return Stream.concat(names.stream(), Stream.of(time)).toList();
   }
 
   /** The rule that keeps, of the deadlines in {@code past}, only the last for each of the names. */
-  static Rule last(String relation, Relation past) {
+  private static Rule greatest(String relation, Relation past) {
     List<Term> row = RowTest.rowOf(past);
     List<Term> names = row.subList(0, row.size() - 1);
     var each = new Variable("each deadline", Type.TIME);
     var last = new Variable("last deadline", Type.TIME);
-    Function<Term, List<Term>> with =
-        time -> Stream.concat(names.stream(), Stream.of(time)).toList();
     return new Rule(
-        new Literal.Atom(relation, with.apply(last), Span.NOWHERE),
+        new Literal.Atom(relation, with(names, last), Span.NOWHERE),
         List.of(
             new Literal.Atom(past.name(), row, Span.NOWHERE),
             new Literal.Aggregate(
@@ -74,47 +361,8 @@ final class OpenDeadlines {
                 Optional.of(each),
                 List.of(each),
                 List.copyOf(Variables.ofTerms(names)),
-                List.of(new Literal.Atom(past.name(), with.apply(each), Span.NOWHERE)),
+                List.of(new Literal.Atom(past.name(), with(names, each), Span.NOWHERE)),
                 Span.NOWHERE)),
         Span.NOWHERE);
-  }
-
-  /** The ticks of a way that no table picks. */
-  static List<Literal> freeTicks(Way way, Derivations version) {
-    Set<Variable> listed =
-        Variables.bound(way.body().stream().filter(version.needs()::timeless).toList(), Set.of());
-    return way.body().stream()
-        .filter(one -> version.tickOf(one).isPresent() && !listed.containsAll(Variables.of(one)))
-        .toList();
-  }
-
-  private static List<Literal> withRecentTicks(Way way, Derivations old, long at) {
-    var body = new ArrayList<>(way.body());
-    for (Literal atom : freeTicks(way, old)) {
-      long period = old.tickOf(atom).orElseThrow().period();
-      Variable tick = Variables.of(atom).iterator().next();
-      var bounds = new ImpliedBounds(old.needs(), way.body());
-      long delay =
-          way.waits().stream()
-              .mapToLong(
-                  wait ->
-                      wait.stream()
-                          .map(time -> Linear.of(time).minus(Linear.of(tick)).toTerm())
-                          .mapToLong(bounds::upperBound)
-                          .min()
-                          .orElse(Time.FOR_EVER))
-              .filter(millis -> millis < LookBack.LAST_CLOCK / 8)
-              .reduce(0, Math::max);
-      long last = Math.floorDiv(at - delay, period) * period;
-      long reach = Math.min(TICKS, LookBack.LAST_CLOCK / period + 1) * period;
-      body.add(
-          new Literal.Range(
-              tick,
-              new Term.Numeric(last - reach, tick.type()),
-              new Term.Numeric(last + reach, tick.type()),
-              Optional.of(new Term.Numeric(period, tick.type())),
-              Span.NOWHERE));
-    }
-    return body;
   }
 }

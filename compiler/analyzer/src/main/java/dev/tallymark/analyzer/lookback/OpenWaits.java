@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -100,24 +102,29 @@ final class OpenWaits {
   }
 
   /**
-   * Whether some way shows the clock of a fact, and can wait for ever after it, as a join with no
-   * bound does. That time then says nothing of when the row is final.
+   * By stream, the tests for a fact whose clock some way shows, and after which it can wait for
+   * ever, as a join with no bound does. That time then says nothing of when the row is final.
    */
-  boolean waitsForEverOnAShownFact() {
+  Map<String, List<RowTest>> forEverOnAShownFact() {
+    var tests = new TreeMap<String, List<RowTest>>();
     for (Way way : ways) {
       for (Literal fact : way.body()) {
-        if (old.streamOf(fact).isPresent()
+        if (old.streamOf(fact).orElse(null) instanceof Relation stream
             && old.clockOf(fact).filter(way.row()::contains).isPresent()
             && way.body().stream().noneMatch(old::isDerived)) {
           Set<Variable> given = Variables.of(fact);
           given.addAll(Variables.ofTerms(way.row()));
           if (evaluate(way.body(), way.waits(), given, old.needs()).ends.contains(List.of())) {
-            return true;
+            var forEver = new Way(way.row(), way.body(), List.of(List.of()));
+            tests
+                .computeIfAbsent(stream.name(), _ -> new ArrayList<>())
+                .addAll(testsOf(forEver, ((Literal.Atom) fact).arguments(), _ -> true));
           }
         }
       }
     }
-    return false;
+    tests.replaceAll((_, own) -> widest(own.stream()));
+    return tests;
   }
 
   /** Whether the column has the type of a time, and some way gives it more than a constant. */

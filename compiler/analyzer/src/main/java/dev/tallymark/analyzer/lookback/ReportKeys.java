@@ -1,248 +1,338 @@
 package dev.tallymark.analyzer.lookback;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.lookback.Derivations.Way;
+import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Finds the columns that say which total a row of a report is. A column is a total only if the
- * others fix its value, so two rows with one key are two answers to one question.
+ * Finds the columns that say which total a row of a report is. The totals are the columns into
+ * which an aggregate flows, and the others are the key.
+ *
+ * <p>A later version's row is withheld for its key, so a wrong key loses rows. An output therefore
+ * has one only if a version can be shown to give all rows of a key at once: they are one row, or
+ * the winners of one contest, or come from rules with the same deadline.
  */
 public final class ReportKeys {
-  /** Longer chains of relations could overflow the stack. */
-  private static final int MAX_DEPTH = 200;
-
-  private final Program program;
-  private final Dependencies dependencies;
-  private final Map<String, Set<Integer>> totals = new HashMap<>();
-  private int depth;
-
-  private ReportKeys(Program program) {
-    this.program = program;
-    dependencies = Dependencies.of(program);
-  }
+  /** Relations are written out only so far, and what lies beneath is taken as facts are. */
+  private static final int MOST_WAYS = 32;
 
   /**
-   * The columns of the output's key, in rising order. It may have none, as a grand total has.
+   * What one way shows.
    *
-   * @param program as it was checked
-   * @return empty unless the output shows an aggregate whose group its other columns give
+   * @param question ways in which this is equal give the same rows for a key
    */
-  public static Optional<List<Integer>> of(Program program, String output) {
-    Set<Integer> totals = new ReportKeys(program).totalsOf(output);
-    return totals.isEmpty() || StateOutput.is(program.relation(output))
-        ? Optional.empty()
-        : Optional.of(
-            IntStream.range(0, program.relation(output).columns().size())
-                .filter(column -> !totals.contains(column))
-                .boxed()
-                .toList());
+  private record Report(Way way, Set<Integer> totals, FixedTerms fixed, Object question) {}
+
+  private final Derivations version;
+  private final Needs needs;
+  private final FixedTerms.Context context;
+  private final StampTests names = new StampTests("key");
+
+  /**
+   * @param program with the names that plans have for its tables
+   * @param at the time of the change that the keys are for
+   */
+  public ReportKeys(Program program, TableReader tables, long at) {
+    this(new Derivations(UnifyEqualVariables.apply(program)), tables, at);
   }
 
-  /** A relation that is met again while it is being judged is recursive, and shows none there. */
-  private Set<Integer> totalsOf(String relation) {
-    if (totals.putIfAbsent(relation, Set.of()) == null
-        && depth < MAX_DEPTH
-        && !dependencies.timeless(relation)) {
-      depth++;
-      var found = new TreeSet<Integer>();
-      dependencies.rules(relation).forEach(rule -> found.addAll(totalsOf(rule)));
-      totals.put(relation, found);
-      depth--;
+  ReportKeys(Derivations version, TableReader tables, long at) {
+    this.version = version;
+    needs = version.needs();
+    context =
+        new FixedTerms.Context(version, new FixedTables(version, tables, at), new HashMap<>());
+  }
+
+  /** For each output that is a report, the columns of its key. */
+  public SortedMap<String, List<Integer>> all() {
+    var keys = new TreeMap<String, List<Integer>>();
+    version.program().outputs().forEach(one -> of(one).ifPresent(key -> keys.put(one, key)));
+    return keys;
+  }
+
+  /** The columns of the output's key, in rising order. It may have none, as a grand total has. */
+  public Optional<List<Integer>> of(String output) {
+    List<Way> ways = waysOf(output);
+    List<Set<Integer>> ofEach = ways.stream().map(this::totalsOf).toList();
+    var totals = new TreeSet<Integer>();
+    ofEach.forEach(totals::addAll);
+    for (int i = 0; i < ways.size(); i++) {
+      Set<Integer> plain = without(columnsOf(ways.get(i)), ofEach.get(i));
+      plain.removeAll(constantsOf(ways.get(i)));
+      totals.removeAll(plain);
     }
-    return requireNonNull(totals.get(relation));
-  }
-
-  private Set<Integer> totalsOf(Rule rule) {
-    List<Term> row = rule.head().arguments();
-    Set<Variable> plain = Variables.bound(withoutTotals(rule.body()), Set.of());
-    List<Term> key = row.stream().filter(term -> plain.containsAll(Variables.of(term))).toList();
-    for (Literal literal : rule.body()) {
-      if (literal instanceof Literal.Aggregate fold && picksAWinner(fold, rule.body())) {
-        Fixed group = new Fixed(rule.body(), groupOf(fold, rule.body(), key));
-        List<Term> shown = key.stream().filter(group::has).toList();
-        if (new Fixed(rule.body(), shown).has(fold.result())) {
-          return columns(row, term -> !shown.contains(term));
-        }
+    if (totals.isEmpty()) {
+      return Optional.empty();
+    }
+    var reports = new ArrayList<Report>();
+    for (Way way : ways) {
+      if (!(reportOf(way, totals).orElse(null) instanceof Report report)
+          || !reports.stream().allMatch(other -> canShareKeys(report, other))) {
+        return Optional.empty();
       }
+      reports.add(report);
     }
-    var fixed = new Fixed(rule.body(), key);
-    return columns(row, term -> !key.contains(term) && fixed.has(term));
+    return Optional.of(List.copyOf(without(columnsOf(ways.getFirst()), totals)));
   }
 
-  /** Those terms of the key that the aggregate cannot do without. */
-  private List<Term> groupOf(Literal.Aggregate fold, List<Literal> body, List<Term> key) {
-    var group = new ArrayList<>(key);
-    for (Term term : key.reversed()) {
-      var fewer = new ArrayList<>(group);
-      if (fewer.remove(term) && new Fixed(body, fewer).has(fold.result())) {
-        group = fewer;
-      }
-    }
-    return group;
+  /** Whether some row shows an aggregate of facts, whether or not the other columns are a key. */
+  public boolean showsTotals(String output) {
+    return waysOf(output).stream().anyMatch(way -> !aggregatesOf(way).isEmpty());
   }
 
-  /** Whether its result picks among the values that the rest of the body has anyway. */
-  private boolean picksAWinner(Literal.Aggregate fold, List<Literal> body) {
-    List<Literal> others = body.stream().filter(one -> !one.equals(fold)).toList();
-    return !dependencies.timeless(fold)
-        && (fold.fold().isCutoff()
-            || (Points.isExtreme(fold)
-                && Variables.bound(others, Set.of()).contains(fold.result())));
+  private List<Way> waysOf(String output) {
+    boolean mayBeAReport =
+        !needs.timeless(output)
+            && !StateOutput.is(version.program().relation(output))
+            && needs.dependencies().beneath(List.of(output), needs::timeless).stream()
+                .flatMap(name -> needs.dependencies().rules(name).stream())
+                .anyMatch(rule -> !foldsIn(rule.body()).isEmpty());
+    return mayBeAReport ? version.fewWaysOf(output, MOST_WAYS) : List.of();
   }
 
-  private List<Literal> withoutTotals(List<Literal> body) {
-    var rest = new ArrayList<Literal>();
-    for (Literal literal : body) {
-      if (literal instanceof Literal.Atom atom) {
-        rest.add(new Literal.Atom(atom.relation(), keyOf(atom), atom.span()));
-      } else if (dependencies.timeless(literal)) {
-        rest.add(literal);
-      }
-    }
-    return rest;
-  }
-
-  private List<Term> keyOf(Literal.Atom atom) {
-    Set<Integer> own = totalsOf(atom.relation());
-    return IntStream.range(0, atom.arguments().size())
-        .filter(column -> !own.contains(column))
-        .mapToObj(atom.arguments()::get)
+  private List<Literal.Aggregate> foldsIn(List<Literal> body) {
+    return body.stream()
+        .filter(one -> one instanceof Literal.Aggregate && !needs.timeless(one))
+        .map(Literal.Aggregate.class::cast)
         .toList();
   }
 
-  private static Set<Integer> columns(List<Term> row, Predicate<Term> isTotal) {
-    return IntStream.range(0, row.size())
-        .filter(column -> isTotal.test(row.get(column)))
+  /** The columns that have no value without an aggregate of facts. */
+  private Set<Integer> aggregatesOf(Way way) {
+    var rest = new ArrayList<>(way.body());
+    rest.removeAll(foldsIn(way.body()));
+    Set<Variable> plain = Variables.bound(rest, Set.of());
+    Set<Integer> found = columnsOf(way);
+    found.removeIf(column -> plain.containsAll(Variables.of(way.row().get(column))));
+    return found;
+  }
+
+  /** An aggregate that the other columns leave open groups the rest, as in a histogram. */
+  private Set<Integer> totalsOf(Way way) {
+    Set<Integer> totals = aggregatesOf(way);
+    for (Literal.Aggregate fold : contestsIn(way)) {
+      Set<Integer> group = without(columnsOf(way), totals);
+      for (int column : List.copyOf(group).reversed()) {
+        if (fixedBy(way, without(group, Set.of(column))).nameOf(fold).isPresent()) {
+          group.remove(column);
+        }
+      }
+      FixedTerms fixed = fixedBy(way, group);
+      if (picksAtOnce(fold, way, fixed)) {
+        Set<Integer> picked = columnsOf(way);
+        picked.removeIf(
+            one ->
+                !totals.contains(one)
+                    && fixed.has(way.row().get(one))
+                    && !dependsOn(way, one, fold));
+        return picked;
+      }
+    }
+    for (int column : List.copyOf(totals)) {
+      if (!fixedBy(way, without(columnsOf(way), totals)).has(way.row().get(column))) {
+        totals.remove(column);
+      }
+    }
+    return totals;
+  }
+
+  /** Whether the column is computed from the result of the aggregate. */
+  private static boolean dependsOn(Way way, int column, Literal.Aggregate fold) {
+    List<Literal> equations =
+        way.body().stream().filter(Literal.Comparison.class::isInstance).toList();
+    Set<Variable> computed = Variables.bound(equations, Set.of(fold.result()));
+    computed.removeAll(Variables.bound(equations, Set.of()));
+    return !Collections.disjoint(computed, Variables.of(way.row().get(column)));
+  }
+
+  /** The aggregates whose results pick among the values that the rest of the body has anyway. */
+  private List<Literal.Aggregate> contestsIn(Way way) {
+    return foldsIn(way.body()).stream()
+        .filter(
+            fold -> {
+              List<Literal> others = way.body().stream().filter(one -> !one.equals(fold)).toList();
+              return fold.fold().isCutoff()
+                  || (Points.isExtreme(fold)
+                      && Variables.bound(others, Set.of()).contains(fold.result()));
+            })
+        .toList();
+  }
+
+  /**
+   * Whether the key fixes the contest, and nothing that tells its winners apart can come after it
+   * is decided. A fact that is joined with a winner can, and each such fact gives a row of its own.
+   */
+  private boolean picksAtOnce(Literal.Aggregate fold, Way way, FixedTerms fixed) {
+    if (fixed.nameOf(fold).isEmpty()) {
+      return false;
+    }
+    // The least of some clocks is decided as soon as no earlier fact can come.
+    List<List<Term>> decided =
+        fold.fold() == Literal.Fold.MIN && isOfTimes(fold)
+            ? List.of(List.of(fold.result()))
+            : version.waitsOf(fold);
+    Set<Variable> open =
+        Variables.ofTerms(way.row().stream().filter(one -> !fixed.has(one)).toList());
+    open.removeIf(fixed::has);
+    var linked = new LinkedHashSet<Literal>();
+    for (int known = -1; known < linked.size(); ) {
+      known = linked.size();
+      way.body().stream()
+          .filter(one -> !Collections.disjoint(Variables.of(one), open))
+          .forEach(linked::add);
+      Variables.of(linked).stream().filter(one -> !fixed.has(one)).forEach(open::add);
+    }
+    return linked.stream()
+        .flatMap(one -> waitsOf(one).stream())
+        .allMatch(wait -> fixed.namesOf(wait).isPresent() || endsBy(wait, decided, way));
+  }
+
+  private static boolean isOfTimes(Literal.Aggregate fold) {
+    return Variables.ofTerms(fold.target().stream().toList()).stream()
+        .anyMatch(one -> one.type() == Type.TIME);
+  }
+
+  private Optional<Report> reportOf(Way way, Set<Integer> totals) {
+    FixedTerms fixed = fixedBy(way, without(columnsOf(way), totals));
+    return fixed
+        .namesOf(totals.stream().map(way.row()::get).toList())
+        .<Object>map(shown -> shown)
+        .or(
+            () ->
+                contestsIn(way).stream()
+                    .filter(fold -> picksAtOnce(fold, way, fixed))
+                    .findFirst()
+                    .flatMap(fixed::nameOf))
+        .map(question -> new Report(way, totals, fixed, question));
+  }
+
+  private boolean canShareKeys(Report one, Report other) {
+    return one.question.equals(other.question)
+        || shareNoKey(one, other)
+        || deadlineOf(one).filter(own -> deadlineOf(other).equals(Optional.of(own))).isPresent();
+  }
+
+  private boolean shareNoKey(Report one, Report other) {
+    Set<Integer> key = without(columnsOf(one.way), one.totals);
+    List<Literal> both =
+        Literals.concat(
+            one.way.body(),
+            names.instance(
+                key.stream().map(other.way.row()::get).toList(),
+                other.way.body(),
+                key.stream().map(one.way.row()::get).toList()));
+    return context.tables().neverHolds(both);
+  }
+
+  /** When every row of the way is final, in terms of its key. Empty if that cannot be told. */
+  private Optional<Set<Set<Linear>>> deadlineOf(Report report) {
+    Way way = report.way;
+    var latest = new ArrayList<List<Term>>();
+    for (Literal literal : way.body()) {
+      for (List<Term> wait : waitsInFull(literal, way) ? waitsOf(literal) : List.<List<Term>>of()) {
+        if (report.fixed.namesOf(wait).isPresent() && !endsBy(wait, latest, way)) {
+          latest.removeIf(other -> endsBy(other, List.of(wait), way));
+          latest.add(wait);
+        }
+      }
+    }
+    return way.waits().stream().allMatch(wait -> endsBy(wait, latest, way))
+        ? Optional.of(
+            latest.stream()
+                .map(wait -> report.fixed.namesOf(wait).orElseThrow())
+                .map(wait -> wait.stream().map(Linear::of).collect(Collectors.toSet()))
+                .collect(Collectors.toSet()))
+        : Optional.empty();
+  }
+
+  /** A fact, a minimum or a threshold may give its row sooner than its wait says. */
+  private boolean waitsInFull(Literal literal, Way way) {
+    if (!(literal instanceof Literal.Aggregate fold)) {
+      return literal instanceof Literal.Negation || version.tickOf(literal).isPresent();
+    }
+    List<Literal> others = way.body().stream().filter(one -> !one.equals(fold)).toList();
+    return fold.fold() != Literal.Fold.MIN
+        && !Variables.bound(others, Set.of()).containsAll(Variables.ofTerms(way.row()));
+  }
+
+  private List<List<Term>> waitsOf(Literal literal) {
+    return needs.timeless(literal) ? List.of() : version.waitsOf(literal);
+  }
+
+  private boolean endsBy(List<Term> wait, List<List<Term>> others, Way way) {
+    List<Literal> body = withEndsOfPeriods(way.body());
+    // A wait with no end is one that the analysis has yet to rewrite.
+    return others.stream()
+        .filter(other -> !other.isEmpty())
+        .anyMatch(
+            other ->
+                other.stream()
+                    .allMatch(
+                        high ->
+                            wait.stream()
+                                .anyMatch(
+                                    low -> low.equals(high) || needs.proves(body, low, high))));
+  }
+
+  /** A time is not after the end of the period whose start it is rounded to. */
+  private static List<Literal> withEndsOfPeriods(List<Literal> body) {
+    var more = new ArrayList<>(body);
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Comparison(var operator, Variable start, var right, _)
+          && operator == Literal.Operator.EQUAL
+          && CalendarCall.of(right).orElse(null) instanceof CalendarCall edge
+          && edge.functor() == Functor.START_OF) {
+        more.add(Literals.compare(Literal.Operator.LESS_OR_EQUAL, edge.time(), edge.endOf(start)));
+      }
+    }
+    return more;
+  }
+
+  private FixedTerms fixedBy(Way way, Set<Integer> columns) {
+    return new FixedTerms(context, way, columns);
+  }
+
+  private static Set<Integer> constantsOf(Way way) {
+    Set<Variable> constant =
+        Variables.bound(
+            way.body().stream().filter(Literal.Comparison.class::isInstance).toList(), Set.of());
+    Set<Integer> found = columnsOf(way);
+    found.removeIf(column -> !constant.containsAll(Variables.of(way.row().get(column))));
+    return found;
+  }
+
+  private static Set<Integer> columnsOf(Way way) {
+    return IntStream.range(0, way.row().size())
         .boxed()
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** The terms that have one value in all bindings of a body in which some given terms have. */
-  private final class Fixed {
-    private final Set<Term> terms = new HashSet<>();
-
-    private final List<Literal> body;
-
-    Fixed(List<Literal> body, List<Term> given) {
-      this.body = body;
-      given.forEach(this::add);
-      for (int known = -1; known < terms.size(); ) {
-        known = terms.size();
-        body.forEach(this::learnFrom);
-      }
-    }
-
-    boolean has(Term term) {
-      return has(term, _ -> false);
-    }
-
-    private boolean has(Term term, Predicate<Variable> isLocal) {
-      return terms.contains(term)
-          || switch (term) {
-            case Variable variable -> isLocal.test(variable);
-            case Term.Call call -> call.arguments().stream().allMatch(one -> has(one, isLocal));
-            case Term.Symbol _, Term.Numeric _ -> true;
-          };
-    }
-
-    /** A window's end gives its start, and so may its date or its number. */
-    private void add(Term term) {
-      terms.add(term);
-      if (term instanceof Term.Call call) {
-        List<Term> parts = call.arguments();
-        List<Term> open = parts.stream().filter(part -> !has(part)).toList();
-        if (open.size() == 1
-            && (isOneToOne(call.functor(), parts)
-                || new TimeLabels(program, dependencies).namesItsTime(call, body))) {
-          add(open.getFirst());
-        }
-      }
-    }
-
-    private void learnFrom(Literal literal) {
-      switch (literal) {
-        case Literal.Comparison(var operator, var left, var right, _) -> {
-          if (operator == Literal.Operator.EQUAL && (has(left) || has(right))) {
-            add(left);
-            add(right);
-          }
-        }
-        case Literal.Aggregate fold -> {
-          Predicate<Variable> isLocal = variable -> !fold.outer().contains(variable);
-          if (Stream.concat(fold.target().stream(), termsIn(fold.body()))
-              .allMatch(term -> has(term, isLocal))) {
-            add(fold.result());
-          }
-        }
-        case Literal.Atom atom -> learnFrom(atom);
-        case Literal.Negation _, Literal.Range _ -> {}
-      }
-    }
-
-    private void learnFrom(Literal.Atom atom) {
-      List<Term> arguments = atom.arguments();
-      if (!totalsOf(atom.relation()).isEmpty() && keyOf(atom).stream().allMatch(this::has)) {
-        arguments.forEach(this::add);
-      } else if (isSetting(atom) && has(arguments.getFirst())) {
-        arguments.forEach(this::add);
-      }
-    }
-
-    /**
-     * A table with no times, such as each depot's length of a window, is taken to have one row for
-     * each value in its first column. That counts only beside a time that the row shows.
-     */
-    private boolean isSetting(Literal.Atom atom) {
-      return dependencies.timeless(atom)
-          && !atom.arguments().isEmpty()
-          && program.relation(atom.relation()).columns().stream()
-              .noneMatch(column -> column.type() == Type.TIME)
-          && terms.stream().anyMatch(term -> term.type() == Type.TIME);
-    }
-  }
-
-  private static boolean isOneToOne(Functor functor, List<Term> parts) {
-    return switch (functor) {
-      case ADD, SUBTRACT, NEGATE, TO_STRING -> true;
-      case MULTIPLY -> parts.stream().anyMatch(p -> p instanceof Term.Numeric n && n.bits() != 0);
-      default -> false;
-    };
-  }
-
-  private static Stream<Term> termsIn(List<Literal> body) {
-    return body.stream()
-        .flatMap(
-            literal ->
-                switch (literal) {
-                  case Literal.Atom atom -> atom.arguments().stream();
-                  case Literal.Comparison test -> Stream.of(test.left(), test.right());
-                  case Literal.Range _ -> Variables.of(literal).stream();
-                  case Literal.Negation negation -> termsIn(negation.body());
-                  case Literal.Aggregate fold ->
-                      Stream.concat(fold.target().stream(), termsIn(fold.body()));
-                });
+  private static Set<Integer> without(Set<Integer> columns, Set<Integer> others) {
+    var rest = new TreeSet<>(columns);
+    rest.removeAll(others);
+    return rest;
   }
 }

@@ -34,6 +34,11 @@ record TableQuestions(Program program, TableReader tables) {
                     .toList());
   }
 
+  /** The values of these terms over the body's bindings, unless that takes too much work. */
+  Optional<List<List<Object>>> rows(List<Term> terms, List<Literal> body) {
+    return tables.answers(question(terms, body));
+  }
+
   /** The greatest number there is, if counting them takes too much work. */
   int rowsOf(Literal.Atom atom) {
     return tables

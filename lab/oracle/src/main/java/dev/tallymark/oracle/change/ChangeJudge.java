@@ -46,6 +46,9 @@ public final class ChangeJudge {
     }
     judge.checkOwed(row -> row);
     judge.checkOwed(reading.subject());
+    if (chain.isIdle()) {
+      judge.checkNothingIsAltered();
+    }
     if (reading.hasOneTotal()) {
       judge.checkTotals(reading.subject());
     }
@@ -60,6 +63,17 @@ public final class ChangeJudge {
       breaches.add(Goal.OLD_VERSION_STOPS.breach("%s after %d", what, chain.until(place)));
     } else if (!chain.mayBeFinalAfterItBegan(place, row) && !chain.mayCatchUp(place, row)) {
       breaches.add(Goal.HISTORY_STAYS.breach("%s from before %d", what, chain.from(place)));
+    }
+  }
+
+  /** This knows nothing of keys or of open waits, and so has no excuse to make. */
+  private void checkNothingIsAltered() {
+    long start = chain.from(0);
+    for (List<Object> row : chain.rows(0)) {
+      boolean came = given.stream().anyMatch(rows -> rows.contains(row));
+      if (came ? !chain.mayBeFinalAfterItBegan(0, row) : isFinalAfter(0, row, start)) {
+        breaches.add(Goal.IDLE_CHANGE_ALTERS_NOTHING.breach("%s %s", came ? "has" : "lacks", row));
+      }
     }
   }
 

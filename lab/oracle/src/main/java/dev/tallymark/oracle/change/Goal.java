@@ -14,6 +14,9 @@ public enum Goal {
   /** A past row comes only if an earlier version could still have been waiting on it. */
   HISTORY_STAYS,
 
+  /** Versions that all derive the same give just the rows that the first would have given. */
+  IDLE_CHANGE_ALTERS_NOTHING,
+
   /** Other twins and orders of messages give the same rows. */
   ORDER_DOES_NOT_SHOW,
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,6 +65,17 @@ public record Succession(List<Version> versions, String output) {
     return times(place, row).anyMatch(time -> time.isSurelyWithin(from(place), until(place)));
   }
 
+  /** Whether all versions derive the same rows in the same ways, and none lacked a fact. */
+  boolean isIdle() {
+    return IntStream.range(1, versions.size())
+        .allMatch(
+            place ->
+                beginning(place).keptFrom() == Event.NEVER
+                    && (beginning(place).catchesUp() || from(place) == beginning(place).orderedAt())
+                    && rows(place).equals(rows(0))
+                    && rows(0).stream().allMatch(row -> ways(place, row).equals(ways(0, row))));
+  }
+
   /** Whether some earlier version could still have been waiting on it. */
   public boolean mayCatchUp(int place, List<Object> row) {
     return beginning(place).isWide()
@@ -86,6 +98,9 @@ public record Succession(List<Version> versions, String output) {
         && times(place, row).anyMatch(time -> time.mayBeWithin(from(0), at))) {
       return true;
     }
+    if (isRecent(old, place, row)) {
+      return true;
+    }
     var copied = new HashSet<>(waits.copiedColumns());
     copied.retainAll(own.copiedColumns());
     if (waits.hasFinished(row, copied, at)) {
@@ -100,6 +115,25 @@ public record Succession(List<Version> versions, String output) {
         || ways(place, row).stream()
             .filter(way -> way.finalTime().earliest() <= beginning(place).orderedAt())
             .anyMatch(wasAwaited);
+  }
+
+  /**
+   * A row may show its time by any label. So one on a tick may come if it was final within the old
+   * version's wait after a tick, and a total with no time if it was within the old windows.
+   */
+  private boolean isRecent(int old, int place, List<Object> row) {
+    long at = from(place);
+    WaitBounds own = waitsOf(place);
+    for (Derivation way : ways(place, row)) {
+      FinalTime time = way.finalTime();
+      boolean isOnATick = way.facts().isEmpty() && own.hasTicks();
+      if (time.mayBeWithin(from(0), at)
+          && ((isOnATick && at - Math.min(at, time.latest()) < waitsOf(old).longestWaitAfterATick())
+              || (!own.totals().isEmpty() && mayShowNoTime(own)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the old version may wait for ever on the fact whose clock the row shows. */
@@ -216,15 +250,41 @@ public record Succession(List<Version> versions, String output) {
             .anyMatch(way -> way.facts().stream().allMatch(one -> waits.mayReadBefore(one, clock)));
   }
 
-  /** Whether a row of a report may give way to these, because one of them has its key. */
+  /**
+   * Whether a row of a report may give way to one of these, which differs from it only in totals.
+   * That is no excuse if its own version gives rows with those shared values at different times.
+   */
   public boolean mayYieldTo(int place, List<Object> row, Collection<List<Object>> earlier) {
     Set<Integer> totals = waitsOf(place).totals();
-    return !totals.isEmpty()
-        && earlier.stream()
-            .anyMatch(
-                other ->
-                    IntStream.range(0, row.size())
-                        .allMatch(i -> totals.contains(i) || row.get(i).equals(other.get(i))));
+    for (List<Object> first : totals.isEmpty() ? List.<List<Object>>of() : earlier) {
+      Set<Integer> differing = differences(row, first);
+      if (totals.containsAll(differing)
+          && rows(place).stream()
+              .filter(other -> differing.containsAll(differences(row, other)))
+              .noneMatch(other -> !other.equals(row) && isSurelyLater(place, row, other))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Set<Integer> differences(List<Object> one, List<Object> other) {
+    return IntStream.range(0, one.size())
+        .filter(column -> !one.get(column).equals(other.get(column)))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  /** Where the oracle cannot tell when the other is final, a later fact shows it. */
+  private boolean isSurelyLater(int place, List<Object> row, List<Object> other) {
+    BiPredicate<Derivation, FinalTime> follows =
+        (way, time) ->
+            way.finalTime().earliest() > time.latest()
+                || (time.latest() == Event.FOR_EVER
+                    && time.earliest() != Event.NEVER
+                    && way.facts().stream().anyMatch(fact -> fact.clock() > time.earliest()));
+    return times(place, other)
+        .anyMatch(time -> ways(place, row).stream().allMatch(way -> follows.test(way, time)));
   }
 
   private boolean isEdit(int old, int place) {

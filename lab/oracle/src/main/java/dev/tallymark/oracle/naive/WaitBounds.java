@@ -39,6 +39,7 @@ public final class WaitBounds {
   private final String output;
   private final List<Way> ways;
   private final Map<Object, List<Ends>> ends = new HashMap<>();
+  private long longestWaitAfterATick = Event.NEVER;
 
   WaitBounds(Relations relations, Solver solver, String output) {
     this.relations = relations;
@@ -101,6 +102,45 @@ public final class WaitBounds {
     return deadlines.stream().anyMatch(one -> one.all.latest() > time)
         && deadlines.stream()
             .noneMatch(one -> finalAt <= one.all.earliest() && one.all.latest() <= time);
+  }
+
+  /** Whether some way rests on a tick. */
+  public boolean hasTicks() {
+    return ways.stream()
+        .flatMap(way -> way.body().stream())
+        .anyMatch(Subgoal.Tick.class::isInstance);
+  }
+
+  /** For how long after a tick it may wait. It is for ever if it has no rule of ticks alone. */
+  public long longestWaitAfterATick() {
+    if (longestWaitAfterATick == Event.NEVER) {
+      longestWaitAfterATick =
+          ways.stream()
+              .filter(way -> way.body().stream().noneMatch(waits::isStream))
+              .flatMap(
+                  way ->
+                      way.body().stream()
+                          .filter(Subgoal.Tick.class::isInstance)
+                          .map(tick -> longestWaitAfter((Subgoal.Tick) tick, way)))
+              .max(Long::compare)
+              .orElse(Event.FOR_EVER);
+    }
+    return longestWaitAfterATick;
+  }
+
+  private long longestWaitAfter(Subgoal.Tick tick, Way way) {
+    var rest = new ArrayList<>(way.body());
+    long longest = 0;
+    for (Map<String, Object> solution :
+        solveWhatCan(
+            way, rest, one -> !relations.isTimed(one) || one instanceof Subgoal.Tick, Map.of())) {
+      long end = endsOf(way, rest, solution).all.latest();
+      if (end == Event.FOR_EVER || !(solution.get(tick.time()) instanceof Long time)) {
+        return Event.FOR_EVER;
+      }
+      longest = Math.max(longest, end - time);
+    }
+    return longest;
   }
 
   /** Whether the row's symbols may have a deadline from one time to another. */

@@ -102,13 +102,14 @@ final class Drafts {
           400,
           "The program uses `tick`, which never ends. Say how far the depots have closed, with `through`.");
     }
-    var periods =
-        new TrialPeriods(genesis, schema, source, genesis.knownStatics().revisions(), poll);
+    TrialPeriods.Planned planned =
+        new TrialPeriods(genesis, schema, source, genesis.knownStatics().revisions(), poll)
+            .of(plan, facts, since, through);
     return text(
         Trial.run(
-            periods.of(plan, facts, since, through),
+            planned.periods(),
             plan.outputs(),
-            new GivenRows(periods.keys()),
+            new GivenRows(planned.keys()),
             genesis.statics(),
             facts,
             through,

@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionAnalyses;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -36,12 +38,17 @@ import java.util.function.Supplier;
  */
 record TrialPeriods(
     Genesis genesis, Schema schema, Source source, Revisions revisions, Runnable poll) {
+  /** {@code keys} has those of each version's reports. */
+  record Planned(
+      List<Supplier<Optional<Trial.Period>>> periods, IntFunction<Map<String, ReportKey>> keys) {}
+
   /** Each is planned when its turn comes. {@code whole} is the plan for the founding tables. */
-  List<Supplier<Optional<Trial.Period>>> of(
-      Plan whole, List<Trial.Fact> facts, long since, long through) {
+  Planned of(Plan whole, List<Trial.Fact> facts, long since, long through) {
     Set<String> reads = revisions.mayConcern(source.text()) ? staticsRead() : Set.of();
     if (reads.stream().allMatch(name -> revisions.tablesOf(name).isEmpty())) {
-      return List.of(() -> Optional.of(new Trial.Period(whole, since, Tenure.FIRST, false)));
+      return new Planned(
+          List.of(() -> Optional.of(new Trial.Period(whole, since, Tenure.FIRST, false))),
+          _ -> Map.of());
     }
     long[] clocks = facts.stream().mapToLong(this::clockOf).sorted().toArray();
     long first = clocks.length > 0 ? clocks[0] : Math.min(through, System.currentTimeMillis());
@@ -67,14 +74,7 @@ record TrialPeriods(
       }
       periods.add(() -> Optional.of(plan(one, since)));
     }
-    return periods;
-  }
-
-  /** For each output that is a report, the columns of its key. */
-  Map<String, List<Integer>> keys() {
-    return revisions.mayConcern(source.text())
-        ? new VersionAnalyses(genesis, revisions).keys(text())
-        : Map.of();
+    return new Planned(periods, analyses.keysUnderEachTable(timeline));
   }
 
   private ProgramVersion text() {

@@ -92,9 +92,9 @@ final class FirstTotals {
     return marks.getOrDefault(report, Mark.NONE).position == log.length();
   }
 
-  /** Among the answers that it has indexed. */
-  boolean hasEarlierTotal(Report report, byte[] row, int version) {
-    return firstVersion(keyOf(report, row)) < version;
+  /** The first that gave the row's key, among the answers that it has indexed. */
+  int firstVersion(Report report, byte[] row) {
+    return firstVersion(keyOf(report, row));
   }
 
   /** For an answer that has expired, and that no version can derive again. */

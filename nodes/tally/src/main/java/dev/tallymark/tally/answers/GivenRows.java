@@ -2,13 +2,14 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
+import dev.tallymark.tally.replace.ReportKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * What a question or a trial has given, as its versions come one after another. As in a program's
@@ -17,28 +18,51 @@ import java.util.Set;
 public final class GivenRows {
   private record Identity(String relation, ByteBuffer values) {}
 
-  private final Map<String, List<Integer>> keys;
-  private final Set<Identity> rows = new HashSet<>();
-  private final Map<Identity, Integer> firstVersions = new HashMap<>();
+  private final IntFunction<Map<String, ReportKey>> keys;
+  private final Map<Identity, Integer> rows = new LinkedHashMap<>();
 
-  /** For each output that is a report, {@code keys} has the columns of its key. */
-  public GivenRows(Map<String, List<Integer>> keys) {
+  /** By output and key. Each is made when a later version first has a total to give. */
+  private final Map<String, Map<List<Integer>, Map<ByteBuffer, Integer>>> firstVersions =
+      new HashMap<>();
+
+  /** {@code keys} has those of each version's reports. */
+  public GivenRows(IntFunction<Map<String, ReportKey>> keys) {
     this.keys = keys;
   }
 
   /** {@code isDated} is false for a row from tables alone, which each version gives. */
   public boolean isNew(String relation, byte[] row, int version, boolean isDated) {
-    return !rows.contains(new Identity(relation, ByteBuffer.wrap(row)))
+    return !rows.containsKey(new Identity(relation, ByteBuffer.wrap(row)))
         && !(isDated
-            && keys.get(relation) instanceof List<Integer> key
-            && firstVersions.getOrDefault(identityOf(relation, row, key), version) < version);
+            && keys.apply(version).get(relation) instanceof ReportKey key
+            && key.givesWay(
+                version,
+                firstVersionsOf(relation, key.columns())
+                    .getOrDefault(ByteBuffer.wrap(keyOf(row, key.columns())), version)));
   }
 
   public void add(String relation, byte[] row, int version) {
-    rows.add(new Identity(relation, ByteBuffer.wrap(row)));
-    if (keys.get(relation) instanceof List<Integer> key) {
-      firstVersions.putIfAbsent(identityOf(relation, row, key), version);
-    }
+    rows.putIfAbsent(new Identity(relation, ByteBuffer.wrap(row)), version);
+    firstVersions
+        .getOrDefault(relation, Map.of())
+        .forEach((key, firsts) -> firsts.putIfAbsent(ByteBuffer.wrap(keyOf(row, key)), version));
+  }
+
+  private Map<ByteBuffer, Integer> firstVersionsOf(String relation, List<Integer> key) {
+    return firstVersions
+        .computeIfAbsent(relation, _ -> new HashMap<>())
+        .computeIfAbsent(
+            key,
+            _ -> {
+              var firsts = new HashMap<ByteBuffer, Integer>();
+              rows.forEach(
+                  (row, version) -> {
+                    if (row.relation.equals(relation)) {
+                      firsts.putIfAbsent(ByteBuffer.wrap(keyOf(row.values.array(), key)), version);
+                    }
+                  });
+              return firsts;
+            });
   }
 
   static byte[] keyOf(byte[] row, List<Integer> columns) {
@@ -48,9 +72,5 @@ public final class GivenRows {
       key.raw(Arrays.copyOfRange(row, start, Values.next(row, start)));
     }
     return key.toBytes();
-  }
-
-  private static Identity identityOf(String relation, byte[] row, List<Integer> key) {
-    return new Identity(relation, ByteBuffer.wrap(keyOf(row, key)));
   }
 }

@@ -38,10 +38,9 @@ final class SecondTotalSearch {
         if (!totals.follow(report, row.version(), log)) {
           break;
         }
-        found.set(
-            next,
-            totals.hasEarlierTotal(report, row.values(), row.version())
-                || firstAmongRows(report, row) < row.version());
+        int first =
+            Math.min(totals.firstVersion(report, row.values()), firstAmongRows(report, row));
+        found.set(next, log.gate().givesWay(row.version(), report, first));
       }
     }
     if (next == rows.size() || log.isRemoved()) {

@@ -3,15 +3,18 @@ package dev.tallymark.tally.answers;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.FirstTotals.Report;
+import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.Timeline;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ final class VersionGate {
   /** By their numbers, the versions that follow another after the program's start. */
   private final Map<Integer, Timeline.Period> successors = new HashMap<>();
 
+  /** By version. Those of formats 10 take an analysis, so none is found before it is needed. */
+  private final Map<Integer, Map<String, ReportKey>> keys = new HashMap<>();
+
+  private Function<ProgramVersion, Map<String, ReportKey>> keysOf = _ -> Map.of();
   private int newest;
   private boolean isPreparing;
 
@@ -44,11 +51,16 @@ final class VersionGate {
 
   void follow(Deployment program) {
     successors.clear();
+    keys.clear();
     new Timeline(program.history())
         .periods().stream()
             .filter(period -> period.tenure().from() > program.requestedStart().start())
             .forEach(period -> successors.put(period.version().number(), period));
     newest = program.tenure().version();
+  }
+
+  void findKeysBy(Function<ProgramVersion, Map<String, ReportKey>> finder) {
+    keysOf = finder;
   }
 
   ParkedAnswers waiting() {
@@ -145,16 +157,27 @@ final class VersionGate {
         : null;
   }
 
+  /** Whether a version's total gives way, if that other version was the first to give its key. */
+  boolean givesWay(int version, Report report, int first) {
+    return successors.get(version) instanceof Timeline.Period period
+        && keyOf(period, report.output()) instanceof ReportKey key
+        && key.givesWay(version, first);
+  }
+
   private boolean isSecondTotal(Entry answer, Timeline.Period period) {
     return reportOf(period, answer.output()) instanceof Report report
-        && totals.hasEarlierTotal(report, answer.tuple().values(), answer.version());
+        && givesWay(answer.version(), report, totals.firstVersion(report, answer.tuple().values()));
   }
 
   private @Nullable Report reportOf(Timeline.Period period, int output) {
-    return period.version().handover().keys().get(log.outputs().get(output).name())
-            instanceof List<Integer> key
-        ? new Report(output, key)
+    return keyOf(period, output) instanceof ReportKey key
+        ? new Report(output, key.columns())
         : null;
+  }
+
+  private @Nullable ReportKey keyOf(Timeline.Period period, int output) {
+    return keys.computeIfAbsent(period.version().number(), _ -> keysOf.apply(period.version()))
+        .get(log.outputs().get(output).name());
   }
 
   private static boolean hasWaitedForAll(Entry answer, long time) {

@@ -39,6 +39,7 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.GivenRows;
+import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionAnalyses;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -113,7 +115,7 @@ public final class Ask {
   /** The versions that its tables make of it, and that are still to be asked after this one. */
   private final ArrayDeque<Timeline.Period> later = new ArrayDeque<>();
 
-  private final Map<String, List<Integer>> reportKeys;
+  private final IntFunction<Map<String, ReportKey>> reportKeys;
   private final GivenRows given;
   private final SortedMap<String, Integer> guesses;
 
@@ -212,7 +214,7 @@ public final class Ask {
     long firstChange = unbounded.isPresent() ? lastChange : Time.NEVER;
     timeline = Timeline.underEachTable(text, statics, revisions, firstChange, lastChange);
     List<Timeline.Period> versions = timeline.periods();
-    reportKeys = versions.size() > 1 ? analyses.keys(text) : Map.of();
+    reportKeys = analyses.keysUnderEachTable(timeline);
     given = new GivenRows(reportKeys);
     StartPoint wanted =
         start.orElseGet(
@@ -416,7 +418,12 @@ public final class Ask {
             .filter(it -> isOwed(it.stamp()))
             .map(it -> isCatchingUp ? caughtUp(it) : it)
             // A total that an earlier version has yet to give would come first.
-            .filter(it -> unreached.isEmpty() || !reportKeys.containsKey(it.relation().name()))
+            .filter(
+                it ->
+                    unreached.isEmpty()
+                        || !reportKeys
+                            .apply(version.version().number())
+                            .containsKey(it.relation().name()))
             .filter(this::isNew)
             .toList();
     if (batch.state() instanceof Question.Running(long reached)) {

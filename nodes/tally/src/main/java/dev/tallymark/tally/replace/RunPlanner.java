@@ -181,7 +181,7 @@ final class RunPlanner {
             program.id() == Deployment.NO_ID || version.number() > program.tenure().version();
     Timeline planned =
         withAddedOutputs(
-            timeline.map(one -> isNew.test(one) ? withHandover(one, program, analyses) : one),
+            withHandovers(timeline, isNew, program, analyses),
             isNew,
             program.requestedStart().start());
     List<Timeline.Period> owing = owing(planned, start);
@@ -202,30 +202,50 @@ final class RunPlanner {
             Time.NEVER);
   }
 
-  /** Whether it needs a catch-up is known only once that has been planned. */
-  private ProgramVersion withHandover(
-      ProgramVersion version, Deployment program, VersionAnalyses analyses) {
-    long start = program.requestedStart().start();
-    if (version.number() == 1) {
-      return version;
+  private Timeline withHandovers(
+      Timeline timeline,
+      Predicate<ProgramVersion> isNew,
+      Deployment program,
+      VersionAnalyses analyses) {
+    var versions = new ArrayList<ProgramVersion>();
+    for (ProgramVersion version : timeline.versions()) {
+      if (version.number() == 1 || !isNew.test(version)) {
+        versions.add(version);
+        continue;
+      }
+      List<ProgramVersion> earlier =
+          new Timeline(versions)
+              .periods().stream()
+                  .map(Timeline.Period::version)
+                  .filter(old -> old.from() < version.from())
+                  .toList();
+      versions.add(
+          version.with(
+              ReportKey.storedIn(handoverOf(version, program), analyses.keys(version, earlier))));
     }
+    return new Timeline(List.copyOf(versions));
+  }
+
+  /** Whether it needs a catch-up is known only once that has been planned. */
+  private Handover handoverOf(ProgramVersion version, Deployment program) {
+    long start = program.requestedStart().start();
     var dividedAt = new TreeMap<String, Long>();
     if (version.from() != Time.NEVER) {
       outputs(version).forEach(output -> dividedAt.put(output.name(), version.from()));
     }
     long stoppedAt = Math.min(version.from(), Math.max(start, version.stoppedAt()));
     boolean catchesUp = version.handover().catchesUp();
-    return version.with(
-        new Handover(
-            stoppedAt,
-            catchesUp,
-            catchesUp && start < version.from(),
-            Collections.unmodifiableSortedMap(dividedAt),
-            analyses.keys(version),
-            program.runs().anyMatch(Deployment::mayWaitLonger),
-            Handover.Overlap.NONE,
-            version.handover().reached(),
-            version.handover().added()));
+    return new Handover(
+        stoppedAt,
+        catchesUp,
+        catchesUp && start < version.from(),
+        Collections.unmodifiableSortedMap(dividedAt),
+        Collections.emptySortedMap(),
+        Collections.emptySortedMap(),
+        program.runs().anyMatch(Deployment::mayWaitLonger),
+        Handover.Overlap.NONE,
+        version.handover().reached(),
+        version.handover().added());
   }
 
   /** Each new version notes the outputs that it adds, beside those that earlier ones have. */
@@ -272,8 +292,11 @@ final class RunPlanner {
         program.runs().map(run -> run.tenure().version()).collect(Collectors.toSet());
     long start = Math.max(progress, program.requestedStart().start());
     Timeline timeline =
-        new Timeline(program.fullHistory(fleet.revisions()))
-            .map(one -> one.handover().isPlanned() ? one : withHandover(one, program, analyses));
+        withHandovers(
+            new Timeline(program.fullHistory(fleet.revisions())),
+            one -> !one.handover().isPlanned(),
+            program,
+            analyses);
     var chosen = new ArrayList<Timeline.Period>();
     for (Timeline.Period period : owing(timeline, start)) {
       if (chosen.size() < batch

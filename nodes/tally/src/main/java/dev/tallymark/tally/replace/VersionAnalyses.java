@@ -3,7 +3,6 @@ package dev.tallymark.tally.replace;
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
-import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.lookback.TakenWaits;
@@ -23,7 +22,6 @@ import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.TableProbe;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Asks the compiler about the versions of one program, question or trial. It is for one thread. */
 public final class VersionAnalyses {
@@ -41,6 +40,7 @@ public final class VersionAnalyses {
   private final Revisions revisions;
   private final TableProbe tables;
   private final Map<Text, Result<Program>> checked = new HashMap<>();
+  private final Map<List<Object>, Map<String, List<Integer>>> keyColumns = new HashMap<>();
 
   public VersionAnalyses(Genesis genesis, Revisions revisions) {
     this.genesis = genesis;
@@ -89,18 +89,65 @@ public final class VersionAnalyses {
         .anyMatch(later -> later.number() > old.number() && later.handover().followsLongerWaits());
   }
 
-  /** For each output that is a report, the columns of its key. */
-  public SortedMap<String, List<Integer>> keys(ProgramVersion version) {
-    return ask(
-            version,
-            rules -> {
-              var keys = new TreeMap<String, List<Integer>>();
-              for (String output : rules.rules().outputs()) {
-                ReportKeys.of(rules.rules(), output).ifPresent(key -> keys.put(output, key));
+  /** For each output that is a report, the key of a version that comes after these others. */
+  SortedMap<String, ReportKey> keys(ProgramVersion version, List<ProgramVersion> earlier) {
+    var keys = new TreeMap<String, ReportKey>();
+    columnsOfKeys(version, version.from())
+        .forEach(
+            (output, columns) -> {
+              int since = version.number();
+              for (ProgramVersion old : earlier.reversed()) {
+                if (old.handover().keyedSince().get(output) instanceof Integer first) {
+                  since = columns.equals(old.handover().keys().get(output)) ? first : since;
+                  break;
+                }
+                if (!columns.equals(columnsOfKeys(old, version.from()).get(output))) {
+                  break;
+                }
+                since = old.number();
               }
-              return Collections.unmodifiableSortedMap(keys);
-            })
-        .orElse(Collections.emptySortedMap());
+              keys.put(output, new ReportKey(columns, since));
+            });
+    return keys;
+  }
+
+  /**
+   * The keys of a version that has been planned. Those that formats 10 has stored count only if
+   * this build finds them too.
+   */
+  public Map<String, ReportKey> keysOf(ProgramVersion version) {
+    var keys = new TreeMap<String, ReportKey>();
+    version
+        .handover()
+        .keys()
+        .forEach(
+            (output, columns) -> {
+              if (version.handover().keyedSince().get(output) instanceof Integer since) {
+                keys.put(output, new ReportKey(columns, since));
+              } else if (columns.equals(columnsOfKeys(version, version.from()).get(output))) {
+                keys.put(output, new ReportKey(columns, 1));
+              }
+            });
+    return keys;
+  }
+
+  /** By their numbers, the keys of the versions that the tables make of a question or a trial. */
+  public IntFunction<Map<String, ReportKey>> keysUnderEachTable(Timeline timeline) {
+    var keys = new HashMap<Integer, Map<String, ReportKey>>();
+    var earlier = new ArrayList<ProgramVersion>();
+    for (ProgramVersion version : timeline.versions()) {
+      SortedMap<String, ReportKey> own =
+          earlier.isEmpty() ? new TreeMap<>() : keys(version, earlier);
+      keys.put(version.number(), own);
+      earlier.add(version.with(ReportKey.storedIn(version.handover(), own)));
+    }
+    return number -> keys.getOrDefault(number, Map.of());
+  }
+
+  private Map<String, List<Integer>> columnsOfKeys(ProgramVersion version, long at) {
+    return keyColumns.computeIfAbsent(
+        List.of(version.source(), version.schemaRevision(), version.tables(), at),
+        _ -> ask(version, rules -> Changes.keys(rules, at, tables).all()).orElseGet(TreeMap::new));
   }
 
   /** The latest time that the version can wait for, with no fact or tick after this one. */

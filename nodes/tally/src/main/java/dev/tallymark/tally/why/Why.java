@@ -26,6 +26,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionAnalyses;
 import dev.tallymark.tally.why.Explanation.Verdict;
@@ -249,24 +250,26 @@ public final class Why {
   private Explanation withoutSecondTotals(
       Explanation found, Timeline.Period period, Relation output, Map<Integer, Term> row) {
     return period.tenure().from() > deployment.requestedStart().start()
-            && period.version().handover().keys().get(output.name()) instanceof List<Integer> key
-        ? new SecondTotals(output, key, given -> firstTotal(output, given, period))
+            && analyses.keysOf(period.version()).get(output.name()) instanceof ReportKey key
+        ? new SecondTotals(
+                output, key.columns(), given -> firstTotal(output, given, period, key.since()))
             .removeFrom(found, row)
         : found;
   }
 
   /** What the versions before one have given for a key, or may yet give. */
   private Optional<Explanation> firstTotal(
-      Relation output, SortedMap<Integer, Term> key, Timeline.Period later) {
+      Relation output, SortedMap<Integer, Term> key, Timeline.Period later, int since) {
     var log = new LoggedAnswers(caller, deployment, output.name(), key);
     List<List<Term>> answers = log.find(Long.MAX_VALUE, MAX_ANSWERS + 1);
     if (!answers.isEmpty() && log.version() < later.version().number()) {
-      return Optional.of(logged(output, answers, log));
+      return log.version() < since ? Optional.empty() : Optional.of(logged(output, answers, log));
     }
     long start = deployment.requestedStart().start();
     for (Timeline.Period period : periodsOf(output)) {
       long until = period.tenure().until();
       if (period.tenure().from() < later.tenure().from()
+          && period.version().number() >= since
           && start < until
           && (log.progress() < until || mayHaveUnloggedRows(period, log))) {
         VersionSpan span = spanOf(period, log);

@@ -20,6 +20,8 @@ import java.util.function.Function;
  * @param hasCatchUpRun whether any such row is possible, so that a run must look for them
  * @param dividedAt for people: the time of the change, by output
  * @param keys for each output that is a report, the columns that say which total a row is
+ * @param keyedSince for each of those, the first version whose totals stand, since all from it on
+ *     have had that key. Formats 10 has none, and its keys may be wrong.
  * @param followsLongerWaits whether an earlier version had a plan that {@linkplain
  *     Deployment#mayWaitLonger may wait longer}
  * @param reached present if they were stopped before the time of the change
@@ -32,6 +34,7 @@ public record Handover(
     boolean hasCatchUpRun,
     SortedMap<String, Long> dividedAt,
     SortedMap<String, List<Integer>> keys,
+    SortedMap<String, Integer> keyedSince,
     boolean followsLongerWaits,
     Overlap overlap,
     Optional<Reached> reached,
@@ -64,6 +67,7 @@ public record Handover(
   private static final int LONGER_WAITS_TAG = 5;
   private static final int REACHED_TAG = 8;
   private static final int ADDED_TAG = 11;
+  private static final int KEYED_SINCE_TAG = 12;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -71,6 +75,7 @@ public record Handover(
         stoppedAt,
         catchesUp,
         false,
+        Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         false,
@@ -86,7 +91,31 @@ public record Handover(
 
   public Handover withCatchUpRun(boolean has) {
     return new Handover(
-        stoppedAt, catchesUp, has, dividedAt, keys, followsLongerWaits, overlap, reached, added);
+        stoppedAt,
+        catchesUp,
+        has,
+        dividedAt,
+        keys,
+        keyedSince,
+        followsLongerWaits,
+        overlap,
+        reached,
+        added);
+  }
+
+  public Handover withKeys(
+      SortedMap<String, List<Integer>> columns, SortedMap<String, Integer> since) {
+    return new Handover(
+        stoppedAt,
+        catchesUp,
+        hasCatchUpRun,
+        dividedAt,
+        columns,
+        since,
+        followsLongerWaits,
+        overlap,
+        reached,
+        added);
   }
 
   public Handover withReached(Optional<Reached> found) {
@@ -96,6 +125,7 @@ public record Handover(
         hasCatchUpRun,
         dividedAt,
         keys,
+        keyedSince,
         followsLongerWaits,
         overlap,
         found,
@@ -109,6 +139,7 @@ public record Handover(
         hasCatchUpRun,
         dividedAt,
         keys,
+        keyedSince,
         followsLongerWaits,
         overlap,
         reached,
@@ -133,6 +164,10 @@ public record Handover(
         .putIfPresent(REACHED_TAG, reached, (it, o) -> o.signed(it.progress).signed(it.highWater))
         .putIfPresent(
             ADDED_TAG, Optional.of(added).filter(all -> !all.isEmpty()), Handover::writeTimes)
+        .putIfPresent(
+            KEYED_SINCE_TAG,
+            Optional.of(keyedSince.entrySet()).filter(all -> !all.isEmpty()),
+            (all, o) -> o.list(all, (one, to) -> to.text(one.getKey()).natural(one.getValue())))
         .write(out);
   }
 
@@ -154,6 +189,7 @@ public record Handover(
         fields
             .get(KEYS_TAG, all -> byOutput(all, one -> List.copyOf(one.list(In::index))))
             .orElse(NONE.keys),
+        fields.get(KEYED_SINCE_TAG, all -> byOutput(all, In::index)).orElse(NONE.keyedSince),
         fields.get(LONGER_WAITS_TAG, In::flag).orElse(false),
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
@@ -173,6 +209,7 @@ public record Handover(
         false,
         clocks,
         NONE.keys,
+        NONE.keyedSince,
         false,
         overlap,
         Optional.empty(),

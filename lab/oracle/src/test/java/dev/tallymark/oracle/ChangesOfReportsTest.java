@@ -1,0 +1,17 @@
+package dev.tallymark.oracle;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A report's day gets one total through any change, and no other row is taken for a second. */
+class ChangesOfReportsTest {
+  @Test
+  void zonesLatenessesAndFiltersChange() {
+    ChangeChecker.run(126, seed -> Optional.of(ReportChanges.of(seed)), "rows that caught up");
+  }
+
+  @Test
+  void aChangeThatAltersNoRuleAltersNoAnswer() {
+    ChangeChecker.run(42, seed -> Optional.of(ReportChanges.thatAlterNoRule(seed)), "changes");
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tallymark.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.change.ChangeJudge.Reading;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A change gives no row that the program had finished with. A millisecond stands for an hour. */
+class FinishedRowsTest {
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol)
+      .static excused(parcel: symbol)
+      """;
+
+  private final List<Event> history = new ArrayList<>();
+
+  @Test
+  void aJoinWithNoBoundBringsNoHistoryOfTheOtherRules() {
+    String rules =
+        """
+        .decl o(at: time, kind: number) .output o
+        o(t, %d) :- scan{at: t, status: "new"}.
+        o(t, 7) :- scan{parcel: p, at: t, status: "mid"}, scan{parcel: p, status: "done"}.
+        """;
+    scan("A", 10, "new");
+    scan("B", 110, "new");
+
+    assertThat(
+            rows(
+                Event.NEVER,
+                version(rules.formatted(3), "X"),
+                100,
+                version(rules.formatted(1), "X")))
+        .containsExactlyInAnyOrder(List.of(10L, 3L), List.of(110L, 1L));
+  }
+
+  @Test
+  void aRowThatShowsItsDayDoesNotComeFromBeforeTheStart() {
+    String rules =
+        """
+        .decl o(parcel: symbol, day: time) .output o
+        o(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 24), !excused(p),
+            !{ scan{parcel: p, at: u}, t < u, u <= t + 1 }.
+        """;
+    scan("early", 2, "new");
+    scan("later", 12, "new");
+
+    assertThat(rows(10, version(rules, "X"), 11, version(rules, "Y")))
+        .containsExactly(List.of("later", 0L));
+  }
+
+  private void scan(String parcel, long at, String status) {
+    history.add(new Fact("scan", "d0", at, List.of(parcel, "d0", at, status)));
+  }
+
+  private Case version(String text, String excused) {
+    var events = new ArrayList<>(history);
+    List.of("scan", "scan_late").forEach(stream -> events.add(new Event.Close(stream, "d0", 900)));
+    return new Case(
+        SCHEMA, Map.of("excused", List.of(List.of(excused))), List.of("d0"), text, 0, events);
+  }
+
+  private static List<List<Object>> rows(long start, Case first, long at, Case second) {
+    ChangeChain chain = ChangeChain.of("finished", Reading.EACH_ROW, first, start);
+    return ChangeChecker.rowsOf(chain.then(second, Beginning.at(at))).stream()
+        .map(Row::values)
+        .toList();
+  }
+}

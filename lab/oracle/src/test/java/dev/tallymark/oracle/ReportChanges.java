@@ -1,0 +1,285 @@
+package dev.tallymark.oracle;
+
+import dev.tallymark.oracle.change.ChangeJudge.Reading;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Draws a week of real hours, with reports by local day and rules that only look like reports. The
+ * changes move zones, latenesses and filters. Some programs have a start.
+ */
+final class ReportChanges {
+  static final long HOUR = Duration.ofHours(1).toMillis();
+  static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, grams: number)
+      .static zone(depot: symbol, name: symbol)
+      .static stop(route: symbol, depot: symbol)
+      """;
+  private static final List<String> DEPOTS = List.of("d0", "d1");
+  private static final List<String> ZONES =
+      List.of("Europe/London", "America/New_York", "Asia/Dubai", "UTC");
+  private static final List<String> LATENESSES =
+      List.of("", "\n.late scan 1h", "\n.late scan 6h", "\n.late scan 30h");
+  private static final List<String> STATUSES = List.of("\"new\"", "\"mid\"", "_");
+  private static final long HORIZON = 200 * HOUR;
+
+  /** $S is a status, and $L a label of the day that begins at w in the zone z. */
+  private record Shape(String name, String columns, Reading reading, String rules) {}
+
+  private static final List<String> LABELS =
+      List.of(
+          "format_time(w, \"%F\", z)",
+          "cat(d, \" \", format_time(w, \"%d %b %Y\", z))",
+          "format_time(end_of(w, \"day\", z), \"%Y/%j\", z)",
+          "upper(format_time(w, \"%A %d %B %Y\", z))");
+
+  private static final String LOCAL_DAY = "zone(d, z), tick(1h, w), w = start_of(w, \"day\", z)";
+  private static final String OF_A_SCAN =
+      "scan{depot: d, status: $S, at: t}, zone(d, z), w = start_of(t, \"day\", z)";
+  private static final String IN_THE_DAY =
+      "{ scan{depot: d, status: $S, at: u}, w <= u, u <= end_of(w, \"day\", z) }";
+  private static final String UTC_DAY =
+      "scan{depot: d, status: $S, at: t}, zone(d, _), w = bucket(t, 1d)";
+  private static final String GRAMS =
+      "n = sum g : { scan{depot: d, status: $S, at: u, grams: g}, w <= u, u < w + %s }";
+  private static final String DAILY =
+      ".decl daily(w: time, d: symbol, n: number) daily(w, d, n) :- %s, %s. "
+          .formatted(UTC_DAY, GRAMS.formatted("1d"));
+
+  private static final Reading ONE_TOTAL = new Reading(row -> row.subList(0, 2), true);
+  private static final Function<List<Object>, Object> NEAREST_MIDNIGHT =
+      row -> List.of(row.getFirst(), ((Long) row.get(1) + 12 * HOUR) / (24 * HOUR));
+
+  private static final List<Shape> REPORTS =
+      List.of(
+          labelled("a local day", "o(d, $L, n) :- %s, n = count : %s.", LOCAL_DAY, IN_THE_DAY),
+          labelled("a scan's day", "o(d, $L, n) :- %s, n = count : %s.", OF_A_SCAN, IN_THE_DAY),
+          labelled(
+              "a local day with zeros",
+              "o(d, $L, n) :- %s, n = count : %s. o(d, $L, 0) :- %s, !%2$s.",
+              OF_A_SCAN,
+              IN_THE_DAY,
+              LOCAL_DAY),
+          labelled(
+              "a label on a report",
+              ".decl day(d: symbol, w: time, n: number) day(d, w, n) :- %s, n = count : %s."
+                  + " o(d, $L, n) :- day(d, w, n), zone(d, z).",
+              LOCAL_DAY,
+              IN_THE_DAY),
+          labelled(
+              "a zone or a default",
+              "site(\"d0\"). site(\"d1\"). .decl site(d: symbol) o(d, $L, n) :- site(d),"
+                  + " (zone(d, z), d = \"d0\"; d != \"d0\", z = \"UTC\"), tick(1h, w),"
+                  + " w = start_of(w, \"day\", z), n = count : %s.",
+              IN_THE_DAY),
+          labelled(
+              "a scan's date",
+              "o(d, format_time(t, \"%%F\"), n) :- %s, %s.",
+              UTC_DAY,
+              GRAMS.formatted("1d")),
+          labelled(
+              "an hour's label",
+              "o(d, format_time(w, \"%%F %%H:00\"), n) :- zone(d, _), tick(2h, w), %s.",
+              GRAMS.formatted("2h")),
+          new Shape(
+              "a day's end",
+              "symbol time number",
+              ONE_TOTAL,
+              "o(d, end_of(w, \"day\"), n) :- %s, %s.".formatted(UTC_DAY, GRAMS.formatted("1d"))),
+          new Shape(
+              "a local day's start",
+              "symbol time number",
+              new Reading(NEAREST_MIDNIGHT, false),
+              "o(d, w, n) :- %s, n = count : %s.".formatted(LOCAL_DAY, IN_THE_DAY)),
+          new Shape(
+              "a quiet local day",
+              "symbol symbol",
+              Reading.EACH_ROW,
+              "o(d, $L) :- %s, !%s.".formatted(LOCAL_DAY, IN_THE_DAY.replace("$S", "\"lost\""))),
+          new Shape(
+              "the heaviest depot",
+              "time symbol number",
+              new Reading(List::getFirst, true),
+              DAILY + "o(w, d, n) :- daily(w, d, n), n = max m : { daily(w, _, m) }."));
+
+  /** Rows of these share columns, and are no answers to one question. */
+  private static final List<Shape> LOOKALIKES =
+      List.of(
+          rows(
+              "each scan with its origin",
+              "symbol symbol symbol time",
+              "o(p, e, d, t) :- scan{parcel: p, depot: d, status: $S, at: t}, zone(d, _),"
+                  + " _ = min u : { scan{parcel: p, depot: e, at: u} }."),
+          rows(
+              "each depot with the origin",
+              "symbol symbol symbol",
+              "o(p, e, d) :- scan{parcel: p, depot: d, status: $S}, zone(d, _),"
+                  + " _ = min u : { scan{parcel: p, depot: e, at: u} }."),
+          rows(
+              "a minimum beside plain events",
+              "symbol symbol time",
+              "o(d, \"opened\", m) :- zone(d, _), m = min u : { scan{depot: d, at: u} }."
+                  + " o(d, \"seen\", t) :- zone(d, _), scan{depot: d, status: $S, at: t}."),
+          rows(
+              "the scans of yesterday's heaviest depot",
+              "time symbol symbol time",
+              DAILY
+                  + "o(w, d, p, t) :- daily(w, d, n), n = max m : { daily(w, _, m) },"
+                  + " scan{parcel: p, depot: d, at: t}, w + 1d <= t, t < w + 2d."),
+          rows(
+              "the later scans of the heaviest parcels",
+              "time symbol time",
+              "o(w, p, v) :- tick(1d, w), _ = top(2) g : { scan{parcel: p, at: u, grams: g},"
+                  + " w <= u, u < w + 1d }, scan{parcel: p, status: $S, at: v}, w < v, v < w + 3d."),
+          rows(
+              "two spans",
+              "symbol time number",
+              "o(d, w, n) :- %1$s, %2$s. o(d, w, n) :- %1$s, %3$s."
+                  .formatted(UTC_DAY, GRAMS.formatted("6h"), GRAMS.formatted("1d"))),
+          rows(
+              "a flag before the total",
+              "symbol time number",
+              "o(d, w, n) :- %1$s, %2$s. o(d, w, -1) :- %1$s."
+                  .formatted(UTC_DAY, GRAMS.formatted("1d"))),
+          rows(
+              "a label that comes round",
+              "symbol symbol number",
+              "o(d, format_time(w, \"%%H\"), n) :- zone(d, _), tick(6h, w), %s."
+                  .formatted(GRAMS.formatted("6h"))),
+          rows(
+              "a date for four windows",
+              "symbol symbol number",
+              "o(d, format_time(w, \"%%F\"), n) :- zone(d, _), tick(6h, w), %s."
+                  .formatted(GRAMS.formatted("6h"))),
+          rows(
+              "a route's stops, each by its own day",
+              "symbol symbol number",
+              "o(r, $L, n) :- stop(r, d), %s, n = sum g : %s."
+                  .formatted(LOCAL_DAY, IN_THE_DAY.replace("at: u", "at: u, grams: g"))));
+
+  private final SplittableRandom random;
+  private final Shape shape;
+  private final String label;
+  private String status;
+  private String lateness;
+  private String added = "";
+
+  private ReportChanges(long seed) {
+    random = new SplittableRandom(seed);
+    List<Shape> shapes = Stream.concat(REPORTS.stream(), LOOKALIKES.stream()).toList();
+    shape = shapes.get((int) (seed % shapes.size()));
+    label = any(LABELS);
+    status = any(STATUSES);
+    lateness = any(LATENESSES);
+  }
+
+  static ChangeChain of(long seed) {
+    var changes = new ReportChanges(seed);
+    return changes.chain(changes::changed);
+  }
+
+  /** Each change adds an output, or gives a zone to a depot that has no part in any row. */
+  static ChangeChain thatAlterNoRule(long seed) {
+    var changes = new ReportChanges(seed);
+    return changes.chain(changes::withAnIdleChange);
+  }
+
+  private ChangeChain chain(Function<Case, Case> change) {
+    List<List<Object>> zones = DEPOTS.stream().map(d -> List.<Object>of(d, any(ZONES))).toList();
+    List<List<Object>> stops = DEPOTS.stream().map(d -> List.<Object>of("r", d)).toList();
+    var version =
+        new Case(SCHEMA, Map.of("zone", zones, "stop", stops), DEPOTS, text(), 0, history());
+    long start = random.nextInt(3) == 0 ? random.nextLong(50, 70) * HOUR : Event.NEVER;
+    ChangeChain chain = ChangeChain.of(shape.name, shape.reading, version, start);
+    // Most changes come in the hours around midnight, where versions disagree on what is past.
+    for (long day : random.longs(random.nextInt(1, 3), 3, 6).distinct().sorted().toArray()) {
+      long hour = random.nextInt(4) == 0 ? random.nextLong(8, 18) : random.nextLong(-2, 8);
+      version = change.apply(version);
+      chain = chain.then(version, (24 * day + hour) * HOUR + 1_000, random);
+    }
+    return chain;
+  }
+
+  private Case changed(Case version) {
+    switch (random.nextInt(5)) {
+      case 0 -> status = any(STATUSES);
+      case 1, 2 -> lateness = any(LATENESSES);
+      default -> {
+        return withZones(version, DEPOTS.stream().map(d -> List.<Object>of(d, any(ZONES))));
+      }
+    }
+    return version.withProgram(text());
+  }
+
+  private Case withAnIdleChange(Case version) {
+    if (shape.rules.contains("tick(") || random.nextBoolean()) {
+      added +=
+          " .decl b%1$d(t: time) .output b%1$d b%1$d(t) :- scan{status: \"lost\", at: t}."
+              .formatted(added.length());
+      return version.withProgram(text());
+    }
+    List<List<Object>> zones = version.statics().getOrDefault("zone", List.of());
+    List<Object> unused = List.of("x" + zones.size(), "UTC");
+    return withZones(version, Stream.concat(zones.stream(), Stream.of(unused)));
+  }
+
+  private static Case withZones(Case version, Stream<List<Object>> zones) {
+    var tables = new LinkedHashMap<>(version.statics());
+    tables.put("zone", zones.toList());
+    return version.withStatics(tables);
+  }
+
+  private String text() {
+    var columns = new ArrayList<String>();
+    for (String type : shape.columns.split(" ", -1)) {
+      columns.add("c" + columns.size() + ": " + type);
+    }
+    String rules = shape.rules.replace("$L", label).replace("$S", status);
+    return ".decl o(%s) .output o %s%s%s"
+        .formatted(String.join(", ", columns), rules, added, lateness);
+  }
+
+  private List<Event> history() {
+    var history = new ArrayList<Event>();
+    for (int parcel = 0; parcel < 12; parcel++) {
+      long at = (26 + 9L * parcel) * HOUR;
+      for (String step : List.of("new", "mid", "mid", "done")) {
+        at += random.nextLong(1, 20 * HOUR);
+        history.add(scan("p" + parcel, at, step));
+      }
+    }
+    for (String depot : DEPOTS) {
+      history.add(new Event.Close("scan", depot, HORIZON));
+      history.add(new Event.Close("scan_late", depot, HORIZON));
+    }
+    return history;
+  }
+
+  private Fact scan(String parcel, long at, String step) {
+    String depot = any(DEPOTS);
+    long grams = random.nextLong(1, 1_000_000);
+    long recorded = at + random.nextLong(1, 8 * HOUR);
+    return random.nextInt(5) == 0
+        ? new Fact("scan_late", depot, recorded, List.of(parcel, depot, at, step, grams, recorded))
+        : new Fact("scan", depot, at, List.of(parcel, depot, at, step, grams));
+  }
+
+  private static Shape labelled(String name, String rules, Object... parts) {
+    return new Shape(name, "symbol symbol number", ONE_TOTAL, rules.formatted(parts));
+  }
+
+  private static Shape rows(String name, String columns, String rules) {
+    return new Shape(name, columns, Reading.EACH_ROW, rules);
+  }
+
+  private <T> T any(List<T> all) {
+    return all.get(random.nextInt(all.size()));
+  }
+}
