@@ -44,6 +44,7 @@ class QuestionBesideTableTest {
 
   @Test
   void aTableThatIsSlowToComeChangesNoQuestionThatHasEnded() {
+    fleet.world.setWallMillis(6 * HOUR); // One that ended later would wait for the slow depot too.
     beginSlowTable(OptionalLong.empty());
     fleet.world.run(500);
     scanAndClose();

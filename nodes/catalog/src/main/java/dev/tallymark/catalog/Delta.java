@@ -58,6 +58,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final String KEY = "b";
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
+  private static final char ASKED_THROUGH = 'q';
   private static final char REMOVED_NAME = 'u';
   private static final char MODULE = 'o';
   private static final char READERS = 'd';
@@ -208,7 +209,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             new Modules(patch(base.revisions().modules().byName(), MODULE, RuleModule::read)),
             new Restrictions(
                 patch(restrictions(base).readers(), READERS, Groups::read),
-                patch(restrictions(base).grants(), GRANT, Groups::read))),
+                patch(restrictions(base).grants(), GRANT, Groups::read)),
+            patch(base.revisions().askedThrough(), ASKED_THROUGH, In::signed)),
         membership == null ? base.membership() : Membership.read(new In(membership)),
         items.get(GENERATIONS) instanceof byte[] generations
             ? Generations.read(new In(generations))
@@ -285,6 +287,12 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         before.revisions().tables(), after.revisions().tables(), TABLE, StaticTable::write, items);
     compare(
         before.revisions().fences(), after.revisions().fences(), FENCE, AnswerFence::write, items);
+    compare(
+        before.revisions().askedThrough(),
+        after.revisions().askedThrough(),
+        ASKED_THROUGH,
+        (time, out) -> out.signed(time),
+        items);
     compare(
         before.revisions().removed().versions(),
         after.revisions().removed().versions(),

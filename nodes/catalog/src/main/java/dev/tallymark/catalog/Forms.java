@@ -110,6 +110,8 @@ final class Forms {
       case Change.FenceAnswers c ->
           writeIds(c.origins(), out.octet(100).fixed(c.token()).text(c.relation()))
               .signed(c.limit());
+      case Change.NoteQuestionEnd c ->
+          out.octet(131).list(c.relations(), (name, o) -> o.text(name)).signed(c.through());
       case Change.LiftFence c -> out.octet(101).fixed(c.token());
       case Change.ScheduleRuns c -> {
         out.octet(c.keepsMoves() ? 202 : 102)
@@ -300,6 +302,7 @@ final class Forms {
       case 62 -> new Change.SetPriority(in.natural(), Priority.read(in), readCompiled(in), false);
       case 162 -> new Change.SetPriority(in.natural(), Priority.read(in), readCompiled(in));
       case 100 -> new Change.FenceAnswers(in.fixed(), in.text(), readIds(in), in.signed());
+      case 131 -> new Change.NoteQuestionEnd(List.copyOf(in.list(In::text)), in.signed());
       case 101 -> new Change.LiftFence(in.fixed());
       case 102 -> readSchedule(in, false);
       case 202 -> readSchedule(in, true);

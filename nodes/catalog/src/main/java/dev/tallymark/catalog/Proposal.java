@@ -63,6 +63,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.EndResharding _,
           Change.FenceAnswers _,
           Change.LiftFence _,
+          Change.NoteQuestionEnd _,
           Change.ScheduleRuns _,
           Change.EndRuns _,
           Change.ShrinkTables _,

@@ -76,7 +76,7 @@ final class ReplaceProblems {
       case ReplaceOutcome.Closed(long through) ->
           throw new Problem(
                   409,
-                  "A depot has closed through %d, so final answers may rest on the table of that time.%s Give a `%s` of %d or later, or leave it out."
+                  "A site has closed through %d, so final answers may rest on the table of that time.%s Give a `%s` of %d or later, or leave it out."
                       .formatted(through, UNCHANGED, parameter, through))
               .with("programs", Json.tree(List.of()))
               .with("earliest", Json.tree(through));

@@ -188,8 +188,7 @@ public final class Ask {
     OptionalLong known =
         end.isPresent() || unbounded.isEmpty()
             ? end
-            : OptionalLong.of(
-                runs.usualEnd(streamsOf(shape), !statics.isEmpty(), Optional.empty()));
+            : OptionalLong.of(usualEnd(shape, Optional.empty()));
     analysis = known.equals(end) ? shape : analyze(written, known.orElseThrow(), asked);
     guesses =
         caller.compute(
@@ -204,7 +203,7 @@ public final class Ask {
             options.localWork.or(
                 () -> about.flatMap(program -> program.options().localWork().forQuestions())));
     Optional<QuestionRuns.Fetched> ahead = known.isEmpty() ? fetchAhead(start) : Optional.empty();
-    through = known.orElseGet(() -> runs.usualEnd(streamsOf(analysis), !statics.isEmpty(), ahead));
+    through = known.orElseGet(() -> usualEnd(analysis, ahead));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     analyses = new VersionAnalyses(caller.genesis(), revisions);
@@ -238,6 +237,13 @@ public final class Ask {
         isCatchingUp
             ? analysis.program().outputs().stream().map(analysis.program()::relation).toList()
             : run.outputs();
+  }
+
+  private long usualEnd(Analysis question, Optional<QuestionRuns.Fetched> ahead) {
+    boolean hasTicks =
+        question.program().relations().values().stream()
+            .anyMatch(relation -> relation.kind() instanceof Relation.Tick);
+    return runs.usualEnd(streamsOf(question), !statics.isEmpty(), hasTicks, ahead);
   }
 
   /**
@@ -436,6 +442,9 @@ public final class Ask {
     }
     unreached.addAll(runs.unreachedBy((Question.Complete) batch.state()));
     run.close();
+    if (later.isEmpty() && !isCatchingUp && !statics.isEmpty()) {
+      runs.keepTablesUpTo(through, statics, streamsOf(analysis));
+    }
     awaitComingTables();
     requireSameTables();
     if (later.isEmpty() && !isCatchingUp) {
@@ -482,7 +491,10 @@ public final class Ask {
         true);
   }
 
-  /** A table that is not yet fenced after this will find that the depots have closed so far. */
+  /**
+   * A table that is not yet fenced after this will find that the depots have closed so far, or the
+   * note of this question.
+   */
   private void awaitComingTables() {
     if (statics.isEmpty()) {
       return;

@@ -7,9 +7,13 @@ import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -68,20 +73,71 @@ final class QuestionRuns {
     return RunningLookup.fetch(caller, kept, lookup, 0).map(got -> new Fetched(plan, got));
   }
 
-  /** Depots that have closed ahead of the others and of the time of day put no table off. */
-  long usualEnd(List<Integer> streams, boolean readsATable, Optional<Fetched> ahead) {
+  /**
+   * Sites that have closed ahead of the depots and of the time of day put no table off. The
+   * office's closes put none off at all, and bring no tick.
+   */
+  long usualEnd(
+      List<Integer> streams, boolean readsATable, boolean hasTicks, Optional<Fetched> ahead) {
     long closed = closedThrough(streams, ahead);
+    if (areReferences(streams) && (readsATable || hasTicks)) {
+      return Math.min(closed, closedByAllInReach(streams));
+    }
     if (!readsATable || sites.depots().equals(Depots.ALL)) {
       return closed;
     }
-    long now = caller.await((node, done) -> done.accept(node.tally().questions().wallMillis()));
-    if (closed <= now) {
-      return closed;
+    long now = timeOfDay();
+    return closed <= now ? closed : Math.clamp(closedByAllInReach(streams), now, closed);
+  }
+
+  /**
+   * For a question that has ended: sees to it that no table of those relations begins before its
+   * end. Unless it has waited for every depot, those that a table asks may not have come so far.
+   */
+  void keepTablesUpTo(long end, Set<String> relations, List<Integer> streams) {
+    if ((sites.equals(AwaitedSites.EVERY) && !areReferences(streams)) || isNoted(end, relations)) {
+      return;
     }
-    long byAll =
-        new AwaitedSites(Depots.ALL, true)
-            .closedThrough(caller.pollSites(Depots.ALL, true), streams, caller.genesis().schema());
-    return Math.clamp(byAll, now, closed);
+    long now = timeOfDay();
+    if (end > now) {
+      // No caller may put everybody's tables off into the future.
+      long last = Math.max(now, closedByAllInReach(streams));
+      if (end > last) {
+        throw new QuestionFailed(
+            QuestionFailed.Kind.REFUSED,
+            "A new table may yet begin at %d, so answers that read `%s` are final only up to then. Give that as `through`, or leave it out."
+                .formatted(last, relations.iterator().next()));
+      }
+    }
+    var note = new Change.NoteQuestionEnd(List.copyOf(relations), end);
+    var _ = caller.<Catalog.Outcome>await((node, done) -> node.catalog().propose(note, done));
+    if (!isNoted(end, relations)) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE, "Most of the tally nodes are out of reach. Ask again.");
+    }
+  }
+
+  private boolean isNoted(long end, Set<String> relations) {
+    Revisions revisions = caller.fleet().revisions();
+    return relations.stream().allMatch(relation -> revisions.askedThrough(relation) >= end);
+  }
+
+  private boolean areReferences(List<Integer> streams) {
+    return !streams.isEmpty() && streams.stream().allMatch(caller.genesis().schema()::isReference);
+  }
+
+  private long timeOfDay() {
+    return caller.await((node, done) -> done.accept(node.tally().questions().wallMillis()));
+  }
+
+  /** By the depots that reply: those streams, or for references any stream. */
+  private long closedByAllInReach(List<Integer> streams) {
+    boolean areReferences = areReferences(streams);
+    DepotLogs logs = caller.pollSites(Depots.ALL, !areReferences);
+    return areReferences
+        ? logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER)
+        : new AwaitedSites(Depots.ALL, true)
+            .closedThrough(logs, streams, caller.genesis().schema());
   }
 
   private long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {

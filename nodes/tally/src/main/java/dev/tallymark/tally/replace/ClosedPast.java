@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * How far the depots had come when a table was asked for. Questions, and programs that have been
- * removed, leave no mark in any answer log, so only the depots can say what they may have had.
+ * removed, leave no mark in any answer log, so the depots must say what they may have had. A
+ * question that has gone past what every depot had closed is noted in the catalog.
  *
  * @param closed no table may begin before this
  * @param seen the fleet chooses no earlier time, since answers may have streamed up to it
@@ -41,6 +42,10 @@ record ClosedPast(long closed, long seen) {
       }
     }
     return new ClosedPast(Math.min(closed, LookBack.LAST_CLOCK), Math.max(closed, seen));
+  }
+
+  ClosedPast andQuestionsThrough(long end) {
+    return new ClosedPast(Math.max(closed, end), Math.max(seen, end));
   }
 
   /** A depot that has closed a stream for ever holds no question back, whatever its horizon. */

@@ -279,7 +279,8 @@ final class Cutover {
           silentAhead = ahead.stream().filter(one -> logs.silent().contains(one.depot())).toList();
           ClosedPast found = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
           closed = found.closed();
-          past = isTable ? found : ClosedPast.NONE;
+          long asked = catalog.current().revisions().askedThrough(revision.relation());
+          past = isTable ? found.andQuestionsThrough(asked) : ClosedPast.NONE;
           long open = fleet.sites().values().stream().filter(Site::isOpen).count();
           if (2L * logs.ends().size() < open) {
             finish(new ReplaceOutcome.TooFewDepots());

@@ -112,6 +112,9 @@ public sealed interface Change {
   /** Takes a fence away with nothing changed. Any tally node may do so at any time. */
   record LiftFence(long token) implements Change {}
 
+  /** A question has read the tables of these static relations up to a time. */
+  record NoteQuestionEnd(List<String> relations, long through) implements Change {}
+
   /**
    * The runs that a program is to have.
    *

@@ -137,6 +137,7 @@ public final class OldTables {
         revisions.removed(),
         revisions.stamps(),
         revisions.modules(),
-        revisions.restrictions());
+        revisions.restrictions(),
+        revisions.askedThrough());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.seal.Time;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.TreeMap;
 /**
  * The catalog's later tables of static relations, its modules and restrictions, the replacements
  * that are under way, the names that have been given up, and when each resource was last changed.
+ *
+ * @param askedThrough by static relation, the latest end of a question that read it and did not
+ *     wait for every depot. No table of it may begin earlier.
  */
 public record Revisions(
     SortedMap<String, StaticTable> tables,
@@ -18,7 +22,8 @@ public record Revisions(
     RemovedNames removed,
     ChangeStamps stamps,
     Modules modules,
-    Restrictions restrictions) {
+    Restrictions restrictions,
+    SortedMap<String, Long> askedThrough) {
   public static final Revisions NONE =
       new Revisions(
           Collections.emptySortedMap(),
@@ -26,7 +31,8 @@ public record Revisions(
           RemovedNames.NONE,
           ChangeStamps.NONE,
           Modules.NONE,
-          Restrictions.NONE);
+          Restrictions.NONE,
+          Collections.emptySortedMap());
 
   /** All tables together, compressed. A whole fleet must fit one message. */
   public static final int MAX_TABLE_BYTES = 4 << 20;
@@ -84,21 +90,56 @@ public record Revisions(
     var more = new TreeMap<>(tables);
     more.put(table.key(), table);
     return new Revisions(
-        Collections.unmodifiableSortedMap(more), fences, removed, stamps, modules, restrictions);
+        Collections.unmodifiableSortedMap(more),
+        fences,
+        removed,
+        stamps,
+        modules,
+        restrictions,
+        askedThrough);
+  }
+
+  public long askedThrough(String relation) {
+    return askedThrough.getOrDefault(relation, Time.NEVER);
+  }
+
+  Revisions with(Change.NoteQuestionEnd end) {
+    var later = new TreeMap<>(askedThrough);
+    end.relations().forEach(relation -> later.merge(relation, end.through(), Math::max));
+    return new Revisions(
+        tables,
+        fences,
+        removed,
+        stamps,
+        modules,
+        restrictions,
+        Collections.unmodifiableSortedMap(later));
   }
 
   Revisions with(AnswerFence fence) {
     var more = new TreeMap<>(fences);
     more.put(fence.key(), fence);
     return new Revisions(
-        tables, Collections.unmodifiableSortedMap(more), removed, stamps, modules, restrictions);
+        tables,
+        Collections.unmodifiableSortedMap(more),
+        removed,
+        stamps,
+        modules,
+        restrictions,
+        askedThrough);
   }
 
   Revisions without(AnswerFence fence) {
     var fewer = new TreeMap<>(fences);
     fewer.remove(fence.key());
     return new Revisions(
-        tables, Collections.unmodifiableSortedMap(fewer), removed, stamps, modules, restrictions);
+        tables,
+        Collections.unmodifiableSortedMap(fewer),
+        removed,
+        stamps,
+        modules,
+        restrictions,
+        askedThrough);
   }
 
   Revisions withRemoved(String program, long version) {
@@ -108,18 +149,19 @@ public record Revisions(
         removed.with(program, version),
         stamps,
         modules,
-        restrictions.withReaders(program, Optional.empty()));
+        restrictions.withReaders(program, Optional.empty()),
+        askedThrough);
   }
 
   Revisions with(ChangeStamps newer) {
-    return new Revisions(tables, fences, removed, newer, modules, restrictions);
+    return new Revisions(tables, fences, removed, newer, modules, restrictions, askedThrough);
   }
 
   Revisions with(Modules newer) {
-    return new Revisions(tables, fences, removed, stamps, newer, restrictions);
+    return new Revisions(tables, fences, removed, stamps, newer, restrictions, askedThrough);
   }
 
   Revisions with(Restrictions newer) {
-    return new Revisions(tables, fences, removed, stamps, modules, newer);
+    return new Revisions(tables, fences, removed, stamps, modules, newer, askedThrough);
   }
 }

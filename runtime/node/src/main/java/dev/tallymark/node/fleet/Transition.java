@@ -91,6 +91,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.SetPriority set -> setPriority(fleet, set, reign);
       case Change.EndPreviousRun(long id) -> endPreviousRun(fleet, id);
       case Change.FenceAnswers fence -> VersionChanges.fence(fleet, fence);
+      case Change.NoteQuestionEnd end -> VersionChanges.note(fleet, end);
       case Change.LiftFence(long token) -> VersionChanges.lift(fleet, token);
       case Change.ScheduleRuns schedule -> VersionChanges.schedule(fleet, schedule, reign);
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);

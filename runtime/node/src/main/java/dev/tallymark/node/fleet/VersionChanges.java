@@ -30,6 +30,13 @@ final class VersionChanges {
         .orElse(Transition.unchanged(fleet, true));
   }
 
+  static Transition note(Fleet fleet, Change.NoteQuestionEnd end) {
+    Revisions later = fleet.revisions().with(end);
+    return later.askedThrough().equals(fleet.revisions().askedThrough())
+        ? Transition.unchanged(fleet, true)
+        : Transition.changed(fleet.with(fleet.version() + 1, fleet.programs(), later));
+  }
+
   /** All or nothing. Each new run takes a version of the catalog for its id. */
   static Transition schedule(Fleet fleet, Change.ScheduleRuns change, long reign) {
     Revisions revisions = fleet.revisions();
