@@ -627,7 +627,7 @@ paths:
       summary: 'Who holds its answers back'
       description: Takes a reader's or an analyst's token.
       parameters:
-        - {name: silence, in: query, description: 'Adds `silent_ms`.', schema: {type: boolean}}
+        - {name: silence, in: query, description: 'Adds `silent_ms` and `due`.', schema: {type: boolean}}
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -1670,6 +1670,7 @@ components:
         joined_at: {$ref: '#/components/schemas/Time'}
         closes: {type: object, additionalProperties: {$ref: '#/components/schemas/StreamClose'}}
         behind_ms: {$ref: '#/components/schemas/TimeOrNull'}
+        overdue: {type: array, items: {type: string}, description: 'The streams that programs read, whose closes have stood still for 15 s, and are that far behind the clock.'}
         silent_ms: {type: integer, format: int64}
         late_facts: {type: integer, format: int64}
         write_off: {type: object, required: [reason, by, holds], properties: {reason: {type: string}, by: {type: string}, holds: {type: boolean}}}
@@ -1842,6 +1843,7 @@ components:
       required: [now, leading, depots, tallies, twins]
       properties:
         now: {$ref: '#/components/schemas/Time'}
+        due: {type: object, additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}, description: 'How far each stream should be closed: by the clock if a program reads it, or else as `leading`.'}
         leading: {type: object, additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
         depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}
         troubles: {$ref: '#/components/schemas/Troubles'}
@@ -2019,6 +2021,7 @@ components:
         stream: {type: string}
         through: {$ref: '#/components/schemas/Time'}
         needed: {$ref: '#/components/schemas/Time'}
+        due: {$ref: '#/components/schemas/TimeOrNull'}
         silent_ms: {type: integer, format: int64, description: 'For how long no twin has heard from the depot.'}
     Mark:
       type: object

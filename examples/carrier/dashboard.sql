@@ -7,9 +7,12 @@ select depot, level, count(*) as cases, min(due) as oldest
 from tallymark.cases_open_now group by depot, level order by depot, level;
 
 \echo Alerts of each day, and how many of those parcels have turned up
-select a.due::date as day, count(*) as alerts, count(c.at) as closed
+-- A case also closes when it is written off after 14 days, and when an edit takes it away, which needs no close.
+select a.due::date as day, count(*) as alerts, count(found.parcel) as closed
 from tallymark.alert a
-  left join tallymark.cases_open c on (c.parcel, c.due, c.change) = (a.parcel, a.due, 'delete')
+  left join (select distinct parcel, due from tallymark.cases_open
+             where change = 'delete' and at < due + interval '336 hours'
+               and jsonb_array_length(_seal -> 'needs') > 0) found using (parcel, due)
 group by day order by day;
 
 \echo Likely alerts that a silent depot holds back

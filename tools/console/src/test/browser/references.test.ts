@@ -56,6 +56,15 @@ describe.runIf(process.env.OFFICE)("on a fleet with an office", () => {
     expect(shown).not.toMatch(/bob|economy/);
   });
 
+  test("also while the office is behind, and after a question about an earlier time", async () => {
+    await close("d000", "2026-03-09T00:00:00Z");
+    await page.getByLabel("through", { exact: true }).fill("2026-03-01 08:00");
+    await click("tab", "Schema");
+    await click("button", "Ask for the rows of account");
+    await page.getByLabel("Program", { exact: true }).getByText("2026-03-04").first().waitFor();
+    expect(await answers()).toMatch(/ann[^]*express/);
+  });
+
   test("a draft reads it as of each fact", async () => {
     await writeDraft(
       page,

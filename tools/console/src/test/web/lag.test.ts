@@ -26,6 +26,12 @@ test("but under a wall clock it is, once that time has passed", () => {
   expect(holdersOf(waiting, fleet, wall).map(({ depot }) => depot)).toEqual(["behind", "first"]);
 });
 
+test("the office is blamed for a time that the fleet says is due", () => {
+  const office = [{ depot: "office", stream: "account", through: HOUR, needed: 24 * HOUR }];
+  const view = { ...fleet, leading: { account: HOUR }, due: { account: 25 * HOUR } };
+  expect(holdersOf(office, view, manual).map(({ depot }) => depot)).toEqual(["office"]);
+});
+
 test("a silent depot stands still, even for a program that has never heard from it", () => {
   const closes = { scan: { through: HOUR, count: 0, since: 2 * HOUR } };
   const depot = {

@@ -10,6 +10,7 @@ export type Relation = { name: string; columns: Column[] };
 export type Schema = {
   clock: "wall" | "manual";
   close_allowance_ms?: number;
+  live?: boolean;
   streams: (Relation & { late: boolean; late_ms?: number })[];
   references: Relation[];
   statics: (Relation & { rows?: number })[];
@@ -114,6 +115,7 @@ export type Depot = {
   admitted: boolean;
   closes?: Record<string, Close>;
   behind_ms?: number | null;
+  overdue?: string[];
   silent_ms?: number;
   late_facts?: number;
   write_off?: { reason: string; by: string; holds: boolean };
@@ -144,6 +146,7 @@ export type Trouble = { depot: string; cause: string; detail: string };
 export type Fleet = {
   now: number;
   leading: Record<string, number | null>;
+  due?: Record<string, number | null>;
   depots: Depot[];
   troubles: Trouble[];
   tallies: TallyNode[];
@@ -206,5 +209,6 @@ export type Waiting = {
   stream: string;
   through: number;
   needed: number;
+  due?: number | null;
   silent_ms?: number;
 };

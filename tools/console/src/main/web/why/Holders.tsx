@@ -4,7 +4,7 @@ import { useFleet, useIsReader, useSchema, useWaiting } from "../api/queries";
 import { duration, listed } from "../format";
 import { useSettled } from "../ui/Bits";
 import { Notice } from "../ui/States";
-import { type Holder, holdersOf, isBehind, SILENT_MS } from "./lag";
+import { graceOf, type Holder, holdersOf, isBehind, SILENT_MS } from "./lag";
 import { lostShards, stallOf } from "./stall";
 
 export const namesOf = (holders: Pick<Holder, "depot">[], most: number) =>
@@ -43,15 +43,20 @@ function useFleetHoldUp(
   return failed ? "unknown" : ask && !waiting.data ? "asking" : undefined;
 }
 
-/** A reader may not see the fleet, and learns only of the silent depots for which an answer waits. */
+/** A reader may not see the fleet, and learns only of the depots for which an answer waits too long. */
 export function useHoldUp(name: string): HoldUp | undefined {
   const isReader = useIsReader();
   const ofFleet = useFleetHoldUp(name, !isReader);
   const waiting = useWaiting(name, isReader, 10_000, "?silence=true");
+  const schema = useSchema(isReader).data;
   if (!isReader) return ofFleet === "asking" ? undefined : ofFleet;
   if (hasFailed(waiting)) return "unknown";
   const holders = waiting.data?.filter((one) => (one.silent_ms ?? 0) > SILENT_MS);
-  return holders?.length ? { holders, detail: ", from which nothing is heard" } : undefined;
+  if (holders?.length) return { holders, detail: ", from which nothing is heard" };
+  const behind = waiting.data?.filter(
+    ({ needed, due }) => !!schema && needed <= (due ?? -Infinity) - graceOf(schema),
+  );
+  return behind?.length ? { holders: behind, detail: "" } : undefined;
 }
 
 export function HeldBackCell({ name }: { name: string }) {

@@ -5,7 +5,7 @@ import { duration, isForEver } from "../format";
 export const SILENT_MS = 5_000;
 
 /** Under a wall clock, depots close at slightly different moments. */
-const graceOf = (schema: Schema) => (schema.clock === "wall" ? 15_000 : 0);
+export const graceOf = (schema: Schema) => (schema.clock === "wall" || schema.live ? 15_000 : 0);
 
 export const BANDS = {
   "on-time": "on time",
@@ -54,7 +54,7 @@ export const worstFirst = (a: Depot, b: Depot) =>
 export function dueOf(stream: string, fleet: Fleet, schema: Schema): number {
   const byClock =
     schema.clock === "wall" ? fleet.now - (schema.close_allowance_ms ?? 0) : -Infinity;
-  return Math.max(fleet.leading[stream] ?? -Infinity, byClock);
+  return Math.max(fleet.due?.[stream] ?? fleet.leading[stream] ?? -Infinity, byClock);
 }
 
 /** A depot that has not closed this far is behind. */

@@ -15,5 +15,6 @@ export function stallOf(fleet: Fleet): string | undefined {
   if (lost.length > 0) return `no twin of shard ${lost.join(", ")} replies`;
   if (silent.length > 0) return `nothing is heard from ${listed(silent, 3)}`;
   if (refusing.length > 0) return `scans are refused at ${listed(refusing, 3)}`;
-  return undefined;
+  const standing = depots((one) => !!one.overdue && one.depot !== "office");
+  return standing.length > 0 ? `closes stand still at ${listed(standing, 3)}` : undefined;
 }

@@ -16,6 +16,7 @@ import { ModulesPanel } from "./ModulesPanel";
 import { Plan } from "./Plan";
 import { Problems } from "./Problems";
 import { RulesPanel, SchemaPanel } from "./Reference";
+import { forget } from "../ui/useRemembered";
 import { latestListing } from "./referenceRows";
 import { TrialPanel } from "./TrialPanel";
 
@@ -33,6 +34,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const [tab, setTab] = useState<(typeof TABS)[number]>("Plan");
   const [deploying, setDeploying] = useState(false);
   const [trouble, setTrouble] = useState("");
+  const [listings, setListings] = useState(0);
   const [, go] = useLocation();
   const editor = useRef<EditorHandle>(null);
   const query = useAnalysis(useSettled(source, TYPING_MS));
@@ -58,6 +60,9 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
       (text) => {
         open(text);
         setTrouble("");
+        // An earlier question's times would hide the rows.
+        forget("ask.through", "ask.since", "ask.outcome");
+        setListings(listings + 1);
         setTab("Ask");
       },
       (error: Error) => setTrouble(error.message),
@@ -92,7 +97,8 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   ) : (
     <Loading />
   );
-  const shown = accepted && Object.keys(accepted.outputs).length > 0 ? accepted : undefined;
+  const shown =
+    accepted && !query.error && Object.keys(accepted.outputs).length > 0 ? accepted : undefined;
 
   return (
     <div className={`write ${refused ? "refused" : ""}`}>
@@ -157,7 +163,13 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
           <ModulesPanel draft={source} onOpen={open} />
         </div>
         <div className="pane" hidden={tab !== "Ask"}>
-          <AskPanel source={source} atDepots={atDepots} schema={schema} ready={ready} />
+          <AskPanel
+            key={listings}
+            source={source}
+            atDepots={atDepots}
+            schema={schema}
+            ready={ready}
+          />
         </div>
         <div className="pane" hidden={tab !== "Trial"}>
           {shown ? (

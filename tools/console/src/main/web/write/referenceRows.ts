@@ -20,14 +20,22 @@ function listing({ name, columns }: Relation, through: number): string {
   ].join("\n");
 }
 
-/** The same, as of what every depot has closed. Only a question has the depots say that. */
-export async function latestListing(reference: Relation): Promise<string> {
-  const reply = await text("ask?progress=true", { method: "POST", body: NO_FACTS });
+/** Only a question has the sites say how far they have closed. */
+async function endOf(question: string, trouble: string): Promise<number> {
+  const reply = await text("ask?progress=true&waiting=false", { method: "POST", body: question });
   const { through } = JSON.parse(reply.split("\n")[0]!).question;
-  if (!Number.isSafeInteger(through)) {
-    throw new Error(
-      `The depots have not all closed through a date, as of which to read ${reference.name}.`,
-    );
-  }
-  return listing(reference, through);
+  if (!Number.isSafeInteger(through)) throw new Error(trouble);
+  return through;
+}
+
+/** The same, as of what every depot and the office have closed. */
+export async function latestListing(reference: Relation): Promise<string> {
+  const { name } = reference;
+  const date = `through a date, as of which to read ${name}.`;
+  const depots = await endOf(NO_FACTS, `The depots have not all closed ${date}`);
+  const office = await endOf(
+    `.decl any(n: number) .output any any(1) :- ${name}{} @ "${new Date(depots + 1).toISOString()}".`,
+    `The office has not closed ${date}`,
+  );
+  return listing(reference, Math.min(depots, office));
 }

@@ -41,8 +41,8 @@ public final class TallyClient {
 
   /**
    * The same client, but it vouches that each {@code start}, {@code since}, {@code through} and
-   * {@code from} is in milliseconds. On a wall clock the fleet otherwise refuses those outside the
-   * years 2000 to 2099.
+   * {@code from}, and each time in a row for {@link #why}, is in milliseconds. On a wall clock the
+   * fleet otherwise refuses those outside the years 2000 to 2099.
    */
   public TallyClient inMilliseconds() {
     return new TallyClient(nodes, "ms");
@@ -287,12 +287,14 @@ public final class TallyClient {
 
   /**
    * Why a row is an answer, or is not: its {@code verdict}, {@code facts}, {@code awaits} and
-   * {@code tree}. The row may leave columns out. Its times are milliseconds, as in an answer.
+   * {@code tree}. The row may leave columns out. For an answer's own row, which may show a length
+   * of time, use {@link #inMilliseconds}.
    */
   public JsonNode why(String program, String relation, Map<String, ?> row)
       throws IOException, InterruptedException {
     String body = JsonMapper.shared().writeValueAsString(Map.of("relation", relation, "row", row));
-    return nodes.postSlow(path(program) + "/why?time_unit=ms", body);
+    return nodes.postSlow(
+        path(program) + "/why" + (unit.isEmpty() ? "" : "?time_unit=" + unit), body);
   }
 
   /**

@@ -62,7 +62,8 @@ class HungNodeTest {
 
     new TallyClient(List.of(hung(), serving), "token", ENDLESS).ask(Question.of(""), _ -> {});
     var client = new TallyClient(List.of(hung(), serving), "token", ENDLESS);
-    assertThat(client.why("p", "o", Map.of("by", 3_600_000)).has("verdict")).isTrue();
+    assertThat(client.inMilliseconds().why("p", "o", Map.of("by", 3_600_000)).has("verdict"))
+        .isTrue();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
@@ -104,7 +105,7 @@ final class AnswerCalls {
   }
 
   /** The silences take a look at every tally node, which is slow while one is down. */
-  private static void reply(Session<Tally> session, JsonNode waiting) {
+  private void reply(Session<Tally> session, JsonNode waiting) {
     Exchange exchange = session.exchange();
     if (!exchange.queries("silence").contains("true")) {
       exchange.reply(200, waiting);
@@ -114,7 +115,9 @@ final class AnswerCalls {
         (machines, done) -> machines.role().look(done),
         view -> {
           Map<String, Long> silences = FleetJson.silences(view);
+          var fleet = new FleetJson(view, genesis, System.currentTimeMillis(), Set.of());
           for (JsonNode one : waiting.path("depots")) {
+            one.asObject().put("due", FleetJson.time(fleet.dueOf(one.path("stream").asString())));
             if (silences.get(one.path("depot").asString()) instanceof Long millis) {
               one.asObject().put("silent_ms", millis);
             }

@@ -55,7 +55,7 @@ final class FleetCalls {
         new Page(
             _ -> withheldStreams(exchange.reads().rights()),
             (look, withheld) ->
-                new FleetJson(look.view, genesis.schema(), look.wallMillis, withheld).json()));
+                new FleetJson(look.view, genesis, look.wallMillis, withheld).json()));
   }
 
   private Set<String> withheldStreams(ReadRights rights) {

@@ -3,9 +3,9 @@ package dev.tallymark.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SiteReport;
@@ -22,8 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,21 +46,38 @@ final class FleetJson {
   /** What each twin has of each depot. */
   private final Map<String, List<TwinView.Depot>> heard = new HashMap<>();
 
-  /** For each stream, the furthest finite close that was not made ahead of the clock. */
+  /**
+   * For each stream, the furthest finite close that was not made ahead of the clock. A reference
+   * that is read should keep up with the depots.
+   */
   private final long[] leading;
 
-  FleetJson(View view, Schema schema, long now, Set<String> withheld) {
+  private final DueCloses due;
+
+  FleetJson(View view, Genesis genesis, long now, Set<String> withheld) {
+    due = new DueCloses(view.fleet(), genesis, now);
     this.withheld = withheld;
     this.view = view;
     this.now = now;
     silences = silences(view);
-    streams = schema.streams();
+    streams = genesis.schema().streams();
     leading = new long[streams.size()];
     Arrays.fill(leading, Time.NEVER);
     view.shards().stream()
         .flatMap(twins -> twins.values().stream())
         .flatMap(twin -> twin.depots().stream())
         .forEach(this::hear);
+    long ofDepots =
+        IntStream.range(0, leading.length)
+            .filter(stream -> !streams.get(stream).isReference())
+            .mapToLong(stream -> leading[stream])
+            .max()
+            .orElse(Time.NEVER);
+    for (int stream = 0; stream < leading.length; stream++) {
+      if (streams.get(stream).isReference() && due.isRead(streams.get(stream).name())) {
+        leading[stream] = Math.max(leading[stream], ofDepots);
+      }
+    }
   }
 
   /** For how long no twin has heard from each depot. */
@@ -67,6 +86,14 @@ final class FleetJson {
         .flatMap(twins -> twins.values().stream())
         .flatMap(twin -> twin.depots().stream())
         .collect(Collectors.toMap(TwinView.Depot::name, TwinView.Depot::silentMillis, Math::min));
+  }
+
+  /** How far the stream should be closed by now: by the clock, or as others have closed it. */
+  long dueOf(String stream) {
+    return IntStream.range(0, leading.length)
+        .filter(number -> streams.get(number).name().equals(stream))
+        .mapToLong(number -> leading[number])
+        .reduce(due.of(stream), Math::max);
   }
 
   /** A site's close of any other stream means nothing. */
@@ -93,9 +120,11 @@ final class FleetJson {
   ObjectNode json() {
     ObjectNode json = Json.object().put("now", now);
     ObjectNode leads = json.putObject("leading");
+    ObjectNode dues = json.putObject("due");
     for (int stream = 0; stream < leading.length; stream++) {
       if (!streams.get(stream).isReference() || !SchemaJson.isLate(stream)) {
         leads.put(streams.get(stream).name(), time(leading[stream]));
+        dues.put(streams.get(stream).name(), time(dueOf(streams.get(stream).name())));
       }
     }
     ArrayNode depots = json.putArray("depots");
@@ -186,6 +215,10 @@ final class FleetJson {
     json.put("silent_ms", silences.get(site.depot()))
         .put("backfilling", all.stream().mapToInt(TwinView.Depot::backfilling).max().orElseThrow());
     ObjectNode closes = json.putObject("closes");
+    OptionalLong allowance =
+        view.reports().get(site.depot()) instanceof SiteReport report
+            ? report.allowanceMillis()
+            : OptionalLong.empty();
     long late = 0;
     @Nullable Long behind = 0L;
     for (int stream = 0; stream < streams.size(); stream++) {
@@ -200,8 +233,14 @@ final class FleetJson {
         late += SchemaJson.isLate(stream) ? close.mark().count() : 0;
       }
       shown.put("since", now - close.stillMillis());
-      if (behind != null && through < leading[stream]) {
-        behind = through == Time.NEVER ? null : Math.max(behind, leading[stream] - through);
+      String name = streams.get(stream).name();
+      long goal = leading[stream];
+      if (site.takesFacts() && due.isOverdue(name, close, allowance)) {
+        json.withArrayProperty("overdue").add(name);
+        goal = dueOf(name);
+      }
+      if (behind != null && through < goal) {
+        behind = through == Time.NEVER ? null : Math.max(behind, goal - through);
       }
     }
     return json.put("behind_ms", behind).put("late_facts", late);

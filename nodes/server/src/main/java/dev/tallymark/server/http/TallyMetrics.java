@@ -32,7 +32,7 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
 
   private void write(View view, Bearer bearer, Exposition out) {
     long now = System.currentTimeMillis();
-    JsonNode fleet = new FleetJson(view, genesis.schema(), now, Set.of()).json();
+    JsonNode fleet = new FleetJson(view, genesis, now, Set.of()).json();
     depots(fleet.get("depots"), now, out);
     out.gauge("tallymark_depot_trouble", "1 for each site in trouble, with the cause.");
     view.troubles()
@@ -75,7 +75,7 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     List<JsonNode> heard = depots.valueStream().filter(one -> one.has("closes")).toList();
     out.gauge(
         "tallymark_depot_behind_seconds",
-        "Event time by which its worst stream trails the furthest depot's.");
+        "Event time by which its worst stream trails the furthest depot's, or the clock if it stands still.");
     heard.forEach(
         one ->
             out.millis(

@@ -9,13 +9,17 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,10 +37,11 @@ class FleetJsonTest {
       Language.schema(new Source("", ".stream scan(depot: symbol owner, at: time clock)"))
           .orElseThrow();
   private final View view = view();
+  private final Genesis genesis = new Genesis(schema, Map.of(), OptionalLong.empty(), view.fleet());
 
   @Test
   void aDepotIsAsFarAsAnyTwinHasHeard() {
-    JsonNode json = new FleetJson(view, schema, NOW, Set.of()).json();
+    JsonNode json = new FleetJson(view, genesis, NOW, Set.of()).json();
     assertThat(json.at("/leading/scan").asLong()).isEqualTo(900);
     assertThat(
             json.get("depots")
@@ -49,8 +54,85 @@ class FleetJsonTest {
   }
 
   @Test
+  void sitesThatStandStillTogetherAreBehindTheClock() {
+    String reader = ".decl o(t: time) .output o o(t) :- scan{at: t}.";
+    JsonNode json = standingAt(500_000, 500_000, reader, OptionalLong.of(5000));
+
+    assertThat(json.at("/depots/0/overdue").toString()).isEqualTo("[\"scan\"]");
+    assertThat(json.at("/depots/0/behind_ms").asLong()).isEqualTo(495_000);
+    assertThat(json.at("/depots/1").has("overdue")).as("a reference that nobody reads").isFalse();
+    assertThat(standingAt(500_000, 500_000, reader, OptionalLong.empty()).findValues("overdue"))
+        .isEmpty();
+  }
+
+  @Test
+  void anOfficeThatIsReadIsBehindTheDepots() {
+    String reader = ".decl o(t: time) .output o o(t) :- scan{at: t}, account{} @ t.";
+    JsonNode manual = standingAt(900_000, 100_000, reader, OptionalLong.empty());
+    assertThat(manual.at("/depots/1/behind_ms").asLong()).isEqualTo(800_000);
+    assertThat(manual.at("/due/account").asLong()).isEqualTo(900_000);
+
+    JsonNode wall = standingAt(NOW - 5000, Time.NEVER, reader, OptionalLong.of(5000));
+    assertThat(wall.findValues("overdue").toString()).isEqualTo("[[\"account\"]]");
+    assertThat(wall.at("/depots/1/behind_ms").isNull()).isTrue();
+  }
+
+  /** A depot and the office, whose closes have not moved for a minute. */
+  private static JsonNode standingAt(
+      long depot, long office, String program, OptionalLong allowance) {
+    Schema withReference =
+        Language.schema(
+                new Source(
+                    "",
+                    ".stream scan(depot: symbol owner, at: time clock)\n.reference account(c: symbol key, at: time clock)"))
+            .orElseThrow();
+    var sites = new TreeMap<String, Site>();
+    var heard = new ArrayList<TwinView.Depot>();
+    Map.of("d000", depot, "office", office)
+        .forEach(
+            (name, through) -> {
+              SiteStatus status = name.equals("office") ? SiteStatus.OFFICE : SiteStatus.ORDINARY;
+              sites.put(
+                  name,
+                  new Site(
+                      name,
+                      0,
+                      "a",
+                      "b",
+                      List.of(),
+                      OptionalLong.empty(),
+                      OptionalLong.of(Time.NEVER),
+                      status));
+              var close = new TwinView.Close(new Mark(through, 0), 60_000);
+              heard.add(new TwinView.Depot(name, 0, 0, 0, 0, Collections.nCopies(4, close)));
+            });
+    var fleet =
+        new Fleet(
+            1,
+            sites,
+            List.of("t0"),
+            List.of(List.of("t0")),
+            new TreeMap<>(Map.of("p", new Deployment(1, "p", program, 0))),
+            new TreeMap<>(),
+            Retention.FOR_EVER);
+    var view =
+        new View(
+            fleet,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            List.of(new TreeMap<>(Map.of("t0", twin(true, heard, 0, 0)))),
+            Map.of(),
+            List.of(),
+            new TreeMap<>(),
+            Set.of());
+    return new FleetJson(
+            view, new Genesis(withReference, Map.of(), allowance, fleet), NOW, Set.of())
+        .json();
+  }
+
+  @Test
   void aTwinsRecoveryIsMeasuredAgainstTheOthers() {
-    JsonNode json = new FleetJson(view, schema, NOW, Set.of()).json();
+    JsonNode json = new FleetJson(view, genesis, NOW, Set.of()).json();
     assertThat(json.get("twins").valueStream().map(twin -> twin.get("state").asString()))
         .containsExactly("current", "catching up", "current", "unreachable");
     assertThat(json.at("/twins/1/entries").asLong()).isEqualTo(10);

@@ -79,7 +79,8 @@ public record ReadRights(Bearer bearer, Restrictions restrictions) {
         || program.history().stream().anyMatch(version -> reads(version.source(), relation));
   }
 
-  private static boolean reads(String source, String relation) {
+  /** For a text with its modules linked in. A stream counts as read with its companion. */
+  public static boolean reads(String source, String relation) {
     if (!source.contains(relation)) {
       return false;
     }

@@ -16,6 +16,11 @@ record SiteSummary(JsonNode view) {
     return depots(depot -> depot.path("silent").asBoolean(false));
   }
 
+  /** Those whose closes stand still behind the clock, of a stream that a program reads. */
+  List<String> overdue() {
+    return depots(depot -> depot.has("overdue") && !depot.path("silent").asBoolean(false));
+  }
+
   List<String> oneFaultAway() {
     return depots(depot -> depot.path("one_fault_away").asBoolean(false));
   }

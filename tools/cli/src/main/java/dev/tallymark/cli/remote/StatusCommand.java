@@ -123,6 +123,7 @@ public final class StatusCommand extends RemoteCommand {
             && troubles.isEmpty()
             && report.path("takes_no_facts").isEmpty()
             && report.path("silent").isEmpty()
+            && report.path("overdue").isEmpty()
             && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
@@ -161,6 +162,13 @@ public final class StatusCommand extends RemoteCommand {
       summary.row(
           "not heard from",
           String.join(", ", silent) + ": a site that is only cut off still takes facts");
+    }
+    sites.overdue().forEach(report.putArray("overdue")::add);
+    if (!sites.overdue().isEmpty()) {
+      summary.row(
+          "not closing",
+          String.join(", ", sites.overdue())
+              + ": answers wait. Look at its clock, its Kafka source, or a reference's snapshot");
     }
     if (!sites.oneFaultAway().isEmpty()) {
       summary.row(
