@@ -34,5 +34,9 @@ A rehearsal reserves nothing, so it cannot see that two new programs fit only on
 
 The catalog enforces this, since a deploy plans for seconds between its check and its change. Logs from before formats 11 are replayed without it (`Proposal.Rules.FORMAT_10`), and so are the restrictions that a merged backup brings back, which must never be refused.
 
+## Two slips in the first version
+An independent, model-written test found both within half an hour. `apply` followed imports only through the folder's files, so it called a program unchanged that reached an edited module through somebody else's. It now asks the fleet what such modules import.
+And an importer that was restricted with its import left its own importers open, if they held an older text of it. `NewReaders` now repeats the rule for each program that it narrows.
+
 ## What is left
 A name that was freed can be taken by anybody, as the same kind. Its importers then get those rules at their next `apply`, which says `replace`. If the kind differs, `apply` refuses.

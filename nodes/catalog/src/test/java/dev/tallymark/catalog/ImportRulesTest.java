@@ -81,6 +81,20 @@ class ImportRulesTest {
   }
 
   @Test
+  void soAreTheImportersOfThose() {
+    ask(program("secret", SECRET, "ann"));
+    ask(program("mid", importing(SECRET), "ann"));
+    String top = ".import mid .decl r(x: number) .output r" + LinkedText.section("mid", 1, SECRET);
+    ask(program("own", top, "ann"));
+    ask(program("theirs", top, "bob"));
+
+    assertThat(ask(readers("secret", "finance"))).isEqualTo(Outcome.REFUSED);
+    ask(readers("theirs", "finance"));
+    assertThat(ask(readers("secret", "finance"))).isEqualTo(Outcome.CHANGED);
+    assertThat(readersOf("own")).isEqualTo(groups("finance"));
+  }
+
+  @Test
   void anImporterThatWasOpenedStaysOpenWhenReadersAreAdded() {
     ask(program("secret", SECRET, "ann").withReaders(groups("finance")));
     ask(program("report", importing(SECRET), "bob").withReaders(groups("finance")));

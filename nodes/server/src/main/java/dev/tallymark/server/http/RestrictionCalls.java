@@ -4,16 +4,16 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Groups;
-import dev.tallymark.node.fleet.ImportRules;
+import dev.tallymark.node.fleet.NewReaders;
 import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
-import java.util.List;
+import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -40,13 +40,11 @@ record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bo
                   .orElseThrow(() -> ProgramCalls.noSuchProgram(session));
           ProgramCalls.requireAuthor(exchange, program);
           var change = new Change.SetReaders(program.origin(), groups);
-          Fleet fleet = session.ask(machines -> machines.catalog().current());
-          requireNoImporters(ImportRules.importersInTheWay(fleet, change));
+          NewReaders effect =
+              NewReaders.of(session.ask(machines -> machines.catalog().current()), change);
+          requireNoImporters(effect.inTheWay().values());
           ObjectNode reply = json(program.name(), groups);
-          List<String> importers =
-              ImportRules.importersThatFollow(fleet, change).stream()
-                  .map(Deployment::name)
-                  .toList();
+          Set<String> importers = effect.following().keySet();
           if (!importers.isEmpty()) {
             reply.set("restricted_importers", Json.tree(importers));
             exchange.remarks().set("restricted_importers", Json.tree(importers));
@@ -55,7 +53,7 @@ record RestrictionCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bo
         });
   }
 
-  private static void requireNoImporters(List<Deployment> inTheWay) {
+  private static void requireNoImporters(Collection<Deployment> inTheWay) {
     if (!inTheWay.isEmpty()) {
       throw new Problem(
               409,

@@ -32,14 +32,18 @@ public final class ImportRules {
           case Change.AddProgram add ->
               isFreeForProgram(before, add.name()) && exposesNothing(before, after);
           case Change.ScheduleRuns _ -> exposesNothing(before, after);
-          case Change.SetReaders set -> importersInTheWay(before, set).isEmpty();
+          case Change.SetReaders set -> NewReaders.of(before, set).inTheWay().isEmpty();
           default -> true;
         };
     if (!isAllowed) {
       return Transition.unchanged(before, false);
     }
     return asked.change() instanceof Change.SetReaders set
-        ? Transition.changed(withImportersRestricted(before, set, after))
+        ? Transition.changed(
+            after.with(
+                after.version(),
+                after.programs(),
+                after.revisions().with(NewReaders.of(before, set).restrictions())))
         : made;
   }
 
@@ -109,61 +113,10 @@ public final class ImportRules {
   }
 
   /** The list of a program's versions shows the earlier ones' imports too. */
-  private static Stream<LinkedText.Import> everImportedBy(Deployment program) {
+  static Stream<LinkedText.Import> everImportedBy(Deployment program) {
     return program.history().stream()
         .map(ProgramVersion::source)
         .distinct()
         .flatMap(source -> new LinkedText(source).imported().keySet().stream());
-  }
-
-  /** Other authors' importers that would go on showing the rules to those who are shut out. */
-  public static List<Deployment> importersInTheWay(Fleet fleet, Change.SetReaders set) {
-    return fleet
-        .withOrigin(set.origin())
-        .limit(1)
-        .flatMap(
-            program ->
-                widerImporters(fleet, program, set.groups())
-                    .filter(importer -> !importer.author().equals(program.author())))
-        .toList();
-  }
-
-  /** The importers of the program's own author, which are restricted with it. */
-  public static List<Deployment> importersThatFollow(Fleet fleet, Change.SetReaders set) {
-    return fleet
-        .withOrigin(set.origin())
-        .limit(1)
-        .flatMap(
-            program ->
-                widerImporters(fleet, program, set.groups())
-                    .filter(importer -> importer.author().equals(program.author())))
-        .toList();
-  }
-
-  /** There are none if the new readers shut nobody out. */
-  private static Stream<Deployment> widerImporters(
-      Fleet fleet, Deployment program, Optional<Groups> groups) {
-    Restrictions held = fleet.revisions().restrictions();
-    Restrictions next = held.withReaders(program.name(), groups);
-    if (next.admitsAll(program.name(), held.readersOf(program.name()))) {
-      return Stream.empty();
-    }
-    return fleet.programs().values().stream()
-        .filter(other -> !QuestionName.isQuestion(other.name()))
-        .filter(other -> !next.admitsAll(program.name(), next.readersOf(other.name())))
-        .filter(
-            other ->
-                everImportedBy(other)
-                    .anyMatch(one -> one.name().equals(program.name()) && isProgram(one)));
-  }
-
-  private static Fleet withImportersRestricted(Fleet before, Change.SetReaders set, Fleet after) {
-    Restrictions next = after.revisions().restrictions();
-    for (Deployment importer : importersThatFollow(before, set)) {
-      Groups admitted = set.groups().orElseThrow();
-      Groups left = next.readersOf(importer.name()).map(admitted::sharedWith).orElse(admitted);
-      next = next.withReaders(importer.name(), Optional.of(left));
-    }
-    return after.with(after.version(), after.programs(), after.revisions().with(next));
   }
 }

@@ -82,6 +82,9 @@ public final class ApplyCommand extends RemoteCommand {
   /** By name, each after those that it imports. */
   private final Map<String, RuleFolder.Entry> files = new LinkedHashMap<>();
 
+  /** What the modules outside the folder import. */
+  private final Map<String, List<String>> otherImports = new HashMap<>();
+
   /** As the fleet had them before, by name. */
   private Map<String, JsonNode> programs = Map.of();
 
@@ -90,7 +93,7 @@ public final class ApplyCommand extends RemoteCommand {
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
-    List<RuleFolder.Entry> entries = RuleFolder.read(folder);
+    List<RuleFolder.Entry> entries = RuleFolder.read(folder, name -> importsOfModule(name, fleet));
     if (entries.isEmpty()) {
       throw Failure.usage(folder + " has no file NAME.dl with a module or a program.");
     }
@@ -124,6 +127,24 @@ public final class ApplyCommand extends RemoteCommand {
     return exit;
   }
 
+  private List<String> importsOfModule(String name, Fleet fleet)
+      throws IOException, InterruptedException {
+    if (otherImports.get(name) instanceof List<String> known) {
+      return known;
+    }
+    List<String> imports = List.of();
+    try {
+      JsonNode module = fleet.asAnalyst().get(ModuleCommand.path(name));
+      imports = module.path("imports").valueStream().map(JsonNode::asString).toList();
+    } catch (Refused e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+    }
+    otherImports.put(name, imports);
+    return imports;
+  }
+
   private void take(List<RuleFolder.Entry> batch, Together.Job<RuleFolder.Entry, Action> step)
       throws IOException, InterruptedException {
     List<Action> outcomes = Together.each(batch, entry -> attempt(entry, step));
@@ -135,7 +156,7 @@ public final class ApplyCommand extends RemoteCommand {
   private Action attempt(RuleFolder.Entry entry, Together.Job<RuleFolder.Entry, Action> step)
       throws IOException, InterruptedException {
     if (actionOn(entry.name()) != Action.REFUSED
-        && entry.imports().stream()
+        && entry.needs().stream()
             .map(this::actionOn)
             .anyMatch(done -> done == Action.REFUSED || done == Action.SKIPPED)) {
       return Action.SKIPPED;
@@ -191,11 +212,11 @@ public final class ApplyCommand extends RemoteCommand {
 
   /** Also those that it imports through others. */
   private List<RuleFolder.Entry> changedImports(RuleFolder.Entry entry) {
-    var reached = new HashSet<>(entry.imports());
-    var wanted = new ArrayDeque<>(entry.imports());
+    var reached = new HashSet<>(entry.needs());
+    var wanted = new ArrayDeque<>(entry.needs());
     while (wanted.poll() instanceof String name) {
       if (files.get(name) instanceof RuleFolder.Entry imported) {
-        imported.imports().stream().filter(reached::add).forEach(wanted::add);
+        imported.needs().stream().filter(reached::add).forEach(wanted::add);
       }
     }
     return files.values().stream()

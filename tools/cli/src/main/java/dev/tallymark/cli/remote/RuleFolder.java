@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,16 +26,31 @@ import java.util.TreeMap;
 final class RuleFolder {
   private static final String FILES = "[!.]*.dl";
 
-  record Entry(String name, Path file, String text, boolean isModule, List<String> imports) {
+  /**
+   * @param needs its imports, and what it imports through the fleet's other modules
+   */
+  record Entry(
+      String name,
+      Path file,
+      String text,
+      boolean isModule,
+      List<String> imports,
+      Set<String> needs) {
     String kind() {
       return isModule ? "module" : "program";
     }
   }
 
+  /** Says what a module of the fleet imports. Any other name imports nothing. */
+  interface FleetModules {
+    List<String> importsOf(String name) throws IOException, InterruptedException;
+  }
+
   private RuleFolder() {}
 
   /** Modules come first, and each file after those that it imports. A schema is left out. */
-  static List<Entry> read(Path folder) throws IOException {
+  static List<Entry> read(Path folder, FleetModules fleet)
+      throws IOException, InterruptedException {
     if (!Files.isDirectory(folder)) {
       throw Failure.usage(folder + " is not a folder.");
     }
@@ -41,6 +58,14 @@ final class RuleFolder {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
       for (Path file : files) {
         entryOf(file).ifPresent(entry -> byName.put(entry.name, entry));
+      }
+    }
+    for (Entry entry : byName.values()) {
+      var wanted = new ArrayDeque<>(entry.imports);
+      while (wanted.poll() instanceof String name) {
+        if (entry.needs.add(name) && !byName.containsKey(name)) {
+          wanted.addAll(fleet.importsOf(name));
+        }
       }
     }
     var ordered = new LinkedHashMap<String, Entry>();
@@ -71,7 +96,7 @@ final class RuleFolder {
     for (Entry entry : entries) {
       if (batches.isEmpty()
           || batches.getLast().size() == most
-          || batches.getLast().stream().anyMatch(other -> entry.imports.contains(other.name))) {
+          || batches.getLast().stream().anyMatch(other -> entry.needs.contains(other.name))) {
         batches.add(new ArrayList<>());
       }
       batches.getLast().add(entry);
@@ -95,9 +120,8 @@ final class RuleFolder {
                 text,
                 tree.all(Statement.Io.class).stream()
                     .noneMatch(one -> one.kind() == Directive.Kind.OUTPUT),
-                tree.all(Statement.Import.class).stream()
-                    .map(one -> one.module().text())
-                    .toList()));
+                tree.all(Statement.Import.class).stream().map(one -> one.module().text()).toList(),
+                new LinkedHashSet<>()));
   }
 
   /** A file with anything else besides is for the fleet to refuse, and is never passed over. */
@@ -122,7 +146,7 @@ final class RuleFolder {
     if (isCycle) {
       throw new Failure(Exit.NO, "These import each other: " + String.join(", ", path) + ".");
     }
-    for (String name : entry.imports) {
+    for (String name : entry.needs) {
       if (all.get(name) instanceof Entry imported) {
         add(imported, all, path, ordered);
       }

@@ -123,6 +123,15 @@ class ApplyIT {
           .last()
           .matches(version -> !version.get("handover").asBoolean());
 
+      // The folder's module may be imported through one that is not in the folder.
+      String outside = ".import z .decl ok(p: symbol) ok(p) :- z.valid(p).";
+      tally.insist("PUT", "/v1/modules/outside", outside).is(201);
+      Files.writeString(folder.resolve("top.dl"), importing("outside", "ok"));
+      apply(cluster, folder, 0);
+      Files.writeString(folder.resolve("z.dl"), BASE.formatted(2));
+      assertThat(planAndApply(cluster, folder, 0))
+          .contains("replace module z", "replace program top");
+
       Files.writeString(folder.resolve("z.dl"), BASE.formatted(1) + " .output valid");
       assertThat(planAndApply(cluster, folder, 1))
           .contains("refused program z", "skipped program top");
