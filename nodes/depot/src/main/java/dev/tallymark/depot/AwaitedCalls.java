@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class AwaitedCalls {
   /** All that are to be sent again, as one: a retry need not say which call it repeats. */
   private Optional<Span> retries = Optional.empty();
 
+  /** How far the scanners' queues had come when their last batches were taken, the least first. */
+  private final ArrayDeque<Span> queues = new ArrayDeque<>();
+
   private Optional<Overdue> overdue = Optional.empty();
 
   /** Replaces that node's last report. The age is that of its oldest call, if it has any. */
@@ -59,7 +63,10 @@ final class AwaitedCalls {
     long came = now - ageMillis;
     if (ageMillis > MAX_AGE_MILLIS || now - firstTry(sender, now, came) > MAX_AGE_MILLIS) {
       overdue = Optional.of(new Overdue(sender, now + MEMORY_MILLIS));
-      return false;
+      // With no key, it may be a new call of another scanner that has the same token.
+      if (ageMillis > MAX_AGE_MILLIS || sender.key().isPresent()) {
+        return false;
+      }
     }
     long since = awaitsRetries(now) ? Math.min(came, retries.orElseThrow().came) : came;
     retries = Optional.of(new Span(since, now + RETRY_MILLIS));
@@ -77,9 +84,28 @@ final class AwaitedCalls {
     return first;
   }
 
-  /** A sender that gets through is kept waiting by the depot's load, and not for good. */
-  void took(Depot.Origin sender) {
-    refusals.remove(sender);
+  /** A sender that gets through was kept waiting by the depot's load, and has a queue to send. */
+  void took(Depot.Origin sender, long now) {
+    if (refusals.remove(sender) != null && awaitsRetries(now)) {
+      retries = retries.map(span -> new Span(span.came, now + RETRY_MILLIS));
+    }
+  }
+
+  /**
+   * A batch of old scans was taken. The next that is refused may have scans of nearly that time.
+   */
+  void tookBacklog(long scannedAt, long now) {
+    while (!queues.isEmpty() && queues.getLast().came >= scannedAt) {
+      queues.removeLast();
+    }
+    queues.add(new Span(scannedAt, now + RETRY_MILLIS + MAX_AGE_MILLIS));
+    forgetQueues(now);
+  }
+
+  private void forgetQueues(long now) {
+    while (!queues.isEmpty() && queues.getFirst().until <= now) {
+      queues.removeFirst();
+    }
   }
 
   /** No report could come while this process stood still. */
@@ -96,12 +122,13 @@ final class AwaitedCalls {
   /** When the oldest came. */
   OptionalLong oldest(long now) {
     OptionalLong oldest = oldestUnderWay(now);
-    return awaitsRetries(now)
-        ? OptionalLong.of(
-            Math.min(
-                oldest.orElse(Long.MAX_VALUE),
-                Math.max(retries.orElseThrow().came, now - MAX_AGE_MILLIS)))
-        : oldest;
+    if (!awaitsRetries(now)) {
+      return oldest;
+    }
+    forgetQueues(now);
+    long refused = Math.max(retries.orElseThrow().came, now - MAX_AGE_MILLIS);
+    long queued = queues.isEmpty() ? refused : Math.min(refused, queues.getFirst().came);
+    return OptionalLong.of(Math.min(oldest.orElse(queued), queued));
   }
 
   /** A call that came in time may be a retry, and is awaited as that while it is under way. */
@@ -124,7 +151,7 @@ final class AwaitedCalls {
         .filter(it -> now < it.knownUntil)
         .map(
             it ->
-                "closes no longer wait for a call of %s, which has been under way or told to try again for over %d s, so its facts may be late"
+                "a call of %s has been under way or told to try again for over %d s, so its facts may be late"
                     .formatted(
                         it.sender
                             .scanner()

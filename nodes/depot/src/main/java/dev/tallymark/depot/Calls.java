@@ -123,7 +123,11 @@ final class Calls {
   private void report() {
     long now = clock.steadyMillis();
     long first = forwarded.isEmpty() ? Long.MAX_VALUE : forwarded.values().iterator().next();
-    long came = Math.min(first, oldestUpload(now).orElse(Long.MAX_VALUE));
+    // A forwarded call may bear the date of an upload that has since been given up.
+    long came =
+        Math.min(
+            Math.max(first, now - AwaitedCalls.MAX_AGE_MILLIS),
+            oldestUpload(now).orElse(Long.MAX_VALUE));
     route.factsUnderWay(
         came == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(now - came));
   }

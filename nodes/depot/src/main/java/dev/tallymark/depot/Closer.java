@@ -59,6 +59,7 @@ final class Closer {
   // Steady times.
   private long due;
   private long holdUntil;
+  private long heldByASlowCallAt = Long.MIN_VALUE;
 
   /** The steady time that the last close went by, or at which the first outage since then ended. */
   private long upToDateAt;
@@ -119,19 +120,13 @@ final class Closer {
    */
   void factsMissed(Depot.Origin sender, long ageMillis) {
     stretchMillis = isHolding() ? stretchMillis : SHORT_GRACE_MILLIS;
-    if (!awaited.missed(sender, clock.steadyMillis(), ageMillis)) {
-      return;
-    }
-    if (backlog.isComing()) {
-      // It may be a batch of that backlog, whose facts are older than the call.
-      hold(AwaitedCalls.RETRY_MILLIS);
-    } else {
+    if (awaited.missed(sender, clock.steadyMillis(), ageMillis)) {
       expectBacklog(AwaitedCalls.RETRY_MILLIS);
     }
   }
 
   void answered(Depot.Origin sender) {
-    awaited.took(sender);
+    awaited.took(sender, clock.steadyMillis());
   }
 
   Optional<String> warning() {
@@ -168,8 +163,15 @@ final class Closer {
       // The reply and the next batch may have to cross the line that makes the commits slow.
       waiting.took(oldest.getAsLong(), () -> 2 * lead.pace().lastMillis());
     }
-    if (isHolding() && oldest.getAsLong() <= lead.now() - allowance) {
-      backlog.took(oldest.getAsLong(), stretchMillis);
+    long steady = clock.steadyMillis();
+    boolean followsASlowCall = heldByASlowCallAt > steady - RECHECK_MILLIS;
+    long scanned = isHolding() || followsASlowCall ? oldest.getAsLong() : Long.MAX_VALUE;
+    if (scanned <= lead.now() - allowance) {
+      if (!isHolding()) {
+        expectBacklog(AwaitedCalls.RETRY_MILLIS);
+      }
+      backlog.took(scanned, stretchMillis);
+      awaited.tookBacklog(steady - (lead.now() - scanned), steady);
     }
   }
 
@@ -226,6 +228,7 @@ final class Closer {
     if (mayBringBacklog || came < steady - PAUSE_MILLIS) {
       if (!mayBringBacklog) {
         closeAsAt(now - (steady - came));
+        heldByASlowCallAt = came < steady - SECOND ? steady : heldByASlowCallAt;
       }
       sleep(SHORT_GRACE_MILLIS);
       return;

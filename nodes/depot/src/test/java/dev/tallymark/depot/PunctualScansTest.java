@@ -124,10 +124,67 @@ class PunctualScansTest {
 
   @Test
   void aScannerThatAnOverloadPutsMinutesBehindLosesNoScan() {
-    long at = rig.world.wallMillis();
-    for (int batch = 0; batch < 100; batch++, at += 1000) {
-      turnAway(2, _ -> Depot.Origin.TRUSTED);
-      assertThat(rig.append(rig.b, scan("P", at))).isEqualTo(Rig.acked(1));
+    for (long restMillis : List.of(0, 700, 1500)) {
+      long at = rig.world.wallMillis();
+      for (int batch = 0; batch < 20; batch++, at += 1000) {
+        turnAway(batch % 2 == 0 ? 21 : 2, _ -> Depot.Origin.TRUSTED);
+        assertThat(rig.append(rig.b, scan("P", at))).isEqualTo(Rig.acked(1));
+        rig.world.run(restMillis);
+      }
+      rig.world.run(5000);
+      assertThat(lagOfCloses(rig)).isLessThan(1100);
+    }
+  }
+
+  @Test
+  void anotherScannersOldScansDoNotLetOneThatIsRefusedStopTheCloses() {
+    for (int round = 0; round < 20; round++) {
+      turnAway(10, _ -> Depot.Origin.TRUSTED);
+      byte[] oldish = scan("P", rig.world.wallMillis() - Rig.ALLOWANCE - 1000);
+      assertThat(rig.append(rig.b, oldish)).isEqualTo(Rig.acked(1));
+    }
+
+    assertThat(lagOfCloses(rig)).isLessThan(40_000);
+  }
+
+  @Test
+  void aCallWithNoKeyDoesNotInheritTheTimeThatAnotherHasUsedUp() {
+    turnAway(40, _ -> Depot.Origin.TRUSTED);
+    byte[] row = scan("P", rig.world.wallMillis());
+    turnAway(20, _ -> Depot.Origin.TRUSTED);
+
+    assertThat(rig.append(rig.b, row)).isEqualTo(Rig.acked(1));
+  }
+
+  @Test
+  void givingOneUploadUpDropsNoOtherAtItsNode() {
+    begin(rig.b, sender("gone", "key"));
+    rig.world.run(20_000);
+    byte[] row = scan("P", rig.world.wallMillis());
+    begin(rig.b, sender("slow", "key"));
+    rig.world.run(9000);
+    Runnable mend = loseLargeMessages();
+    var rows = List.of(scan(LARGE, rig.world.wallMillis()));
+    rig.b.call(node -> node.append(Scans.SCAN, rows, false, _ -> {}));
+    rig.world.run(3000);
+    mend.run();
+
+    assertThat(rig.append(rig.b, row)).isEqualTo(Rig.acked(1));
+  }
+
+  @Test
+  void theQueueBehindAStalledUploadIsAwaitedToo() {
+    for (var asked : rig.site) {
+      long at = rig.world.wallMillis();
+      Depot.Upload upload = begin(asked, Depot.Origin.TRUSTED);
+      rig.world.run(20_000);
+      for (int batch = 0; batch < 5; batch++) {
+        assertThat(rig.append(asked, scan("P", at + 1000 * batch))).isEqualTo(Rig.acked(1));
+        asked.call(_ -> upload.ended());
+        rig.world.run(200);
+      }
+      rig.world.run(2500);
+      assertThat(lagOfCloses(rig)).isLessThan(1100);
     }
   }
 

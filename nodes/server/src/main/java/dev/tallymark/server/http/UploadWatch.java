@@ -22,7 +22,9 @@ final class UploadWatch {
 
   private void finished(Exchange exchange) {
     int status = exchange.response().getStatusCode();
-    if (status != 429 && status != 503) {
+    if (!exchange.response().headWritten()) {
+      turnedAway(); // Its sender has hung up, and is likely to send it again.
+    } else if (status != 429 && status != 503) {
       ended();
     } else if (exchange.request().isEnded()) {
       turnedAway();

@@ -635,6 +635,7 @@ class ApiTest {
       }
       sockets.getLast().close();
       until(() -> uploadNews.size() == 2);
+      assertThat(uploadNews).as("it may send it again").containsExactly("began", "turned away");
     }
   }
 
