@@ -28,6 +28,8 @@ That in turn was refused for a state with no deletes, in 15 of 120 seeds, since 
 Trials and questions read a plan's rows with no log to pick among them, so a start is done by rules alone (`StateBeginnings`). Each tuple has a last date that is final at the start. The plan inserts the tuples that hold then, and gives all later changes.
 That date is a constant under a lateness. For a tuple that shows its own deadline it is a term, and lies before all facts if the deadline is still ahead.
 
+At first the term also had a case for the end of a tuple's life, which never comes first. That took the operations room's `cases` from 17 to 111 million steps of planning, where a draft has 30, so it was refused. With such ends left out it takes 19.
+
 We thought of inserting each tuple with the date of its true insertion. But no need takes a bound from "final at the start" if a wait is the least of two times, so the usual case with an end would again have been empty for its lateness.
 
 ## What it costs

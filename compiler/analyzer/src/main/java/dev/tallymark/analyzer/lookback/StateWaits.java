@@ -152,11 +152,30 @@ public final class StateWaits {
         latest.stream()
             .map(
                 wait ->
-                    wait.ends().stream()
+                    decidingEnds(wait).stream()
                         .map(end -> lastDateThat(end, time))
                         .reduce(time(-LookBack.LAST_CLOCK), StateWaits::max))
             .reduce(time(time), StateWaits::min);
     return in(tuple).apply(lag == Order.UNBOUNDED ? last : max(last, time(time - lag)));
+  }
+
+  /**
+   * Without the ends that come first for no change, such as that of a tuple's life. A constant date
+   * is several times cheaper to plan.
+   */
+  private List<Term> decidingEnds(RowTest wait) {
+    var kept = new ArrayList<>(wait.ends());
+    for (Term end : wait.ends()) {
+      if (!Variables.of(end).contains(date)
+          && kept.stream().anyMatch(other -> !other.equals(end) && isNeverLater(other, end))) {
+        kept.remove(end);
+      }
+    }
+    return kept;
+  }
+
+  private boolean isNeverLater(Term low, Term high) {
+    return changes.stream().allMatch(change -> needs.proves(List.of(change), low, high));
   }
 
   /** One for which this end of a wait lies no later than the time. */

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.lookback;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -10,6 +11,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -43,6 +45,25 @@ class PlanningCostTest {
       out(p, t) :- quota(p, _), b(_, 0, s), out(p, t), s < t,
         count : { b(_, n, u), u <= bucket(t + 3, 3), t + 1 < u, pack{at: v, item: p, container: p}, t - 1 > v } > 1.
       """;
+
+  @Test
+  void theRoomsCasesWithAStartFitTheBudgetOfADraft() {
+    Path room = Path.of(System.getProperty("tallymark.home"), "examples", "carrier", "room");
+    String alert = Analyzed.read(room.resolve("alert.dl")).text().replace(".output alert", "");
+    String cases = Analyzed.read(room.resolve("cases.dl")).text();
+    var source = new Source("cases.dl", alert + cases.replaceAll("\\.import alert|alert\\.", ""));
+    Schema schema = Language.schema(Analyzed.read(room.resolve("schema.dl"))).orElseThrow();
+    long start = 1_800_000_000_000L;
+
+    Compiler.Compiled compiled =
+        new CompileBudget()
+            .limit(
+                source,
+                () -> Compiler.compile(schema, source, new Layout.Fleet(2), StartPoint.at(start)))
+            .orElseThrow();
+
+    assertThat(start - compiled.lookBack().earliest()).isLessThan(30 * 86_400_000L);
+  }
 
   @Test
   void aVersionBetweenTwoTablesFitsItsBudget() {
