@@ -120,9 +120,9 @@ paths:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
         - {name: Idempotency-Key, in: header, description: 'Random, and the same for each try of these lines or of some of them. A retry is then told what the first try was, however often the scanner has guessed.', schema: {type: string, minLength: 16, maxLength: 128}}
-        - {name: Idempotency-Offset, in: header, description: 'For a reference''s lines with no clock: how many lines went under the same key before, if a body is sent in parts.', schema: {type: integer, minimum: 0}}
+        - {name: Idempotency-Offset, in: header, description: 'For a reference: how many lines went under the same key before, if a body is sent in parts. Without it, a line that says the same as an earlier one under that key is a repeat.', schema: {type: integer, minimum: 0}}
         - {name: confirm, in: query, description: 'With false, the catalog is not asked about an unknown column. Such lines are refused at once, as `unconfirmed`.', schema: {type: boolean}}
-        - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
+        - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts. An undated line of a reference may then have `_written`, its record''s timestamp in milliseconds.', schema: {enum: [true]}}
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
@@ -143,11 +143,73 @@ paths:
       description: Takes this depot's token.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
-        - {name: current, in: query, description: 'At the office: only each key''s row of a reference, as it is before the next line with no clock.', schema: {type: boolean}}
+        - {name: current, in: query, description: 'At the office: only each key''s row of a reference, as it is just after the close.', schema: {type: boolean}}
       responses:
         '200':
           description: 'Every fact that was acknowledged before the call and has not expired.'
           content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/facts/{stream}/snapshots/{id}:
+    post:
+      operationId: beginSnapshot
+      tags: [depot]
+      summary: 'Begin a reference''s snapshot, in the place of any that is still being sent'
+      description: Takes the office's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: id, in: path, required: true, description: 'Random, such as a UUID, and the same in all calls of one snapshot.', schema: {type: string, minLength: 16, maxLength: 128}}
+      responses:
+        '200':
+          description: 'The snapshot is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        '202':
+          description: 'It has begun.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/facts/{stream}/snapshots/{id}/rows:
+    post:
+      operationId: sendSnapshotRows
+      tags: [depot]
+      summary: 'Send some of a snapshot''s rows'
+      description: Takes the office's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: id, in: path, required: true, description: 'Random, such as a UUID, and the same in all calls of one snapshot.', schema: {type: string, minLength: 16, maxLength: 128}}
+        - {$ref: '#/components/parameters/TimeUnit'}
+        - {name: first, in: query, required: true, description: 'How many rows the snapshot has before these. Parts may come in any order, and again.', schema: {type: integer, minimum: 0}}
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line, with no clock.'}}}
+      responses:
+        '200':
+          description: 'The snapshot is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        '202':
+          description: 'The owner has them. Nothing is stored yet.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'That `line` is malformed, or that `row` has a clock or is a deletion.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A later snapshot has begun.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/facts/{stream}/snapshots/{id}/end:
+    post:
+      operationId: endSnapshot
+      tags: [depot]
+      summary: 'Check the snapshot, and store what differs'
+      description: Takes the office's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: id, in: path, required: true, description: 'Random, such as a UUID, and the same in all calls of one snapshot.', schema: {type: string, minLength: 16, maxLength: 128}}
+        - {name: rows, in: query, required: true, description: 'How many rows it has.', schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: 'The snapshot is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        '202':
+          description: 'The office is at work. Ask again.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'That `row` has the key of an earlier one, and other values. Nothing was stored.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A later snapshot has begun.'}
+        '412': {$ref: '#/components/responses/Problem', description: 'The owner lacks rows, as a new one does. Send them all again, and the end.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/close:
     post:
@@ -1381,6 +1443,7 @@ components:
         status: {type: integer, format: int64}
         detail: {type: string, description: 'What to do.'}
         line: {type: integer, format: int64, description: 'From 0.'}
+        row: {type: integer, format: int64, description: 'Of a whole snapshot, from 0.'}
         stream: {type: string}
         refused: {type: object, additionalProperties: {type: array, items: {type: integer, format: int64}}, description: 'Lines that are malformed or another depot''s, by reason.'}
         unconfirmed: {type: array, items: {type: integer, format: int64}, description: 'Lines with a column that the node does not know, and has not asked the catalog about.'}
@@ -1921,6 +1984,17 @@ components:
         acked: {type: integer, format: int64}
         late: {type: array, items: {type: integer, format: int64}}
         too_late: {type: array, items: {type: integer, format: int64}, description: 'Those of the late lines that the schema''s `late` does not cover.'}
+        superseded: {type: integer, format: int64, description: 'How many rows of a reference, not closed yet, the lines have taken the place of. Absent if none.'}
+    ReferenceSnapshot:
+      type: object
+      required: [stored]
+      properties:
+        stored: {type: boolean, description: 'Only then does it have the counts.'}
+        added: {type: integer, format: int64}
+        changed: {type: integer, format: int64}
+        deleted: {type: integer, format: int64}
+        unchanged: {type: integer, format: int64}
+        superseded: {type: integer, format: int64, description: 'How many rows, not closed yet, it has taken the place of.'}
     Sources:
       type: object
       additionalProperties: false

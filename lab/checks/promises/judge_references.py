@@ -18,6 +18,7 @@ class ReferenceJudge(WatchedJudge):
         # For each reference and key, the value from each time on. Only the times of undated lines and later snapshots come from the office's audits.
         self.rows: dict[str, dict[str, dict[int, Any]]] = {reference: defaultdict(dict) for reference in REFERENCES}
         self.acknowledged: dict[tuple[str, str, int], int] = {}
+        self.superseded: dict[tuple, int] = {}
         self.listed: dict[str, set[tuple]] = defaultdict(set)
         for audit in self.of["office audit"]:
             self.listed[audit["reference"]].update(map(tuple, () if audit["is_current"] else audit["changes"]))
@@ -43,7 +44,7 @@ class ReferenceJudge(WatchedJudge):
         return self.rows[reference][key][times[place - 1]] if place else None
 
     def is_just_above_a_close(self, reference: str, at: int, call: Entry) -> bool:
-        """Each undated line since that close may have taken a millisecond."""
+        """To within a second."""
         confirmed = max((through for through, when in self.history.closes_confirmed["office", reference] if when < call["sent"]), default=-inf)
         return confirmed < at and (at <= 1000 or self.history.closed("office", reference, at - 1000) <= call["t"])
 
@@ -87,15 +88,24 @@ class ReferenceJudge(WatchedJudge):
             and all(self.rows[reference][key].get(at, value) != value for key, at, value in conflicts)
 
     def undated_lines(self) -> None:
+        """Each is followed by an audit, in which it must be its route's last change. The next takes its place unless a close comes between."""
+        audits = [audit for audit in self.of["office audit"] if audit["reference"] == "service" and not audit["is_current"]]
         for route in UNDATED_ROUTES:
             calls = [call for call in self.of["changes"] if call["purpose"] == "undated" and call["status"] == 200 and call["changes"][0][0] == route]
-            listed = sorted(((at, value) for key, at, value in self.listed["service"] if key == route and at > BEGINNING), key=lambda change: change[0])
-            sent = [call["changes"][0][2] for call in calls]
-            self.expect([value for _, value in listed] == sent, "E3", "undated lines did not take effect once each, in their order", route, sent, listed)
-            for call, (at, value) in zip(calls, listed):
+            taken: list[tuple[int, Any]] = []
+            for call in calls:
+                changes = next((audit["changes"] for audit in audits if audit["sent"] >= call["t"]), [])
+                at, value = max(((at, value) for key, at, value in changes if key == route), key=lambda change: change[0], default=(BEGINNING, "none"))
+                self.expect(value == call["changes"][0][2] and all(earlier <= at for earlier, _ in taken), "E3",
+                            "undated lines did not take effect once each, in their order", self.at(call), route, at, value)
                 self.expect(self.is_just_above_a_close("service", at, call), "E3",
                             "an undated line does not hold from just after the close", self.at(call), route, at)
+                if at in self.rows["service"][route]:
+                    self.superseded["service", route, at, self.rows["service"][route][at]] = call["t"]
                 self.store("service", route, at, value, call["t"])
+                taken.append((at, value))
+            others = {(at, value) for key, at, value in self.listed["service"] if key == route and at > BEGINNING} - set(taken)
+            self.expect(not others, "E3", "undated lines did not take effect once each, in their order", route, others)
 
     def ended_at(self, reference: str, key: str, at: int) -> float:
         """When the row was replaced or deleted. A deletion ends itself."""
@@ -110,7 +120,8 @@ class ReferenceJudge(WatchedJudge):
             given = {key: value for key, _, value in audit["changes"]}
             self.expect(given == true, "E3 E5", "the office's current rows are not the last of each key", *where, sorted(given.items() ^ true.items())[:3])
             return
-        strangers = [change for change in audit["changes"] if rows.get(change[0], {}).get(change[1], "none") != change[2] or held[change[0], change[1]] > 1]
+        strangers = [(key, at, value) for key, at, value in audit["changes"] if held[key, at] > 1
+                     or rows.get(key, {}).get(at, "none") != value and self.superseded.get((reference, key, at, value), -inf) < audit["sent"]]
         self.expect(not strangers, "F5 E3", "the office holds a row twice, or one that it refused", *where, strangers[:3])
         may_go = self.history.furthest_close(audit["t"]) - retain if retain else -inf
         lost = [(key, at) for key, values in rows.items() for at in values

@@ -3,28 +3,35 @@
 from __future__ import annotations
 
 import datetime
+import http.client
 import json
 import pathlib
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
-from .client import Client, Refused, Superseded, _millis
+from .client import Client, Refused, Superseded, Unavailable
 
-# The earliest clock. A close through it says that the first snapshot is whole.
-BEGINNING = -(1 << 53)
 BATCH_CHARS = 1 << 20
+SNAPSHOT_TRIES = 10
 
 Row = Mapping[str, Any]
 
 
-class Difference(NamedTuple):
-    """How many keys a snapshot has added, changed, deleted and left as they were."""
-
+class _Keys(NamedTuple):
     added: int
     changed: int
     deleted: int
     unchanged: int
+
+
+class Difference(_Keys):
+    """How many keys a snapshot has added, changed, deleted and left as they were.
+
+    `superseded` is how many rows, whose times were not closed yet, it has taken the place of.
+    """
+
+    superseded = 0
 
 
 class Reference:
@@ -47,15 +54,7 @@ class Reference:
 
     def change(self, rows: Iterable[Row]) -> None:
         """Gives their keys these rows, in order. One with no clock holds from just after the office's close."""
-        batch: list[str] = []
-        chars = 0
-        for row in rows:
-            batch.append(json.dumps(row, default=_iso, allow_nan=False))
-            chars += len(batch[-1])
-            if chars >= BATCH_CHARS:
-                self._post(batch)
-                batch, chars = [], 0
-        if batch:
+        for batch in _batches(rows):
             self._post(batch)
 
     def delete(self, keys: Iterable[Row]) -> None:
@@ -63,84 +62,82 @@ class Reference:
         self.change({**key, "_deleted": True} for key in keys)
 
     def rows(self) -> Iterator[dict[str, Any]]:
-        """Each key's current row."""
+        """Each key's current row. If it raises `Unavailable`, some may have been left out."""
         with self._office._open("GET", f"/v1/facts/{self._name}", {"current": "true"}) as reply:
-            yield from (json.loads(line) for line in reply)
+            rest = b""
+            try:
+                # To read it by lines would hide that the reply was broken off.
+                while piece := reply.read(1 << 16):
+                    *lines, rest = (rest + piece).split(b"\n")
+                    yield from map(json.loads, lines)
+            except (OSError, http.client.HTTPException) as error:
+                raise Unavailable(f"the office broke the listing of {self._name} off") from error
 
     def snapshot(self, rows: Iterable[Row]) -> Difference:
-        """Makes these the only rows, and sends just what differs. If it fails midway, readers wait for another."""
-        columns = self._columns()
-        keys = [column for column in columns if column["key"]]
-        values = [column for column in columns if not column["key"] and column["role"] != "clock"]
-        names = {column["name"] for column in keys + values}
-        wanted: dict[tuple[Any, ...], Row] = {}
-        for number, row in enumerate(rows, 1):
-            if not names.issuperset(row):
-                raise ValueError(f"row {number} has {sorted(set(row) - names)}, which is no key and no value of {self._name}")
-            if _values(wanted.setdefault(_values(row, keys), row), values) != _values(row, values):
-                raise ValueError(f"row {number} has the key of an earlier row, and other values")
-        claim = self._claim()
-        gone, changed, unchanged = [], 0, 0
-        for held in self.rows():
-            key = _values(held, keys)
-            if key not in wanted:
-                gone.append({column["name"]: held[column["name"]] for column in keys})
-            elif _values(wanted[key], values) == _values(held, values):
-                del wanted[key]
-                unchanged += 1
-            else:
-                changed += 1
-        self.delete(gone)
-        self.change(wanted.values())
-        if claim not in self._claims():
-            raise Superseded(f"another snapshot of {self._name} began meanwhile, and the two may be mixed. Send the right one again")
-        self._set_claims({claim: ""})
-        self._office._call("POST", "/v1/close", {"time_unit": "ms"}, json.dumps({"through": BEGINNING, "streams": [self._name]}))
-        return Difference(len(wanted) - changed, changed, len(gone), unchanged)
+        """Makes these the only rows, all at one time. A `ValueError` names a bad row, and nothing has then changed."""
+        parts = [(len(batch), "\n".join(batch)) for batch in _batches(rows)]
+        path = f"/v1/facts/{self._name}/snapshots/{uuid.uuid4()}"
+        self._step(path)
+        tries = 1
+        while True:
+            try:
+                return self._send(path, parts)
+            except Refused as refusal:
+                # A new owner of the office lacks the rows that the last one had.
+                if refusal.status != 412 or tries == SNAPSHOT_TRIES:
+                    raise
+                tries += 1
+
+    def _send(self, path: str, parts: list[tuple[int, str]]) -> Difference:
+        sent = 0
+        for count, body in parts:
+            self._step(path + "/rows", {"first": sent}, body)
+            sent += count
+        while not (reply := self._step(path + "/end", {"rows": sent}))["stored"]:
+            pass  # The office holds each call for a while.
+        difference = Difference(*(reply[name] for name in Difference._fields))
+        difference.superseded = reply["superseded"]
+        return difference
+
+    def _step(self, path: str, query: dict[str, int] | None = None, body: str = "") -> dict[str, Any]:
+        try:
+            return dict(self._office._call("POST", path, query, body))
+        except Refused as refusal:
+            problem = refusal.problem
+            if "row" in problem or "line" in problem:
+                before = problem["row"] if "row" in problem else (query or {})["first"] + problem["line"]
+                raise ValueError(f"row {before + 1} {problem['detail'].partition(') ')[2]}") from None
+            if refusal.status == 404:
+                raise ValueError(problem["detail"]) from None
+            if refusal.status == 409:
+                raise Superseded(problem["detail"]) from None
+            raise
 
     def _post(self, lines: list[str]) -> None:
         key = {"Idempotency-Key": str(uuid.uuid4())}
         self._office._open("POST", f"/v1/facts/{self._name}", None, "\n".join(lines), lambda _: key).close()
 
-    def _columns(self) -> list[dict[str, Any]]:
-        for reference in self._office._call("GET", "/v1/schema", {"confirm": "true"})["references"]:
-            if reference["name"] == self._name:
-                return list(reference["columns"])
-        raise ValueError(f"the schema has no reference {self._name}")
 
-    def _claims(self) -> dict[str, str]:
-        return dict(self._office._call("GET", "/v1/sources")["claims"])
-
-    def _claim(self) -> str:
-        """Keeps the reference from being closed, in the place of any snapshot that was broken off."""
-        prefix = f"snapshot/{self._name}/"
-        own = prefix + str(uuid.uuid4())
-        self._set_claims({**{other: "" for other in self._claims() if other.startswith(prefix)}, own: self._name})
-        return own
-
-    def _set_claims(self, claims: dict[str, str], tries: int = 20) -> None:
-        """All sources of the office share one tag, so another's change is no reason to give up."""
+def _batches(rows: Iterable[Row]) -> Iterator[list[str]]:
+    encoder = json.JSONEncoder(default=_plain, allow_nan=False, separators=(",", ":"))
+    batch: list[str] = []
+    chars = 0
+    for number, row in enumerate(rows, 1):
         try:
-            self._office._call("PUT", "/v1/sources", None, json.dumps({"claims": claims}))
-        except (Superseded, Refused) as failure:
-            if tries == 1 or getattr(failure, "status", 412) != 412:
-                raise
-            self._set_claims(claims, tries - 1)
+            batch.append(encoder.encode(row))
+        except ValueError as error:
+            raise ValueError(f"row {number}: {error}") from None
+        chars += len(batch[-1])
+        if chars >= BATCH_CHARS:
+            yield batch
+            batch, chars = [], 0
+    if batch:
+        yield batch
 
 
-def _iso(value: object) -> str:
+def _plain(value: object) -> object:
+    if isinstance(value, Mapping):
+        return dict(value)
     if not isinstance(value, datetime.datetime) or value.tzinfo is None:
         raise ValueError("a value is a str, a number, or a datetime with its zone")
     return value.isoformat(timespec="milliseconds")
-
-
-def _values(row: Row, columns: list[dict[str, Any]]) -> tuple[Any, ...]:
-    """One form for all the ways to write them."""
-    found = []
-    for column in columns:
-        value = row.get(column["name"], column.get("default"))
-        kinds = {"symbol": (str,), "float": (int, float), "time": (int, str, datetime.datetime)}.get(column["type"], (int,))
-        if not isinstance(value, kinds) or isinstance(value, bool):
-            raise ValueError(f"a row has no {column['type']} in {column['name']}")
-        found.append(_millis(value) if column["type"] == "time" else value)
-    return tuple(found)

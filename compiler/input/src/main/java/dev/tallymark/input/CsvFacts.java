@@ -12,6 +12,8 @@ final class CsvFacts implements RowReader {
   private final char delimiter;
   private final Cells cells;
   private final @Nullable Header header;
+  private String[] last = {};
+  private long lastLine;
 
   CsvFacts(RowText text, Fields fields, ValueParser values, Optional<Character> given)
       throws IOException {
@@ -38,7 +40,25 @@ final class CsvFacts implements RowReader {
           cells.line(),
           "opens a quote that a later line closes, and those lines look like rows of their own. Write a quote that is a value as \"\"\"\". If they are one value, give the file as JSON");
     }
+    last = row;
+    lastLine = cells.line();
     return header.read(row, cells.line());
+  }
+
+  /** The same rows, as all that there are. One that is missing would be deleted. */
+  RowReader asSnapshot() throws BadInput {
+    if (header == null) {
+      throw new BadInput(
+          1,
+          "is empty, as after an export that failed. To delete every key, give a file with only the header");
+    }
+    return () -> {
+      Row row = next();
+      if (row == null) {
+        TotalsRow.refuse(last, lastLine);
+      }
+      return row;
+    };
   }
 
   private static boolean hasLineBreak(String... row) {

@@ -16,8 +16,6 @@ final class CsvTable implements RowReader {
   private static final int MAX_TITLE_ROWS = 100;
   private static final String IF_DATA =
       "If it is data, put a header with the columns' names above it";
-  private static final Pattern TOTALS =
-      Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?\\t[-\\d.,\\t]*|\\(\\d+ rows?[ a-z]*\\)");
   private static final Pattern RULER = Pattern.compile("(?=.*(?:---|===))[-=+:|\\s]++");
   private static final Pattern JSON_ARRAY = Pattern.compile("\\[[\\[\\s]*+(?:\".*)?");
   private static final Pattern NO_TABLE =
@@ -259,9 +257,8 @@ final class CsvTable implements RowReader {
     if (rows > 1 && firstRowStandsOut && required > 1) {
       throw title();
     }
-    if (rows > 1 && TOTALS.matcher(String.join("\t", last)).matches()) {
-      throw new BadInput(
-          lastLine, "looks like a row of totals. Delete it, or move it up if it is data");
+    if (rows > 1) {
+      TotalsRow.refuse(last, lastLine);
     }
   }
 

@@ -36,6 +36,15 @@ public interface RowReader {
   }
 
   /**
+   * All rows of a reference, in the same forms. Some faults show only at the end, so no row may be
+   * used before that.
+   */
+  static RowReader ofSnapshot(InputStream bytes, Fields fields, TimeRule times) throws IOException {
+    RowReader rows = ofFacts(bytes, fields, Optional.empty(), times);
+    return rows instanceof CsvFacts csv ? csv.asSnapshot() : rows;
+  }
+
+  /**
    * Rows of a table, in the same forms, but a header is optional. Some faults show only at the end,
    * so no row may be used before that.
    *

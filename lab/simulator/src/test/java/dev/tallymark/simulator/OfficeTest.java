@@ -12,8 +12,6 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
 import dev.tallymark.depot.SourceClaim;
 import dev.tallymark.depot.SourceState;
-import dev.tallymark.depot.log.UnstampedLines;
-import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Change;
@@ -32,7 +30,6 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The office's part in a fleet, one rule at a time. */
@@ -174,39 +171,6 @@ class OfficeTest {
   }
 
   @Test
-  void linesWithNoClockAreStampedInOrderAndARepeatUndoesNothing() {
-    fleet.close(100, OFFICE);
-    send(new UnstampedLines("first", 0, false), "gold", "basic", "gold");
-    send(new UnstampedLines("second", 0, false), "silver");
-    ScriptedFleet.site(OFFICE)
-        .forEach(
-            node -> {
-              fleet.nodes.member(node).crash();
-              fleet.nodes.member(node).start();
-            });
-    send(new UnstampedLines("first", 0, false), "gold", "basic", "gold");
-    fleet.close(200, OFFICE);
-    send(new UnstampedLines("first", 2, false), "gold");
-    assertThat(fleet.audit("account"))
-        .extracting(row -> row.subList(1, 3))
-        .containsExactly(
-            List.of(101L, "gold"),
-            List.of(102L, "basic"),
-            List.of(103L, "gold"),
-            List.of(104L, "silver"));
-    assertThat(fleet.currentRows("account"))
-        .extracting(row -> row.get(2))
-        .containsExactly("silver");
-  }
-
-  @Test
-  void aSourcesLineFollowsItsKeysRowsThatAreNotClosed() {
-    fleet.change("account", false, "ann", 500L, "gold", 1L);
-    send(new UnstampedLines("any", 0, true), "basic");
-    assertThat(fleet.audit("account").getLast().subList(1, 3)).containsExactly(501L, "basic");
-  }
-
-  @Test
   void aCloseCountsTheChangesUpToItsTime() {
     LongStream.of(Reference.BEGINNING, 5, 10, 11)
         .forEach(at -> fleet.change("account", false, "ann", at, "gold", 1L));
@@ -334,12 +298,5 @@ class OfficeTest {
             Map.of("snapshot/account/1", new SourceClaim(reference, Time.NEVER)),
             0);
     fleet.call(OFFICE, (node, done) -> node.changeSources(change, done));
-  }
-
-  private void send(UnstampedLines request, String... tiers) {
-    List<byte[]> lines =
-        Stream.of(tiers).map(tier -> row(false, "ann", ReferenceRow.UNSTAMPED, tier, 1L)).toList();
-    assertThat(fleet.append(OFFICE, "account", request.marked(SCHEMA, ACCOUNT, lines)))
-        .isInstanceOf(Depot.Acked.class);
   }
 }

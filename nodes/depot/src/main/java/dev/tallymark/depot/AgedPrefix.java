@@ -166,6 +166,8 @@ final class AgedPrefix implements Reaper.Ripe {
           Entry.Sources _,
           Entry.State _,
           Entry.Kept _,
+          Entry.OpenChanges _,
+          Entry.Freeze _,
           Entry.Expire _ -> {
         return true;
       }

@@ -13,8 +13,13 @@ final class Audit {
 
   /** The first page fixes where the last one ends, so an audit finishes while facts keep coming. */
   static Response page(Log log, Request.Audit request) {
+    return page(log, request, log.committed());
+  }
+
+  /** The caller replies only once the log is committed up to {@code length}. */
+  static Response page(Log log, Request.Audit request, long length) {
     long from = log.start();
-    long end = log.committed();
+    long end = length;
     if (request.cursor().length > 0) {
       try {
         var cursor = new In(request.cursor());
@@ -29,7 +34,7 @@ final class Audit {
       from = log.start();
       end = Math.max(from, end);
     }
-    if (from < log.start() || from > end || end > log.committed()) {
+    if (from < log.start() || from > end || end > length) {
       return new Response.Replied(new Depot.Refused("that is no place in this depot's log"));
     }
     var rows = new ArrayList<byte[]>();

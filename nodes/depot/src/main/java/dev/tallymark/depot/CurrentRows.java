@@ -4,7 +4,6 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,13 +11,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Lists a reference's rows as they are just before the next line that the office would stamp, a
- * bounded page at a time. That is what a snapshot is to be compared with.
- */
+/** Lists a reference's rows as they are just after its close, a bounded page at a time. */
 final class CurrentRows {
   private CurrentRows() {}
+
+  /**
+   * Whether a key's next change holds at the first open time. In a log of formats 10 or earlier, a
+   * key's undated lines follow each other by a millisecond.
+   */
+  static boolean replaces(ReferenceRow next, @Nullable ReferenceRow holding, long firstOpen) {
+    return next.clock() <= firstOpen
+        || (holding != null && next.clock() == holding.clock() + 1 && RowDates.isStamped(next));
+  }
 
   /** A cursor has the last change that was looked at, and the row of its key that holds so far. */
   static Response page(Log log, Request.CurrentRows request) {
@@ -31,7 +37,7 @@ final class CurrentRows {
         request.cursor().length == 0
             ? List.of()
             : new In(request.cursor()).list(in -> reader.apply(in.bytes()));
-    long open = ReferenceRow.firstOpen(Mark.of(log.marks(), stream).through());
+    long open = ReferenceRow.firstOpen(ReferenceIntake.closedThrough(log, stream));
     ReferenceRow last = cursor.isEmpty() ? null : cursor.getFirst();
     ReferenceRow holding = cursor.size() < 2 ? null : cursor.getLast();
     // A purge may have taken it since the last page, along with the deletion that ended it.
@@ -48,7 +54,7 @@ final class CurrentRows {
         current.add(holding);
         holding = null;
       }
-      if (row.clock() <= open || (holding != null && row.clock() == holding.clock() + 1)) {
+      if (replaces(row, holding, open)) {
         holding = row;
       }
       last = row;

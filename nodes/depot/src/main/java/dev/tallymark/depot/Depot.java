@@ -30,8 +30,14 @@ public interface Depot {
    *
    * @param late the positions of the facts that were kept as late
    * @param tooLate those of them that were recorded later than the schema's {@code late} allows
+   * @param superseded how many rows of a reference, not closed yet, these have taken the place of
    */
-  record Acked(int count, List<Integer> late, List<Integer> tooLate) implements Reply {
+  record Acked(int count, List<Integer> late, List<Integer> tooLate, int superseded)
+      implements Reply {
+    public Acked(int count, List<Integer> late, List<Integer> tooLate) {
+      this(count, late, tooLate, 0);
+    }
+
     public Acked(int count, List<Integer> late) {
       this(count, late, List.of());
     }
@@ -79,6 +85,8 @@ public interface Depot {
    */
   record BehindSource() implements Reply {}
 
+  record SnapshotReply(SnapshotOutcome outcome) implements Reply {}
+
   /** Nothing was done, and asking again will not help. */
   record Refused(String reason) implements Reply {}
 
@@ -96,20 +104,29 @@ public interface Depot {
    *
    * @param scanner names a caller who may not read private values, and whose guesses are bounded
    * @param key what the caller sends with each try of these rows, or of some of them
+   * @param firstLine how many lines went under that key before these, if the caller says so
    */
-  record Origin(Optional<String> scanner, Optional<String> key) {
+  record Origin(Optional<String> scanner, Optional<String> key, OptionalLong firstLine) {
     public static final Origin TRUSTED = new Origin(Optional.empty(), Optional.empty());
+
+    public Origin(Optional<String> scanner, Optional<String> key) {
+      this(scanner, key, OptionalLong.empty());
+    }
 
     public void write(Out out) {
       new TaggedFields()
           .putIfPresent(1, scanner, (name, o) -> o.text(name))
           .putIfPresent(2, key, (text, o) -> o.text(text))
+          .putIfPresent(3, firstLine.stream().boxed().findAny(), (line, o) -> o.natural(line))
           .write(out);
     }
 
     public static Origin read(In in) {
       TaggedFields fields = TaggedFields.read(in);
-      return new Origin(fields.get(1, In::text), fields.get(2, In::text));
+      return new Origin(
+          fields.get(1, In::text),
+          fields.get(2, In::text),
+          fields.get(3, In::natural).map(OptionalLong::of).orElseGet(OptionalLong::empty));
     }
   }
 
@@ -170,6 +187,11 @@ public interface Depot {
   /** The same for each key's row of a reference, as it is before the next line with no clock. */
   default void currentRows(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
     done.accept(Optional.empty());
+  }
+
+  /** A step of the reference's snapshot with this id. Replies with a {@link SnapshotReply}. */
+  default void snapshot(int stream, String id, SnapshotStep step, Consumer<Reply> done) {
+    done.accept(new Refused("only the office takes snapshots"));
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.StagedRows;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.Member;
@@ -82,6 +83,7 @@ public final class DepotNode implements Depot {
     LogEndReplies.serve(host, catalog, committed, log.index());
     RevisionReport.serve(
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
+    StagedRows.dropAll(host.disk());
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }
@@ -100,7 +102,14 @@ public final class DepotNode implements Depot {
   public void append(
       Origin origin, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
-    submitAppend(new Request.Append(stream, batch, keepLate, origin), stream, batch, done);
+    submitAppend(appendOf(origin, stream, batch, keepLate), stream, batch, done);
+  }
+
+  /** A call may be forwarded twice, and a repeat of a reference's line could undo a later one. */
+  private Request.Append appendOf(Origin origin, int stream, FactBatch rows, boolean keepLate) {
+    boolean needsNonce = exists(stream) && streams.isReference(stream) && origin.key().isEmpty();
+    return new Request.Append(
+        stream, rows, keepLate, origin, needsNonce ? host.random().nextLong() : 0);
   }
 
   private void submitAppend(Request request, int stream, FactBatch batch, Consumer<Reply> done) {
@@ -182,6 +191,12 @@ public final class DepotNode implements Depot {
     page(new Request.CurrentRows(stream, from.orElse(new byte[0])), done);
   }
 
+  @Override
+  public void snapshot(int stream, String id, SnapshotStep step, Consumer<Reply> done) {
+    FactBatch rows = FactBatch.of(step instanceof SnapshotStep.Part part ? part.rows() : List.of());
+    submitAppend(new Request.Snapshot(stream, id, step), stream, rows, done);
+  }
+
   private void page(Request request, Consumer<Optional<Page>> done) {
     submit(
         request,
@@ -218,7 +233,7 @@ public final class DepotNode implements Depot {
       boolean keepLate,
       Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
-    var call = new Request.FromSource(step, new Request.Append(stream, batch, keepLate, origin));
+    var call = new Request.FromSource(step, appendOf(origin, stream, batch, keepLate));
     submitAppend(call, stream, batch, done);
   }
 
@@ -453,6 +468,9 @@ public final class DepotNode implements Depot {
         return;
       }
       boolean led = owner != null;
+      if (led) {
+        StagedRows.dropAll(host.disk());
+      }
       forwarded.sessionEnded();
       owner =
           lead == null

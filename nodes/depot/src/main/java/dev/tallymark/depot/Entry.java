@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.ChangeReceipt;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -18,7 +19,9 @@ public sealed interface Entry {
     return !(this instanceof Facts
         || this instanceof Receipt
         || this instanceof Sources
-        || this instanceof Kept);
+        || this instanceof Kept
+        || this instanceof OpenChanges
+        || this instanceof Freeze);
   }
 
   /**
@@ -147,6 +150,57 @@ public sealed interface Entry {
       return entry instanceof Carried carried ? carried.facts() : entry;
     }
   }
+
+  /**
+   * Changes of a reference whose times are not closed. No reader sees them, so they can still be
+   * withdrawn. Those that a close covers come again as {@link Facts}.
+   *
+   * @param withdrawn open changes that these supersede, whole, so that the entry can be undone
+   * @param isCarried whether it only says again what holds, because earlier entries are to expire
+   * @param salt a secret random number, as facts have
+   */
+  record OpenChanges(
+      int stream,
+      List<byte[]> withdrawn,
+      List<byte[]> rows,
+      List<ChangeReceipt> receipts,
+      boolean isCarried,
+      long salt)
+      implements Entry {
+    public OpenChanges {
+      withdrawn = FactBatch.of(withdrawn);
+      rows = FactBatch.of(rows);
+    }
+
+    public void write(Out out) {
+      FactBatch.of(withdrawn).write(out.natural(stream));
+      FactBatch.of(rows).write(out);
+      new TaggedFields()
+          .write(out.list(receipts, ChangeReceipt::write).flag(isCarried).fixed(salt));
+    }
+
+    public static OpenChanges read(In in) {
+      var changes =
+          new OpenChanges(
+              in.index(),
+              FactBatch.read(in),
+              FactBatch.read(in),
+              in.list(ChangeReceipt::read),
+              in.flag(),
+              in.fixed());
+      var _ = TaggedFields.read(in);
+      return changes;
+    }
+  }
+
+  /**
+   * The office's promise of a close: no change of this reference up to a time comes or goes any
+   * more. The {@link Close} follows once they have all been written as facts. Each entry of such
+   * facts comes directly after one of these.
+   *
+   * @param before the time of the reference's last such entry, so that this one can be undone
+   */
+  record Freeze(int stream, long before, long through) implements Entry {}
 
   /**
    * Changes of a reference that a purge keeps, once more. They count only once their first entries

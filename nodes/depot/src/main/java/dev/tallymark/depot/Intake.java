@@ -9,6 +9,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -48,9 +49,13 @@ final class Intake {
    * @param latest no new fact may have a later clock
    */
   Decision append(Request.Append call, long now, long latest) {
+    return append(call, false, now, latest);
+  }
+
+  Decision append(Request.Append call, boolean isFromSource, long now, long latest) {
     int stream = call.stream();
     if (references.isPresent()) {
-      return references.get().append(call, latest, secrets.nextLong());
+      return references.get().append(call, isFromSource, now, latest, secrets.nextLong());
     } else if (streams.isReference(stream)) {
       return new Decision(List.of(), new Depot.Refused("only the office takes references"));
     }
@@ -232,7 +237,7 @@ final class Intake {
         .orElseGet(Intake::noRoomForSources);
   }
 
-  private static Decision noRoomForSources() {
+  static Decision noRoomForSources() {
     return new Decision(
         List.of(),
         new Depot.Refused(
@@ -246,13 +251,33 @@ final class Intake {
 
   private Decision close(long through, List<Integer> named, IntToLongFunction latest) {
     if (references.orElse(null) instanceof ReferenceIntake office) {
-      return closeStreams(
-          through,
-          office.closable(named, through),
-          stream ->
-              office.isHeld(stream, sources.state()) ? Time.NEVER : latest.applyAsLong(stream));
+      return closeReferences(office, through, office.closable(named, through), latest);
     }
     return closeStreams(through, named, latest);
+  }
+
+  /** A reference with open changes up to that time is frozen, which is as good a promise. */
+  private Decision closeReferences(
+      ReferenceIntake office, long through, List<Integer> named, IntToLongFunction latest) {
+    var freezes = new ArrayList<Entry>();
+    var atOnce = new HashMap<Integer, Long>();
+    long standing = named.isEmpty() ? through : Time.FOR_EVER;
+    for (int stream : named) {
+      long closed = office.closedThrough(stream);
+      long allowed =
+          office.isHeld(stream, sources.state())
+              ? Time.NEVER
+              : Math.min(through, latest.applyAsLong(stream));
+      if (allowed > closed) {
+        office
+            .freezeFor(stream, allowed)
+            .ifPresentOrElse(freezes::add, () -> atOnce.put(stream, allowed));
+      }
+      standing = Math.min(standing, Math.max(closed, allowed));
+    }
+    freezes.addAll(
+        closeStreams(through, named, stream -> atOnce.getOrDefault(stream, Time.NEVER)).entries());
+    return new Decision(freezes, new Depot.Closed(through, standing));
   }
 
   /** It runs cold once a second, and answers wait for it, so it uses no streams. */

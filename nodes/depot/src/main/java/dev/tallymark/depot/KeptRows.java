@@ -39,6 +39,7 @@ final class KeptRows implements Reaper.Ripe {
   /** The last change that was read. The next one decides whether it stays. */
   private ReferenceIndex.@Nullable Indexed undecided;
 
+  private final CarriedChanges openChanges;
   private long end = Long.MAX_VALUE;
 
   /** The index must have been swept of the last purge's rows. */
@@ -47,6 +48,7 @@ final class KeptRows implements Reaper.Ripe {
     this.through = through;
     this.purged = purged;
     start = log.length();
+    openChanges = new CarriedChanges(log, purged);
     totals = log.index().totals();
     streamsLeft.addAll(referencesOf(log.streams()));
   }
@@ -63,6 +65,9 @@ final class KeptRows implements Reaper.Ripe {
 
   /** The caller appends them at once. The last is a close, which says again what is closed. */
   List<Entry> nextEntries(long salt) {
+    if (streamsLeft.isEmpty() && !openChanges.isDone()) {
+      return openChanges.nextEntries(salt);
+    }
     if (streamsLeft.isEmpty()) {
       end = log.length() + 1;
       return List.of(new Entry.Close(log.marks()));

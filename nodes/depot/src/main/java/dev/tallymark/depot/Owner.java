@@ -49,6 +49,8 @@ final class Owner {
   private final QuorumPromise quorum;
   private final Reaper reaper;
   private final ReferencePurger purger;
+  private final ReferenceReleases releases;
+  private final ReferenceSnapshots snapshots;
   private final SiteReporter reporter;
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
@@ -90,13 +92,10 @@ final class Owner {
     streams = log.streams();
     recordedEarlier = log.recordedSchemaRevision();
     isOffice = site.isOffice();
-    intake =
-        new Intake(
-            log,
-            host.random(),
-            isOffice
-                ? Optional.of(new ReferenceIntake(log, () -> closer != null))
-                : Optional.empty());
+    var references = new ReferenceIntake(log, () -> closer != null);
+    intake = new Intake(log, host.random(), Optional.of(references).filter(_ -> isOffice));
+    releases = new ReferenceReleases(log, lead, host.random());
+    snapshots = new ReferenceSnapshots(host, log, lead, references, this::record);
     lateness = new LatenessMeter(host, streams);
     reporter =
         new SiteReporter(
@@ -149,6 +148,9 @@ final class Owner {
       adoptFleetsClock();
     }
     closeAll(joinedAt);
+    if (isOffice) {
+      releases.proceed();
+    }
     followClockSetting(
         isOffice ? log.horizon(log.length()) : closesReporter.leastFinite(log.marks()));
     pause.start();
@@ -310,7 +312,7 @@ final class Owner {
         streams.known().learn(changes);
         carryOut(inner, done);
       }
-      case Request.Append append -> replyWhenCommitted(take(append), done);
+      case Request.Append append -> replyWhenCommitted(take(append, false), done);
       case Request.Close(long through, _) when inTheFuture(through) -> refuseFuture(through, done);
       case Request.FromSource(_, Request.Close(long through, _)) when inTheFuture(through) ->
           refuseFuture(through, done);
@@ -322,16 +324,30 @@ final class Owner {
       case Request.FromSource call -> replyWhenCommitted(take(call), done);
       case Request.ChangeSources(SourceState change) ->
           lead.whenConfirmed(() -> changeSources(change, done));
-      case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
-      case Request.CurrentRows rows ->
+      case Request.Snapshot _ when !isOffice ->
+          done.accept(new Response.Replied(new Depot.Refused("only the office takes snapshots")));
+      case Request.Snapshot step ->
           lead.whenConfirmed(
-              () -> {
-                Response page = CurrentRows.page(log, rows);
-                lead.whenCommitted(() -> done.accept(page));
-              });
+              () ->
+                  snapshots.take(
+                      step,
+                      reply -> lead.whenCommitted(() -> done.accept(new Response.Replied(reply)))));
+      case Request.Audit(int stream, byte[] cursor) when isOffice && streams.isReference(stream) ->
+          replyWithPage(() -> ReferenceAudit.page(log, stream, cursor), done);
+      case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
+      case Request.CurrentRows rows -> replyWithPage(() -> CurrentRows.page(log, rows), done);
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
+  }
+
+  /** For a page of the office's index, which is ahead of what is committed. */
+  private void replyWithPage(Supplier<Response> read, Consumer<Response> done) {
+    lead.whenConfirmed(
+        () -> {
+          Response page = read.get();
+          lead.whenCommitted(() -> done.accept(page));
+        });
   }
 
   private void refuseFuture(long through, Consumer<Response> done) {
@@ -432,16 +448,16 @@ final class Owner {
         boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
         yield intake.fromSource(
             needless ? new SourceStep(call.step().after(), Map.of()) : call.step(),
-            () -> take(append));
+            () -> take(append, true));
       }
     };
   }
 
-  private Intake.Decision take(Request.Append append) {
+  private Intake.Decision take(Request.Append append, boolean isFromSource) {
     if (closer == null) {
-      return intake.append(append, Time.NEVER, limits.latestFact());
+      return intake.append(append, isFromSource, Time.NEVER, limits.latestFact());
     }
-    Intake.Decision decision = intake.append(append, lead.now(), limits.latestFact());
+    Intake.Decision decision = intake.append(append, isFromSource, lead.now(), limits.latestFact());
     closer.answered(append.origin());
     if (isOffice) {
       return decision;
@@ -507,12 +523,21 @@ final class Owner {
   }
 
   private void record(Intake.Decision decision) {
-    if (!decision.entries().isEmpty()) {
+    record(decision.entries());
+    if (!decision.entries().isEmpty()
+        && decision.reply() instanceof Depot.Closed closed
+        && closed.through() == Time.FOR_EVER) {
+      lead.whenCommitted(this::reportEnds);
+    }
+  }
+
+  private void record(List<Entry> entries) {
+    if (!entries.isEmpty()) {
       recordSchema();
       recordListing();
-      lead.append(decision.entries());
-      if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
-        lead.whenCommitted(this::reportEnds);
+      lead.append(entries);
+      if (isOffice && entries.stream().anyMatch(Entry.Freeze.class::isInstance)) {
+        releases.proceed();
       }
     }
   }

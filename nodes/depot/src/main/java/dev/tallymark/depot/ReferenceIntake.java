@@ -1,44 +1,47 @@
 package dev.tallymark.depot;
 
-import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.depot.ReferenceEdit.Held;
+import dev.tallymark.depot.ReferenceEdit.Slot;
+import dev.tallymark.depot.log.ChangeReceipt;
+import dev.tallymark.depot.log.ChangeReceipts;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
- * Decides what a call adds to the office's log. A key has at most one change at any time, so every
- * read of it has one answer. Like {@link Intake}, it goes by the whole log, committed or not.
+ * Decides what a call adds to the office's log. Like {@link Intake}, it goes by the whole log,
+ * committed or not.
+ *
+ * <p>A change stays open until a close covers it, and only then do {@link ReferenceReleases} give
+ * it to the readers. So a later change can take its place, and no reader has to forget a row.
  */
 final class ReferenceIntake {
   /** The claims that hold back every close of their reference have names that begin so. */
   static final String SNAPSHOT_CLAIM = "snapshot/";
 
-  private static final long LAST_CLOCK = -Reference.BEGINNING;
-
-  private record Key(int stream, ByteBuffer values) {}
-
-  private record Slot(Key key, long clock) {}
+  static final long LAST_CLOCK = -Reference.BEGINNING;
 
   private final Log log;
   private final Streams streams;
   private final ReferenceIndex index;
   private final BooleanSupplier closesByClock;
 
-  /** For keys that keep changing, a clock below which all that are not closed are taken. */
-  private final Map<Key, Long> takenBelow = new HashMap<>();
+  /** By stream, while a snapshot is being stored: the changes that have come since it began. */
+  private final Map<Integer, Set<Slot>> afterSnapshot = new HashMap<>();
 
   ReferenceIntake(Log log, BooleanSupplier closesByClock) {
     this.log = log;
@@ -47,31 +50,43 @@ final class ReferenceIntake {
     index = log.index().references();
   }
 
-  /** {@code latest} bounds the clocks of new rows. */
-  Intake.Decision append(Request.Append call, long latest, long salt) {
-    if (!streams.isReference(call.stream())) {
+  /**
+   * @param now the time of day, or {@link Time#NEVER} where closes do not follow it
+   * @param latest bounds the clocks of new rows
+   */
+  Intake.Decision append(
+      Request.Append call, boolean isFromSource, long now, long latest, long salt) {
+    int stream = call.stream();
+    if (!streams.isReference(stream)) {
       return refusal(new Depot.Refused("the office takes only references"));
     }
-    List<ReferenceRow> given =
-        call.rows().stream().map(streams.referenceRows(call.stream())).toList();
-    var lines = new Lines(call.stream(), latest, index.mayHaveAnyKeyOf(call.stream(), given));
-    given.forEach(lines::take);
+    var lines = new Lines(call, isFromSource, latest);
+    lines.takeAll();
     if (!lines.conflicts.isEmpty()) {
       return refusal(new Depot.Conflict(lines.conflicts));
     } else if (!lines.late.isEmpty()) {
       return refusal(new Depot.Late(lines.late));
     } else if (!lines.farAhead.isEmpty()) {
       return refusal(new Depot.FarAhead(lines.farAhead, latest));
+    } else if (lines.edit.superseded() > 0 && lines.edit.bytes() > Depot.MAX_APPEND_BYTES) {
+      return refusal(
+          new Depot.Refused(
+              "a call's rows and those that they supersede may take %d bytes. Send fewer keys at a time, or close the reference first"
+                  .formatted(Depot.MAX_APPEND_BYTES)));
     }
-    takenBelow.putAll(lines.busy);
-    List<byte[]> stored =
-        streams.stored(
-            call.stream(), lines.fresh.values().stream().map(ReferenceRow::encode).toList());
+    List<ReferenceRow> changes = new ArrayList<>(lines.edit.added());
+    changes.addAll(lines.confirmed);
+    if (afterSnapshot.get(stream) instanceof Set<Slot> slots) {
+      changes.forEach(row -> slots.add(Slot.of(row)));
+    }
+    long time =
+        changes.stream()
+            .mapToLong(ReferenceRow::clock)
+            .reduce(Math.max(now, lines.closed), Math::max);
+    List<ChangeReceipt> receipt = lines.known.receipt(salt, time).stream().toList();
     return new Intake.Decision(
-        stored.isEmpty()
-            ? List.of()
-            : List.of(new Entry.Facts(call.stream(), FactBatch.of(stored).salted(salt))),
-        new Depot.Acked(call.rows().size(), List.of()));
+        lines.edit.whole(receipt, salt),
+        new Depot.Acked(call.rows().size(), List.of(), List.of(), lines.edit.superseded()));
   }
 
   private static Intake.Decision refusal(Depot.Reply reply) {
@@ -80,99 +95,177 @@ final class ReferenceIntake {
 
   /** What becomes of the lines of one call, in their order. */
   private final class Lines {
-    final Map<Slot, ReferenceRow> fresh = new LinkedHashMap<>();
-    final Map<Key, Long> busy = new HashMap<>();
+    final ReferenceEdit edit;
+    final ChangeReceipts.Call known;
+    final long closed;
     final List<Integer> conflicts = new ArrayList<>();
     final List<Integer> late = new ArrayList<>();
     final List<Integer> farAhead = new ArrayList<>();
 
-    private final Map<Key, Long> latestFresh = new HashMap<>();
-    private final int stream;
-    private final long closed;
+    /** Rows that are not closed, and that a line says again. */
+    final List<ReferenceRow> confirmed = new ArrayList<>();
+
+    private final List<ReferenceRow> rows;
+    private final boolean isFromSource;
+    private final boolean takesLate;
+    private final long firstOpen;
     private final long latest;
-    private final Function<byte[], ReferenceRow> reader;
-    private int line = -1;
 
-    /** If not, the log has no change of any of the call's keys, and is not asked. */
-    private final boolean mayBeLogged;
-
-    Lines(int stream, long latest, boolean mayBeLogged) {
-      this.mayBeLogged = mayBeLogged;
-      this.stream = stream;
+    Lines(Request.Append call, boolean isFromSource, long latest) {
+      this.isFromSource = isFromSource;
       this.latest = latest;
-      closed = Mark.of(log.marks(), stream).through();
-      reader = streams.referenceRows(stream);
+      int stream = call.stream();
+      takesLate = isFromSource && call.keepLate();
+      closed = closedThrough(stream);
+      firstOpen = ReferenceRow.firstOpen(closed);
+      rows = call.rows().stream().map(streams.referenceRows(stream)).toList();
+      edit = new ReferenceEdit(log, stream, index.mayHaveAnyKeyOf(stream, rows));
+      Depot.Origin origin = call.origin();
+      String key = origin.key().orElseGet(() -> Long.toString(call.nonce()));
+      // A deletion is blank in an added column, whatever its default, so only its key is stable.
+      List<byte[]> said = new ArrayList<>(streams.stored(stream, call.rows()));
+      for (int line = 0; line < rows.size(); line++) {
+        ReferenceRow row = rows.get(line);
+        if (row.isDeletion()) {
+          said.set(line, new Out().bytes(row.key()).signed(row.clock()).toBytes());
+        }
+      }
+      known = index.receipts().of(stream, key, origin.firstLine(), said);
     }
 
-    void take(ReferenceRow row) {
-      line++;
-      var key = new Key(stream, ByteBuffer.wrap(row.key()));
-      if (row.clock() >= ReferenceRow.UNSTAMPED_AFTER_ALL) {
-        takeUnstamped(key, row);
-      } else if (held(key, row.clock()).orElse(null) instanceof ReferenceRow other) {
-        if (!other.saysTheSameAs(row)) {
-          conflicts.add(line);
+    void takeAll() {
+      // An undated line that was taken before has superseded those above it, even if they are new.
+      var lastRepeat = new HashMap<ByteBuffer, Integer>();
+      for (int line = 0; line < rows.size(); line++) {
+        if (known.isRepeat(line) && isUndated(line)) {
+          lastRepeat.put(ByteBuffer.wrap(rows.get(line).key()), line);
         }
-      } else if (row.clock() <= closed) {
-        late.add(line);
-      } else if (row.clock() > latest) {
-        farAhead.add(line);
-      } else {
-        add(key, row);
+      }
+      for (int line = 0; line < rows.size(); line++) {
+        ReferenceRow row = rows.get(line);
+        if (known.isRepeat(line)) {
+          continue;
+        }
+        if (!isUndated(line)) {
+          takeDated(line, RowDates.dated(row, row.clock(), RowDates.OWN));
+        } else if (lastRepeat.getOrDefault(ByteBuffer.wrap(row.key()), -1) > line) {
+          known.take(line);
+        } else {
+          takeUndated(line, row);
+        }
       }
     }
 
-    private void takeUnstamped(Key key, ReferenceRow row) {
-      if (mayBeLogged && index.hasRequest(stream, row)) {
+    private boolean isUndated(int line) {
+      return rows.get(line).clock() == ReferenceRow.UNSTAMPED;
+    }
+
+    private void takeUndated(int line, ReferenceRow row) {
+      if (firstOpen > LAST_CLOCK) {
+        late.add(line);
         return;
       }
-      long first = ReferenceRow.firstOpen(closed);
-      long clock =
-          first > LAST_CLOCK
-              ? first
-              : row.clock() == ReferenceRow.UNSTAMPED
-                  ? firstFree(key, first)
-                  : afterAll(key, first);
-      if (clock > LAST_CLOCK) {
-        late.add(line);
+      ReferenceRow stamped =
+          isFromSource ? stampedForSource(row) : RowDates.dated(row, firstOpen, RowDates.STAMPED);
+      edit.supersede(stamped, edit.between(row.key(), stamped.clock(), Time.FOR_EVER), _ -> true);
+      known.take(line);
+    }
+
+    /**
+     * Among dated rows, as a tombstone is, it would otherwise be as old as the source's backlog.
+     */
+    private ReferenceRow stampedForSource(ReferenceRow row) {
+      long written = row.request();
+      if (written > 0 && written <= Math.min(latest, LAST_CLOCK)) {
+        List<Held> open = edit.between(row.key(), firstOpen, Time.FOR_EVER);
+        List<Held> all = open.isEmpty() ? edit.between(row.key(), Time.NEVER, closed) : open;
+        if (!all.isEmpty() && !RowDates.isStamped(all.getLast().row())) {
+          return RowDates.dated(row, Math.max(written, firstOpen), RowDates.WRITTEN);
+        }
+      }
+      return RowDates.dated(row, firstOpen, RowDates.STAMPED_FOR_SOURCE);
+    }
+
+    private void takeDated(int line, ReferenceRow row) {
+      long clock = row.clock();
+      Optional<ReferenceRow> held = edit.at(row.key(), clock);
+      boolean isHeld = held.filter(row::saysTheSameAs).isPresent();
+      if (clock <= closed) {
+        if (takesLate && firstOpen <= LAST_CLOCK) {
+          takeLate(line, row, isHeld);
+        } else if (!isHeld) {
+          (held.isPresent() ? conflicts : late).add(line);
+        }
+      } else if (clock > latest && held.isEmpty()) {
+        farAhead.add(line);
+      } else if (isFromSource) {
+        takeInOrder(line, row, clock);
+      } else if (isHeld) {
+        confirmed.add(row);
+        known.take(line);
+      } else if (held.isPresent()) {
+        conflicts.add(line);
       } else {
-        add(key, row.with(row.reference().clock(), clock));
+        edit.add(row);
+        known.take(line);
       }
     }
 
-    /** Closes only rise, so this is later than every stamp that the key has had. */
-    private long firstFree(Key key, long first) {
-      long clock = Math.max(first, busy.getOrDefault(key, takenBelow.getOrDefault(key, first)));
-      while (held(key, clock).isPresent()) {
-        clock++;
+    private void takeLate(int line, ReferenceRow row, boolean isHeld) {
+      long clock = row.clock();
+      List<Held> since = edit.between(row.key(), clock + 1, firstOpen);
+      boolean holdsNow =
+          since.isEmpty()
+              ? isHeld
+              : since.getLast().row().saysTheSameAs(row)
+                  && since.getLast().row().request() == RowDates.late(clock);
+      if (!holdsNow && since.stream().noneMatch(held -> RowDates.isNewerThan(held.row(), clock))) {
+        takeInOrder(line, RowDates.dated(row, firstOpen, RowDates.late(clock)), clock);
       }
-      if (clock > first + 1) {
-        busy.put(key, clock + 1);
-      }
-      return clock;
     }
 
-    private long afterAll(Key key, long first) {
-      long logged =
-          mayBeLogged
-              ? index.latestFrom(stream, key.values.array(), first).orElse(first - 1)
-              : first - 1;
-      return Math.max(logged, latestFresh.getOrDefault(key, logged)) + 1;
+    /** A source's line follows all that came before it, but for rows with a later date. */
+    private void takeInOrder(int line, ReferenceRow row, long clock) {
+      edit.supersede(
+          row,
+          edit.between(row.key(), row.clock(), Time.FOR_EVER),
+          other -> !RowDates.isNewerThan(other, clock));
+      known.take(line);
     }
+  }
 
-    private Optional<ReferenceRow> held(Key key, long clock) {
-      return Optional.ofNullable(fresh.get(new Slot(key, clock)))
-          .or(
-              () ->
-                  mayBeLogged
-                      ? index.find(stream, key.values.array(), clock).map(reader)
-                      : Optional.empty());
-    }
+  /** No row up to this time can come or go any more, though the readers may not have them all. */
+  static long closedThrough(Log log, int stream) {
+    long frozen = log.index().references().open().frozenThrough(stream);
+    return Math.max(Mark.of(log.marks(), stream).through(), frozen);
+  }
 
-    private void add(Key key, ReferenceRow row) {
-      fresh.put(new Slot(key, row.clock()), row);
-      latestFresh.merge(key, row.clock(), Math::max);
-    }
+  long closedThrough(int stream) {
+    return closedThrough(log, stream);
+  }
+
+  /** What a close beyond {@link #closedThrough} must begin with, if rows have to go before it. */
+  Optional<Entry> freezeFor(int stream, long through) {
+    long released = Mark.of(log.marks(), stream).through();
+    long frozen = index.open().frozenThrough(stream);
+    return frozen > released || index.open().hasAny(stream, released, through)
+        ? Optional.of(new Entry.Freeze(stream, frozen, through))
+        : Optional.empty();
+  }
+
+  /** The set gains the slots of all changes that come from now on, until {@link #snapshotEnded}. */
+  Set<Slot> snapshotBegins(int stream) {
+    var slots = new HashSet<Slot>();
+    afterSnapshot.put(stream, slots);
+    return slots;
+  }
+
+  boolean isStoringSnapshot(int stream) {
+    return afterSnapshot.containsKey(stream);
+  }
+
+  void snapshotEnded(int stream) {
+    afterSnapshot.remove(stream);
   }
 
   /**
@@ -181,23 +274,23 @@ final class ReferenceIntake {
    * stays so until a close names it, which says that its first snapshot is whole.
    */
   List<Integer> closable(List<Integer> named, long through) {
-    takenBelow.clear();
     boolean all = named.equals(Depot.ALL_STREAMS);
     boolean onlyLoaded = all && through != Time.FOR_EVER && closesByClock.getAsBoolean();
     return (all ? streams.all() : named)
         .stream()
             .filter(stream -> streams.isReference(stream) && !Streams.isCompanion(stream))
-            .filter(stream -> !onlyLoaded || Mark.of(log.marks(), stream).through() != Time.NEVER)
+            .filter(stream -> !onlyLoaded || closedThrough(stream) != Time.NEVER)
             .toList();
   }
 
-  /** No close passes a snapshot that is under way, so no answer rests on a part of one. */
+  /** No close passes a snapshot that is stored in part, so no answer rests on a part of one. */
   boolean isHeld(int stream, SourceState sources) {
     String name = streams.known().newest().streams().get(stream).name();
-    return sources.claims().entrySet().stream()
-        .anyMatch(
-            claim ->
-                claim.getKey().startsWith(SNAPSHOT_CLAIM)
-                    && claim.getValue().stream().equals(name));
+    return isStoringSnapshot(stream)
+        || sources.claims().entrySet().stream()
+            .anyMatch(
+                claim ->
+                    claim.getKey().startsWith(SNAPSHOT_CLAIM)
+                        && claim.getValue().stream().equals(name));
   }
 }

@@ -12,8 +12,13 @@ import java.util.Optional;
 sealed interface Request {
   sealed interface AppendOrClose extends Request {}
 
-  record Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin)
+  /** At the office, {@code nonce} stands for a key that the caller has not given. */
+  record Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin, long nonce)
       implements AppendOrClose {
+    Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin) {
+      this(stream, rows, keepLate, origin, 0);
+    }
+
     Append(int stream, List<byte[]> rows, boolean keepLate) {
       this(stream, rows, keepLate, Depot.Origin.TRUSTED);
     }
@@ -29,6 +34,8 @@ sealed interface Request {
   record Audit(int stream, byte[] cursor) implements Request {}
 
   record CurrentRows(int stream, byte[] cursor) implements Request {}
+
+  record Snapshot(int stream, String id, SnapshotStep step) implements Request {}
 
   record Count(int stream, long through, Optional<Recount> from) implements Request {}
 
@@ -58,6 +65,7 @@ sealed interface Request {
       case Append append -> Entries.weight(append.rows());
       case FromSource(SourceStep step, AppendOrClose request) -> step.weight() + request.weight();
       case ChangeSources(SourceState change) -> change.weight();
+      case Snapshot(_, _, SnapshotStep.Part part) -> Entries.weight(part.rows());
       default -> 0;
     };
   }
@@ -65,9 +73,15 @@ sealed interface Request {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Append(int stream, List<byte[]> rows, boolean keepLate, Depot.Origin origin) -> {
+      case Append(
+              int stream,
+              List<byte[]> rows,
+              boolean keepLate,
+              Depot.Origin origin,
+              long nonce) -> {
         FactBatch.of(rows).write(out.octet(0).natural(stream));
         origin.write(out.flag(keepLate));
+        out.signed(nonce);
       }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
@@ -85,6 +99,8 @@ sealed interface Request {
       case CloseAhead(long through, List<Integer> streams) ->
           out.octet(20).signed(through).list(streams, (stream, o) -> o.natural(stream));
       case CurrentRows(int stream, byte[] cursor) -> out.octet(60).natural(stream).bytes(cursor);
+      case Snapshot(int stream, String id, SnapshotStep step) ->
+          step.write(out.octet(61).natural(stream).text(id));
       case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
       case Count(int stream, long through, Optional<Recount> from) -> {
         out.octet(3).natural(stream).signed(through).flag(from.isPresent());
@@ -106,6 +122,7 @@ sealed interface Request {
     return switch (kind) {
       case 20 -> new CloseAhead(in.signed(), in.list(In::index));
       case 60 -> new CurrentRows(in.index(), in.bytes());
+      case 61 -> new Snapshot(in.index(), in.text(), SnapshotStep.read(in));
       case 2 -> new Audit(in.index(), in.bytes());
       case 3 ->
           new Count(
@@ -122,7 +139,8 @@ sealed interface Request {
 
   private static AppendOrClose appendOrClose(int kind, In in) {
     return switch (kind) {
-      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag(), Depot.Origin.read(in));
+      case 0 ->
+          new Append(in.index(), FactBatch.read(in), in.flag(), Depot.Origin.read(in), in.signed());
       case 1 -> new Close(in.signed(), in.list(In::index));
       default -> throw new In.Malformed("not a request");
     };

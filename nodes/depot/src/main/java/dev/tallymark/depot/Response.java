@@ -16,11 +16,14 @@ sealed interface Response {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Replied(Depot.Acked(int count, List<Integer> late, List<Integer> tooLate)) ->
+      case Replied(
+              Depot.Acked(int count, List<Integer> late, List<Integer> tooLate, int superseded)) ->
           out.octet(0)
               .natural(count)
               .list(late, (line, o) -> o.natural(line))
-              .list(tooLate, (line, o) -> o.natural(line));
+              .list(tooLate, (line, o) -> o.natural(line))
+              .natural(superseded);
+      case Replied(Depot.SnapshotReply(SnapshotOutcome outcome)) -> outcome.write(out.octet(61));
       case Replied(Depot.Late(List<Integer> late)) ->
           out.octet(1).list(late, (line, o) -> o.natural(line));
       case Replied(Depot.Conflict(List<Integer> lines)) ->
@@ -52,7 +55,10 @@ sealed interface Response {
   static Response decode(byte[] bytes) {
     var in = new In(bytes);
     return switch (in.octet()) {
-      case 0 -> new Replied(new Depot.Acked(in.index(), in.list(In::index), in.list(In::index)));
+      case 0 ->
+          new Replied(
+              new Depot.Acked(in.index(), in.list(In::index), in.list(In::index), in.index()));
+      case 61 -> new Replied(new Depot.SnapshotReply(SnapshotOutcome.read(in)));
       case 1 -> new Replied(new Depot.Late(in.list(In::index)));
       case 2 -> new Replied(new Depot.Closed(in.signed(), in.signed()));
       case 20 ->

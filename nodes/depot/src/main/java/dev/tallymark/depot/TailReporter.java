@@ -119,7 +119,14 @@ final class TailReporter {
           true;
       case Entry.State state ->
           state.piece().length == 0 || Format3SourceNotes.areIn(state) || LoggedPause.wrote(state);
-      case Entry.Facts _, Entry.Receipt _, Entry.Carried _, Entry.Kept _, Entry.Close _ -> false;
+      case Entry.Facts _,
+          Entry.Receipt _,
+          Entry.Carried _,
+          Entry.Kept _,
+          Entry.OpenChanges _,
+          Entry.Freeze _,
+          Entry.Close _ ->
+          false;
     };
   }
 }

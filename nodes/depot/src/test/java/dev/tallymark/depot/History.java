@@ -89,6 +89,8 @@ final class History {
           Entry.State _,
           Entry.Carried _,
           Entry.Kept _,
+          Entry.OpenChanges _,
+          Entry.Freeze _,
           Entry.Quorum _,
           Entry.Expire _ -> {}
       case Entry.Join join ->

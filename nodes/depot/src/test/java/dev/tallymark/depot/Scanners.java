@@ -101,7 +101,7 @@ final class Scanners {
         once(
             at,
             reply -> {
-              if (reply instanceof Depot.Acked(int count, List<Integer> lines, _)) {
+              if (reply instanceof Depot.Acked(int count, List<Integer> lines, _, _)) {
                 assertThat(count).isEqualTo(rows.size());
                 assertThat(rig.copiesOf(rows)).isGreaterThanOrEqualTo(nemesis.copiesDue());
                 IntStream.range(0, count)

@@ -4,6 +4,7 @@ import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One change of a {@link Reference}. It stays in the form of {@link Values}, since a snapshot has
@@ -12,11 +13,6 @@ import java.util.Arrays;
 public final class ReferenceRow {
   /** The clock of a line that the office has yet to stamp. */
   public static final long UNSTAMPED = Time.FOR_EVER;
-
-  /**
-   * The same for a source's line, which must also follow its key's rows that are not closed yet.
-   */
-  public static final long UNSTAMPED_AFTER_ALL = UNSTAMPED - 1;
 
   private final Reference reference;
   private final byte[] row;
@@ -88,6 +84,19 @@ public final class ReferenceRow {
                   other.starts[at + 1]);
     }
     return same;
+  }
+
+  /** The change that deletes this one's key, at the same time. */
+  public ReferenceRow asDeletion() {
+    var deletion = new Out(row.length);
+    for (int at = 0; at + 1 < starts.length; at++) {
+      if (reference.isValue(at)) {
+        deletion.raw(Values.encode(List.of(reference.blank(at))));
+      } else {
+        deletion.raw(row, starts[at], starts[at + 1] - starts[at]);
+      }
+    }
+    return new ReferenceRow(reference, deletion.toBytes()).with(reference.deleted(), 1);
   }
 
   public ReferenceRow with(int column, long value) {

@@ -209,6 +209,10 @@ public final class DepotClient {
     return new ReferenceClient(this, name);
   }
 
+  SnapshotSender snapshotOf(String reference) {
+    return new SnapshotSender(nodes, reference, this::withUnit);
+  }
+
   void forEachLine(String path, ReferenceClient.Sink each)
       throws IOException, InterruptedException {
     try (Lines lines = nodes.insist(node -> nodes.open(node, path, Optional.empty()))) {

@@ -1,12 +1,7 @@
 package dev.tallymark.client;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.UUID;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Changes one reference, at the office. Rows are JSON objects, each on one line. Threads may share
@@ -16,7 +11,7 @@ public final class ReferenceClient {
   /** The earliest clock. A close through it says that the first snapshot is whole. */
   public static final long BEGINNING = -(1L << 53);
 
-  /** All the rows of a snapshot. It is read twice, and must give the same rows both times. */
+  /** All the rows of a snapshot. They are read again if the office's owner changes meanwhile. */
   @FunctionalInterface
   public interface Rows {
     void forEach(Sink sink) throws IOException, InterruptedException;
@@ -27,15 +22,28 @@ public final class ReferenceClient {
     void take(String row) throws IOException, InterruptedException;
   }
 
-  /** How many keys a snapshot has added, changed, deleted and left as they were. */
-  public record Difference(long added, long changed, long deleted, long unchanged) {}
+  /**
+   * How many keys a snapshot has added, changed, deleted and left as they were.
+   *
+   * @param superseded how many rows, whose times were not closed yet, it has taken the place of
+   */
+  public record Difference(
+      long added, long changed, long deleted, long unchanged, long superseded) {}
 
-  /** Nothing was sent, because of the row that was given last. */
+  /** Nothing was stored, because of one row. */
   public static final class BadRow extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
-    BadRow(String reason) {
+    private final long number;
+
+    BadRow(long number, String reason) {
       super(reason);
+      this.number = number;
+    }
+
+    /** How many rows came before it. */
+    public long number() {
+      return number;
     }
   }
 
@@ -49,7 +57,8 @@ public final class ReferenceClient {
 
   /**
    * Gives their keys these rows, in order. A row with no clock holds from just after the office's
-   * close, and one with {@code "_deleted": true} deletes its key.
+   * close, in the place of its key's rows that are not closed yet. One with {@code "_deleted":
+   * true} deletes its key.
    *
    * @throws Refused if a row's time is closed, or its key has another row at that time
    */
@@ -63,68 +72,12 @@ public final class ReferenceClient {
   }
 
   /**
-   * Makes these the only rows, and sends just what differs. The reference is not closed meanwhile,
-   * so no answer rests on a part of the snapshot. If this fails midway, its readers wait until
-   * another snapshot is whole.
+   * Makes these the only rows, all at one time. The office checks them all, and stores just what
+   * differs.
+   *
+   * @throws Refused with 409, if a later snapshot has begun meanwhile
    */
   public Difference snapshot(Rows rows) throws IOException, InterruptedException {
-    var prints = new RowPrints(columns());
-    rows.forEach(prints::add);
-    String claim = claim();
-    // They are sent afterwards, since the office ends a listing that is not read for a while.
-    var deletions = new ArrayList<String>();
-    current(held -> prints.compare(held).ifPresent(deletions::add));
-    try (var batches = new SnapshotBatches(this)) {
-      for (String deletion : deletions) {
-        batches.take(deletion);
-      }
-      rows.forEach(
-          row -> {
-            if (prints.takeIfDifferent(row)) {
-              batches.take(row);
-            }
-          });
-      batches.finish();
-    }
-    Difference difference = prints.finish(deletions.size());
-    release(claim);
-    return difference;
-  }
-
-  private JsonNode columns() throws IOException, InterruptedException {
-    return office
-        .source()
-        .confirmedSchema()
-        .path("references")
-        .valueStream()
-        .filter(one -> one.path("name").asString().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("the schema has no reference `" + name + "`"))
-        .path("columns");
-  }
-
-  /** It takes the place of a snapshot that was broken off. */
-  private String claim() throws IOException, InterruptedException {
-    String prefix = "snapshot/" + name + "/";
-    var claims = new TreeMap<String, String>();
-    office.source().claims().keySet().stream()
-        .filter(other -> other.startsWith(prefix))
-        .forEach(other -> claims.put(other, ""));
-    String own = prefix + UUID.randomUUID();
-    claims.put(own, name);
-    office.source().setClaims(claims);
-    return own;
-  }
-
-  private void release(String claim) throws IOException, InterruptedException {
-    if (!office.source().claims().containsKey(claim)) {
-      throw new IOException(
-          "another snapshot of `"
-              + name
-              + "` began meanwhile, and the two may be mixed. Send the right one again");
-    }
-    office.source().setClaims(Map.of(claim, ""));
-    office.inMilliseconds().closeThrough(BEGINNING, name);
+    return office.snapshotOf(name).send(rows);
   }
 }

@@ -12,26 +12,36 @@ import java.util.concurrent.Future;
 
 /**
  * Sends a snapshot's lines in batches, a few at once, so that the file is read while the office
- * works. No two lines have one key, so their order does not matter.
+ * works. Each says where it lies, so their order does not matter.
  */
 final class SnapshotBatches implements ReferenceClient.Sink, AutoCloseable {
+  interface Post {
+    /** {@code first} is how many lines come before these. */
+    void send(long first, List<String> lines) throws IOException, InterruptedException;
+  }
+
   /** The office looks at nothing else while it takes a batch, and its closes wait. */
   private static final int BATCH_CHARS = 256 << 10;
 
   private static final int MOST_UNDER_WAY = 4;
 
-  private final ReferenceClient reference;
+  private final Post post;
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
   private final Deque<Future<?>> underWay = new ArrayDeque<>();
   private List<String> batch = new ArrayList<>();
   private int chars;
+  private long count;
 
-  SnapshotBatches(ReferenceClient reference) {
-    this.reference = reference;
+  SnapshotBatches(Post post) {
+    this.post = post;
   }
 
   @Override
   public void take(String line) throws IOException, InterruptedException {
+    if (line.isBlank() || line.contains("\n") || !Nodes.isWhole(line)) {
+      throw new ReferenceClient.BadRow(count, "is not one line of whole characters");
+    }
+    count++;
     batch.add(line);
     chars += line.length();
     if (chars >= BATCH_CHARS) {
@@ -40,18 +50,20 @@ final class SnapshotBatches implements ReferenceClient.Sink, AutoCloseable {
     }
   }
 
-  /** When it returns, the office has every line. */
-  void finish() throws IOException, InterruptedException {
+  /** When it returns, the office has had every line. Returns how many they are. */
+  long finish() throws IOException, InterruptedException {
     send();
     awaitAllBut(0);
+    return count;
   }
 
   private void send() {
     List<String> lines = batch;
+    long first = count - lines.size();
     underWay.add(
         senders.submit(
             () -> {
-              reference.change(lines);
+              post.send(first, lines);
               return lines.size();
             }));
     batch = new ArrayList<>();

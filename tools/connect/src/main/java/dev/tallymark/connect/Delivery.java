@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -41,6 +42,7 @@ final class Delivery {
   private final TakenOffsets taken;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
+  private final Predicate<String> feedsAReference;
   private long stored;
   private long late;
   private long tooLate;
@@ -52,7 +54,9 @@ final class Delivery {
       SourceProgress progress,
       TakenOffsets taken,
       DepotClient.Late policy,
-      Optional<Outlet> rejects) {
+      Optional<Outlet> rejects,
+      Predicate<String> feedsAReference) {
+    this.feedsAReference = feedsAReference;
     this.depot = depot;
     this.progress = progress;
     this.taken = taken;
@@ -196,9 +200,11 @@ final class Delivery {
                   mark = Math.max(mark, through);
                 }
               }
-              Trail trail =
-                  Trail.parse(before.trail())
-                      .then(own.stream().map(Read::record).toList(), progress.logStart(partition));
+              var fresh = own.stream().map(Read::record).toList();
+              Trail trail = Trail.parse(before.trail()).then(fresh, progress.logStart(partition));
+              if (feedsAReference.test(partition.topic())) {
+                trail = trail.notingReigns(before.epoch(), fresh);
+              }
               reached.put(
                   partition, offsetAfter(own.getLast().record(), mark).withTrail(trail.text()));
             });

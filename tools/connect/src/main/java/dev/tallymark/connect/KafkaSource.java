@@ -196,6 +196,9 @@ final class KafkaSource {
     boolean needsTheEnds = terms.closes != Closes.MARKS || readsAgain;
     if (survey != null && (!needsTheEnds || partitions.hasRead(survey.ends))) {
       readsAgain = false;
+      if (!terms.references.isEmpty() && partitions.hasRead(survey.ends)) {
+        partitions.haveBeenRead(survey.at);
+      }
       if (terms.closes == Closes.NONE && !hasWithdrawn) {
         DepotRetries.run(() -> claim.withdraw(terms.streams.keySet()));
         hasWithdrawn = true;

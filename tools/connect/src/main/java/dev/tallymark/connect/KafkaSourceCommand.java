@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
@@ -145,27 +146,6 @@ final class KafkaSourceCommand implements Callable<Integer> {
     }
     List<String> topics = List.copyOf(streams.keySet());
     var progress = new SourceProgress(client.source(), name);
-    var partitions =
-        new Partitions(
-            kafka.admin(),
-            new ConsumerGroup(kafka.admin(), name),
-            progress,
-            new TopicSettings(kafka.admin(), topics),
-            kafka,
-            streams);
-    var readers = new LinkedHashMap<String, RecordReader>();
-    streams.forEach(
-        (topic, stream) ->
-            readers.put(topic, new RecordReader(client, schema, stream, ignored, times)));
-    var delivery =
-        new Delivery(
-            client.source(),
-            progress,
-            partitions::taken,
-            late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
-            rejects == null ? Optional.empty() : Optional.of(outletOfRejects(rejects)));
-    List<String> closing =
-        named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
     List<String> references =
         schema
             .path("references")
@@ -173,6 +153,35 @@ final class KafkaSourceCommand implements Callable<Integer> {
             .map(one -> one.path("name").asString())
             .filter(streams::containsValue)
             .toList();
+    var settings = new TopicSettings(kafka.admin(), topics);
+    var notes = new SourceNotes(client.source(), name);
+    var feeds =
+        new ChangeFeeds(
+            references.isEmpty() ? Set.of() : streams.keySet(), notes, settings::tombstonesStay);
+    var partitions =
+        new Partitions(
+            kafka.admin(),
+            new ConsumerGroup(kafka.admin(), name),
+            progress,
+            settings,
+            feeds,
+            kafka,
+            streams);
+    var readers = new LinkedHashMap<String, RecordReader>();
+    streams.forEach(
+        (topic, stream) ->
+            readers.put(topic, new RecordReader(client, schema, stream, ignored, times, notes)));
+    var delivery =
+        new Delivery(
+            client.source(),
+            progress,
+            partitions::taken,
+            late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
+            rejects == null ? Optional.empty() : Optional.of(outletOfRejects(rejects)),
+            feeds::has);
+    List<String> closing =
+        named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
+
     new KafkaSource(
             partitions,
             progress,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.client.SourceClient.Offset;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -62,6 +63,7 @@ final class Partitions {
   private final Map<String, String> streams;
 
   private final TopicSettings settings;
+  private final ChangeFeeds feeds;
   private final BrokerCalls brokers;
   private final LeaderLogs surveyedLogs;
   private final TrailCheck trails;
@@ -80,12 +82,15 @@ final class Partitions {
       ConsumerGroup group,
       SourceProgress progress,
       TopicSettings settings,
+      ChangeFeeds feeds,
       KafkaOptions kafka,
       Map<String, String> streams)
       throws IOException {
     brokers = new BrokerCalls(kafka.network());
     surveyedLogs = new LeaderLogs(brokers);
-    trails = new TrailCheck(brokers, brokers::connectionsMade, surveyedLogs::requireSameReigns);
+    trails =
+        new TrailCheck(
+            brokers, brokers::connectionsMade, surveyedLogs::requireSameReigns, feeds::has);
     probedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
     this.progress = progress;
     this.admin = admin;
@@ -94,6 +99,7 @@ final class Partitions {
     consumer = kafka.consumer(List.of());
     this.streams = streams;
     this.settings = settings;
+    this.feeds = feeds;
   }
 
   /**
@@ -207,6 +213,10 @@ final class Partitions {
       return;
     }
     Map<TopicPartition, Long> resets = isStart ? group.resets(all) : Map.of();
+    for (String topic : streams.keySet()) {
+      feeds.begin(
+          topic, resets.keySet().stream().anyMatch(it -> it.topic().equals(topic)), Instant.now());
+    }
     progress.load(fresh, this::useOf, resets);
     group.replaceResets(progress.of(resets.keySet()));
     known = Set.copyOf(all);
@@ -226,7 +236,7 @@ final class Partitions {
   }
 
   /** The records that follow those which the depot has acknowledged, in the very same logs. */
-  ConsumerRecords<byte[], byte[]> poll() {
+  ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
     var compacted = new HashMap<TopicPartition, Long>();
     known.stream()
         .filter(partition -> settings.isCompacted(partition.topic()))
@@ -239,7 +249,9 @@ final class Partitions {
       records.partitions().forEach(this::seekAcknowledged);
       throw e;
     }
-    compacted.forEach((partition, from) -> requireNoGap(records, partition, from));
+    for (var from : compacted.entrySet()) {
+      requireNoGap(records, from.getKey(), from.getValue());
+    }
     return records;
   }
 
@@ -265,10 +277,15 @@ final class Partitions {
 
   /** Compaction deletes records with no error. The gap looks like that of a transaction. */
   private void requireNoGap(
-      ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long from) {
+      ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long from)
+      throws InterruptedException {
     long read = records.records(partition).stream().filter(one -> one.offset() >= from).count();
     if (records.nextOffsets().get(partition) instanceof OffsetAndMetadata next
         && next.offset() - from > read) {
+      if (feeds.has(partition.topic())) {
+        feeds.requireEveryTombstone(partition, Instant.now());
+        return;
+      }
       throw new Stop(
           "%s is compacted, and lacks records between the offsets %d and %d, so facts may be lost. To go on without them, set the topic's cleanup.policy to delete."
               .formatted(partition, from, next.offset()));
@@ -297,6 +314,11 @@ final class Partitions {
   boolean hasRead(Map<TopicPartition, Long> ends) {
     return ends.entrySet().stream()
         .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+  }
+
+  /** All that Kafka had at this time is in the depot. */
+  void haveBeenRead(Instant at) throws InterruptedException {
+    feeds.haveBeenRead(at);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tallymark.connect;
 
 import static dev.tallymark.connect.Partitions.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -58,6 +59,13 @@ final class TopicSettings {
     return setting(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
         .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
         .isPresent();
+  }
+
+  /** For how long compaction leaves a tombstone, at least. */
+  Duration tombstonesStay(String topic) {
+    return setting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG)
+        .map(millis -> Duration.ofMillis(Long.parseLong(millis)))
+        .orElse(Duration.ofDays(1));
   }
 
   /**

@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -21,14 +23,21 @@ import org.jspecify.annotations.Nullable;
  * record before that. Offsets and epochs cannot show this, since Kafka may give both out again.
  *
  * @param prints the latest first
+ * @param reigns of the first record that was read from each of the last few leaders, in that order
  */
-record Trail(List<Print> prints) {
+record Trail(List<Print> prints, List<Print> reigns) {
   record Print(long offset, int checksum) {}
 
   /** So at most this many times the lost records are read again. */
   private static final int SPACING = 4;
 
   private static final int MAX_PRINT_BYTES = 14;
+
+  private static final int MOST_REIGNS = 4;
+
+  Trail(List<Print> prints) {
+    this(prints, List.of());
+  }
 
   static int checksum(
       int epoch, long timestamp, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
@@ -61,13 +70,36 @@ record Trail(List<Print> prints) {
   }
 
   Trail before(long offset) {
-    return new Trail(prints.stream().filter(it -> it.offset < offset).toList());
+    return new Trail(
+        prints.stream().filter(it -> it.offset < offset).toList(),
+        reigns.stream().filter(it -> it.offset < offset).toList());
+  }
+
+  /** All its prints, the latest first. */
+  List<Print> withReigns() {
+    return Stream.concat(prints.stream(), reigns.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(Print::offset).reversed())
+        .toList();
+  }
+
+  /** With those of some later records that begin a reign. {@code epoch} is of the record before. */
+  Trail notingReigns(int epoch, List<ConsumerRecord<byte[], byte[]>> records) {
+    var all = new ArrayList<>(reigns);
+    int last = epoch;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.leaderEpoch().orElse(-1) != last) {
+        last = record.leaderEpoch().orElse(-1);
+        all.addFirst(printOf(record));
+      }
+    }
+    return new Trail(prints, List.copyOf(all.subList(0, Math.min(all.size(), MOST_REIGNS))));
   }
 
   Trail then(Print next, long logStart) {
     var longer = new ArrayList<>(prints);
     longer.addFirst(next);
-    return new Trail(longer).then(List.of(), logStart);
+    return new Trail(longer, reigns).then(List.of(), logStart);
   }
 
   /**
@@ -91,11 +123,15 @@ record Trail(List<Print> prints) {
         farthestNext = end - SPACING * (end - kept.getLast().offset);
       }
     }
-    return new Trail(kept);
+    return new Trail(kept, reigns);
   }
 
   /** Depots store this form, so every later release must parse it. */
   String text() {
+    return textOf(prints) + (reigns.isEmpty() ? "" : "." + textOf(reigns));
+  }
+
+  private static String textOf(List<Print> prints) {
     ByteBuffer bytes = ByteBuffer.allocate(MAX_PRINT_BYTES * prints.size());
     long previous = 0;
     for (Print print : prints) {
@@ -107,6 +143,11 @@ record Trail(List<Print> prints) {
   }
 
   static Trail parse(String text) {
+    String[] parts = text.split("\\.", 2);
+    return new Trail(printsIn(parts[0]), parts.length == 1 ? List.of() : printsIn(parts[1]));
+  }
+
+  private static List<Print> printsIn(String text) {
     var prints = new ArrayList<Print>();
     try {
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
@@ -117,6 +158,6 @@ record Trail(List<Print> prints) {
     } catch (IllegalArgumentException | BufferUnderflowException _) {
       throw new Stop("Another program has written this group's offsets at the depot. Reset them.");
     }
-    return new Trail(prints);
+    return prints;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.Node;
@@ -28,6 +29,7 @@ final class TrailCheck {
   private final LeaderLogs.Brokers brokers;
   private final LongSupplier connectionsMade;
   private final Consumer<Map<TopicPartition, LeaderLogs.End>> requireSameReigns;
+  private final Predicate<String> feedsAReference;
   private final Map<TopicPartition, Offset> checked = new HashMap<>();
 
   /**
@@ -45,7 +47,9 @@ final class TrailCheck {
   TrailCheck(
       LeaderLogs.Brokers brokers,
       LongSupplier connectionsMade,
-      Consumer<Map<TopicPartition, LeaderLogs.End>> requireSameReigns) {
+      Consumer<Map<TopicPartition, LeaderLogs.End>> requireSameReigns,
+      Predicate<String> feedsAReference) {
+    this.feedsAReference = feedsAReference;
     this.requireSameReigns = requireSameReigns;
     this.connectionsMade = connectionsMade;
     this.brokers = brokers;
@@ -155,8 +159,18 @@ final class TrailCheck {
   private long endOfWhatWasRead(TopicPartition partition, Offset place) {
     long byEpoch = logs.endOfEpoch(partition, place.epoch());
     long firstLost = Long.MAX_VALUE;
-    for (Print print : Trail.parse(place.trail()).prints()) {
+    for (Print print : Trail.parse(place.trail()).withReigns()) {
       Found found = logs.at(partition, print.offset());
+      if (feedsAReference.test(partition.topic())) {
+        // A change that is read twice would undo those that followed it, and that Kafka has lost.
+        long sameReign =
+            found instanceof Present record && is(print, found)
+                ? logs.endOfEpoch(partition, record.epoch())
+                : byEpoch;
+        if ((found instanceof Deleted || is(print, found)) && sameReign <= firstLost) {
+          return sameReign;
+        }
+      }
       if (found instanceof Deleted(long next) && byEpoch <= firstLost) {
         return Math.min(byEpoch, next);
       }

@@ -141,10 +141,21 @@ class DeliveryTest {
     progress.load(Set.of(new TopicPartition("t", 0)), _ -> new TopicUse("id", "s"), Map.of());
     Optional<Outlet> outlet = Optional.of(new Outlet(rejects, "rejects")).filter(_ -> hasRejects);
     new Delivery(
-            depot.source(), progress, _ -> progress.heldByDepot(), DepotClient.Late.DROP, outlet)
+            depot.source(),
+            progress,
+            _ -> progress.heldByDepot(),
+            DepotClient.Late.DROP,
+            outlet,
+            _ -> false)
         .deliver(
             "s",
-            new RecordReader(depot, depot.schema(), "s", ignored, TimeRule.MILLISECONDS)
+            new RecordReader(
+                    depot,
+                    depot.schema(),
+                    "s",
+                    ignored,
+                    TimeRule.MILLISECONDS,
+                    new SourceNotes(depot.source(), "g"))
                 .read(batch));
   }
 

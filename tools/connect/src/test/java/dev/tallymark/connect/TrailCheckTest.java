@@ -65,7 +65,8 @@ class TrailCheckTest {
               if (isDeposed.get() && relied.containsKey(PARTITION)) {
                 throw new FencedLeaderEpochException("deposed");
               }
-            });
+            },
+            _ -> false);
     var ends =
         Map.of(
             PARTITION,
@@ -121,7 +122,7 @@ class TrailCheckTest {
       int checksum = Trail.checksum(0, offset, null, "old".getBytes(UTF_8), new Header[0]);
       trail = trail.then(new Trail.Print(offset, checksum), 0);
     }
-    var check = new TrailCheck((_, request) -> reply(request), () -> 1, _ -> {});
+    var check = new TrailCheck((_, request) -> reply(request), () -> 1, _ -> {}, _ -> false);
     var leader = new Node(0, "localhost", 1);
     check.surveyed(
         Map.of(PARTITION, new LeaderLogs.End(leader, Optional.of(0), logStart, 200, 200)));

@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param key in the order of the schema's text
  * @param deleted the column that has 1 in a deletion, and else 0
- * @param request the column that tells a repeat of a line which the office has stamped, or has 0
+ * @param request the column in which the office notes where the clock is from, or 0 for the line's
+ *     own
  */
 public record Reference(Relation relation, List<Integer> key, int clock, int deleted, int request) {
   /** The site that holds all references. */

@@ -146,6 +146,7 @@ final class RealFleet implements Script.Audience {
             Depot.FarAhead _,
             Depot.Refused _,
             Depot.Sources _,
+            Depot.SnapshotReply _,
             Depot.BehindSource _ ->
             throw new IllegalStateException("the script was refused: " + reply);
       }

@@ -28,6 +28,8 @@ public final class Entries {
   private static final int RECEIPT = 53;
   private static final int KEPT = 60;
   private static final int PURGE = 61;
+  private static final int OPEN_CHANGES = 62;
+  private static final int FREEZE = 63;
   private static final int QUORUM = 70;
 
   private static final int WHOLE_FROM_TAG = 1;
@@ -62,6 +64,9 @@ public final class Entries {
               .bytes(state.piece());
       case Entry.Carried(Entry.Facts facts) -> write(facts, out.octet(CARRIED));
       case Entry.Kept(Entry.Facts facts) -> write(facts, out.octet(KEPT));
+      case Entry.OpenChanges changes -> changes.write(out.octet(OPEN_CHANGES));
+      case Entry.Freeze(int stream, long before, long through) ->
+          out.octet(FREEZE).natural(stream).signed(before).signed(through);
       case Entry.Expire expiry -> write(expiry, out);
     }
   }
@@ -112,6 +117,8 @@ public final class Entries {
       case SALTED_STATE -> state(in.fixed(), in);
       case CARRIED -> new Entry.Carried(facts(in.octet(), in));
       case KEPT -> new Entry.Kept(facts(in.octet(), in));
+      case OPEN_CHANGES -> Entry.OpenChanges.read(in);
+      case FREEZE -> new Entry.Freeze(in.index(), in.signed(), in.signed());
       case EXPIRE -> expiry(in);
       case PURGE -> purge(in);
       default -> throw new In.Malformed("not an entry");
@@ -188,7 +195,13 @@ public final class Entries {
                       + it.tooLate().size());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
-          case Entry.ClockSetting _, Entry.Quorum _ -> 0;
+          case Entry.ClockSetting _, Entry.Quorum _, Entry.Freeze _ -> 0;
+          case Entry.OpenChanges it ->
+              weight(it.withdrawn())
+                  + weight(it.rows())
+                  + it.receipts().stream()
+                      .mapToLong(one -> 2L * OVERHEAD + one.lines().length)
+                      .sum();
           case Entry.SchemaNews news -> news.changes().source().length();
           case Entry.Sources sources -> sources.state().weight();
           case Entry.State state -> state.piece().length;

@@ -247,6 +247,13 @@ public final class FactIndex {
         && streams.isReference(stream)) {
       totals[stream] -= rows.size();
       references.remove(stream, rows, totals[stream], batch);
+      if (position > log.start() && log.read(position - 1) instanceof Entry.Freeze) {
+        references.addOpen(stream, rows, batch);
+      }
+    } else if (entry instanceof Entry.OpenChanges changes) {
+      references.remove(changes, batch);
+    } else if (entry instanceof Entry.Freeze freeze) {
+      OpenRows.freeze(freeze.stream(), freeze.before(), batch);
     } else if (factsIn(entry) instanceof Entry.Facts facts) {
       FactKeys keys = keys(facts.stream(), facts.rows());
       for (rowsDone = keys.rows.size(); rowsDone > 0; ) {

@@ -415,6 +415,10 @@ public final class Log {
         putRosterNews(batch);
       } else if (entry instanceof Entry.Facts facts) {
         newest = Math.max(newest, index.count(facts, batch));
+      } else if (entry instanceof Entry.OpenChanges changes) {
+        newest = Math.max(newest, index.references().add(changes, batch));
+      } else if (entry instanceof Entry.Freeze freeze) {
+        OpenRows.freeze(freeze.stream(), freeze.through(), batch);
       } else if (entry instanceof Entry.Receipt receipt) {
         receipts.add(receipt, length, batch);
       } else if (entry instanceof Entry.Carried(Entry.Facts facts)) {

@@ -53,7 +53,9 @@ final class Recent {
 
   synchronized void removeFactsBefore(long position) {
     for (long at = Math.max(factsRemovedBefore, position - MAX_ENTRIES); at < position; at++) {
-      if (entries.get(at) instanceof Stored stored && stored.entry() instanceof Entry.Facts) {
+      if (entries.get(at) instanceof Stored stored
+          && (stored.entry() instanceof Entry.Facts
+              || stored.entry() instanceof Entry.OpenChanges)) {
         remove(at);
       }
     }

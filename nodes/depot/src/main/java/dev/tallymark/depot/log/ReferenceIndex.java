@@ -1,5 +1,6 @@
 package dev.tallymark.depot.log;
 
+import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.Batch;
@@ -11,7 +12,9 @@ import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -27,9 +30,15 @@ public final class ReferenceIndex {
   /**
    * A change as it is stored.
    *
-   * @param earlier how many changes its stream had before its call
+   * @param earlier how many facts its stream had before its entry. An open change comes after all.
    */
   public record Indexed(long earlier, byte[] row) {
+    private static final long OPEN = Long.MAX_VALUE;
+
+    public boolean isOpen() {
+      return earlier == OPEN;
+    }
+
     static Indexed of(byte[] value) {
       var in = new In(value);
       return new Indexed(in.signed(), in.rest());
@@ -41,10 +50,14 @@ public final class ReferenceIndex {
 
   private final Disk disk;
   private final Streams streams;
+  private final OpenRows open;
+  private final ChangeReceipts receipts;
 
   ReferenceIndex(Disk disk, Streams streams) {
     this.disk = disk;
     this.streams = streams;
+    open = new OpenRows(disk);
+    receipts = new ChangeReceipts(disk);
   }
 
   /** The change of a key with exactly this clock. */
@@ -52,29 +65,37 @@ public final class ReferenceIndex {
     return Optional.ofNullable(disk.get(rowKey(stream, key, clock))).map(it -> Indexed.of(it).row);
   }
 
-  /** The clock of a key's latest change, if that is no earlier than a time. */
-  public OptionalLong latestFrom(int stream, byte[] key, long from) {
-    byte[] end = rowKey(stream, key, Time.FOR_EVER);
-    OptionalLong latest = OptionalLong.empty();
-    for (List<Disk.Item> page;
-        !(page =
-                disk.scan(
-                    rowKey(stream, key, latest.orElse(from - 1) + 1), end, PAGE_ITEMS, PAGE_BYTES))
-            .isEmpty(); ) {
-      latest = OptionalLong.of(streams.clock(stream, Indexed.of(page.getLast().value()).row));
-    }
-    return latest;
+  public OpenRows open() {
+    return open;
   }
 
-  /**
-   * Whether a change of this one's key has the same value in its {@linkplain ReferenceRow#request
-   * column}.
-   */
-  public boolean hasRequest(int stream, ReferenceRow row) {
-    return disk.get(requestKey(stream, row)) != null
-        || find(stream, row.key(), Reference.BEGINNING)
-            .filter(first -> streams.referenceRows(stream).apply(first).request() == row.request())
-            .isPresent();
+  public ChangeReceipts receipts() {
+    return receipts;
+  }
+
+  /** A key's changes from one time through another. */
+  public Iterator<Indexed> ofKey(int stream, byte[] key, long from, long through) {
+    return changes(rowKey(stream, key, from), PagedScan.following(rowKey(stream, key, through)));
+  }
+
+  /** The changes of all later keys, by key and then by time. */
+  public Iterator<Indexed> afterKey(int stream, Optional<byte[]> key) {
+    byte[] all = IndexKeys.REFERENCE_ROWS.key(stream).toBytes();
+    return changes(
+        key.map(last -> PagedScan.following(rowKey(stream, last, Time.FOR_EVER))).orElse(all),
+        Space.after(all));
+  }
+
+  private Iterator<Indexed> changes(byte[] from, byte[] to) {
+    return new PagedScan<>(disk, from, to, item -> Indexed.of(item.value()));
+  }
+
+  /** The order in which it has the keys. */
+  public static int compareKeys(byte[] one, byte[] other) {
+    return one.length == other.length
+        ? Arrays.compareUnsigned(one, other)
+        : Arrays.compareUnsigned(
+            new Out().natural(one.length).toBytes(), new Out().natural(other.length).toBytes());
   }
 
   /**
@@ -135,6 +156,55 @@ public final class ReferenceIndex {
   /** {@code earlier} is how many changes the stream had before these. */
   void add(int stream, List<byte[]> rows, long earlier, Batch batch) {
     forEachItem(stream, rows, earlier, Time.NEVER, batch::put);
+    rows.stream()
+        .map(streams.referenceRows(stream))
+        .forEach(row -> batch.delete(OpenRows.key(stream, row.clock(), row.key())));
+  }
+
+  /** Returns the latest clock of the entry's rows. */
+  long add(Entry.OpenChanges changes, Batch batch) {
+    int stream = changes.stream();
+    withdraw(stream, changes.withdrawn(), batch);
+    addOpen(stream, changes.rows(), batch);
+    changes.receipts().forEach(receipt -> receipts.add(stream, receipt, batch));
+    LongSummaryStatistics clocks =
+        changes.rows().stream().mapToLong(row -> streams.clock(stream, row)).summaryStatistics();
+    if (!changes.withdrawn().isEmpty()) {
+      // The log still has the rows, so a purge must come even if nothing else has ended one.
+      ReferenceRow gone = streams.referenceRows(stream).apply(changes.withdrawn().getFirst());
+      long clock = Math.min(gone.clock(), clocks.getMin());
+      batch.put(changePrefix(stream, clock).raw(gone.key()).toBytes(), gone.key());
+    }
+    return Math.max(Time.NEVER, clocks.getMax());
+  }
+
+  void remove(Entry.OpenChanges changes, Batch batch) {
+    if (!changes.isCarried()) {
+      withdraw(changes.stream(), changes.rows(), batch);
+      addOpen(changes.stream(), changes.withdrawn(), batch);
+      changes.receipts().forEach(receipt -> receipts.remove(changes.stream(), receipt, batch));
+    }
+  }
+
+  void addOpen(int stream, List<byte[]> rows, Batch batch) {
+    Function<byte[], ReferenceRow> reader = streams.referenceRows(stream);
+    for (byte[] stored : rows) {
+      ReferenceRow row = reader.apply(stored);
+      byte[] key = row.key();
+      batch.put(
+          rowKey(stream, key, row.clock()), new Out().signed(Indexed.OPEN).raw(stored).toBytes());
+      batch.put(OpenRows.key(stream, row.clock(), key), stored);
+    }
+  }
+
+  private void withdraw(int stream, List<byte[]> rows, Batch batch) {
+    rows.stream()
+        .map(streams.referenceRows(stream))
+        .forEach(
+            row ->
+                batch
+                    .delete(rowKey(stream, row.key(), row.clock()))
+                    .delete(OpenRows.key(stream, row.clock(), row.key())));
   }
 
   /** For a copy of the log that began after these rows first came. */
@@ -145,6 +215,7 @@ public final class ReferenceIndex {
 
   void remove(int stream, List<byte[]> rows, long earlier, Batch batch) {
     forEachItem(stream, rows, earlier, Time.NEVER, (key, _) -> batch.delete(key));
+    rows.stream().map(streams.referenceRows(stream)).forEach(row -> delete(stream, row, batch));
   }
 
   /**
@@ -156,6 +227,9 @@ public final class ReferenceIndex {
         base.wholeFrom() > base.prefix().position() && stream < streams.count();
         stream++) {
       long through = base.forgotten(stream);
+      if (streams.isReference(stream)) {
+        receipts.sweepSome(stream, through);
+      }
       List<Disk.Item> due =
           streams.isReference(stream) ? unpurged(stream, through, PAGE_ITEMS) : List.of();
       if (!due.isEmpty()) {
@@ -231,10 +305,7 @@ public final class ReferenceIndex {
       byte[] key = row.key();
       item.accept(
           rowKey(stream, key, row.clock()), new Out().signed(earlier).raw(stored).toBytes());
-      // The mark of a first snapshot's row is found in the row.
-      if (row.request() != 0 && row.clock() != Reference.BEGINNING) {
-        item.accept(requestKey(stream, row), new byte[0]);
-      }
+
       if (row.clock() > purged) {
         counts.merge(row.clock(), 1L, Long::sum);
         if (row.clock() > Reference.BEGINNING || row.isDeletion()) {
@@ -257,7 +328,7 @@ public final class ReferenceIndex {
     return IndexKeys.REFERENCE_ROWS.key(stream).bytes(key).fixed(clock ^ Long.MIN_VALUE).toBytes();
   }
 
-  /** The row's key comes first, so a sorted snapshot reads and writes neighbours. */
+  /** An index of formats 10 or earlier has such an item for each stamped row. It names the key. */
   private static byte[] requestKey(int stream, ReferenceRow row) {
     return IndexKeys.REFERENCE_REQUESTS.key(stream).bytes(row.key()).fixed(row.request()).toBytes();
   }

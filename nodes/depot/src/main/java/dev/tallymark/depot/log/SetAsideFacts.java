@@ -103,7 +103,12 @@ public final class SetAsideFacts {
   }
 
   private void keep(Stored stored, byte[] suffix) {
-    Entry entry = stored.entry() instanceof Entry.Kept kept ? kept.facts() : stored.entry();
+    Entry entry =
+        switch (stored.entry()) {
+          case Entry.Kept kept -> kept.facts();
+          case Entry.OpenChanges open -> new Entry.Facts(open.stream(), open.rows());
+          default -> stored.entry();
+        };
     if (Entry.Carried.unwrap(entry) instanceof Entry.Facts facts) {
       var byClock = new TreeMap<Long, List<byte[]>>();
       for (byte[] row : facts.rows()) {

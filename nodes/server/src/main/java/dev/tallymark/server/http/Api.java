@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The calls of each role, and who may make them. docs/api.md describes them. */
 public final class Api {
   private static final String FACTS = "/v1/facts/:stream";
+  private static final String REFERENCE_SNAPSHOT = FACTS + "/snapshots/:id";
   private static final String CLOSE = "/v1/close";
   private static final String CLOCK = "/v1/clock";
   private static final String SOURCES = "/v1/sources";
@@ -80,6 +81,10 @@ public final class Api {
     var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forScanners(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
+    var snapshots = new ReferenceSnapshotCalls(calls, genesis::schema, supervisor);
+    routes.add("POST", REFERENCE_SNAPSHOT, gate.forDepot(depot, snapshots::begin));
+    routes.add("POST", REFERENCE_SNAPSHOT + "/rows", gate.forDepot(depot, snapshots::rows));
+    routes.add("POST", REFERENCE_SNAPSHOT + "/end", gate.forDepot(depot, snapshots::end));
     routes.add(
         "POST",
         CLOSE,
@@ -242,6 +247,9 @@ public final class Api {
     Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
     routes.add("POST", FACTS, gate.forAnyScanner(misdirected("a tally node", "the depot")));
     routes.add("GET", FACTS, elsewhere);
+    routes.add("POST", REFERENCE_SNAPSHOT, elsewhere);
+    routes.add("POST", REFERENCE_SNAPSHOT + "/rows", elsewhere);
+    routes.add("POST", REFERENCE_SNAPSHOT + "/end", elsewhere);
     routes.add("POST", CLOSE, elsewhere);
     routes.add("GET", CLOCK, elsewhere);
     routes.add("PUT", CLOCK, elsewhere);

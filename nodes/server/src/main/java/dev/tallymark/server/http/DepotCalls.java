@@ -126,7 +126,7 @@ final class DepotCalls {
               exchange,
               stream,
               facts,
-              ReferenceCalls.marked(exchange, schemas.get(), stream, facts.finish()),
+              facts.finish(),
               late.map("keep"::equals),
               offsets.map(OffsetsLine::step));
           watch.ended();
@@ -137,6 +137,20 @@ final class DepotCalls {
         MAX_FACTS_BYTES,
         read,
         () -> whenParsed(exchange, schema, stream, facts, parse, store));
+  }
+
+  /** Reads a body of rows that no close has to wait for. */
+  void readRows(Exchange exchange, int stream, Consumer<List<byte[]>> then) {
+    Schema schema = schemas.get();
+    Relation relation = schema.streams().get(stream);
+    var facts = new FactLines(relation, schema.layout(relation), depot, exchange.timeRule());
+    Consumer<byte[]> parse = withinFactMemory(exchange, facts);
+    bodies.stream(
+        exchange,
+        MAX_FACTS_BYTES,
+        parse,
+        () ->
+            whenParsed(exchange, schema, stream, facts, parse, () -> then.accept(facts.finish())));
   }
 
   /** Whoever can move a source's offsets can make it skip records. */
@@ -252,10 +266,14 @@ final class DepotCalls {
               if (reply instanceof Depot.FarAhead(var lines, long latest)) {
                 throw farAhead(facts.linesOf(lines), latest);
               }
-              if (!(reply instanceof Depot.Acked(int count, var late, var tooLate))) {
+              if (!(reply
+                  instanceof Depot.Acked(int count, var late, var tooLate, int superseded))) {
                 throw problem(reply);
               }
               ObjectNode body = Json.object().put("acked", count);
+              if (superseded > 0) {
+                body.put("superseded", superseded);
+              }
               if (keepLate) {
                 facts.linesOf(late).forEach(body.putArray("late")::add);
               }
@@ -282,7 +300,9 @@ final class DepotCalls {
               .formatted(Depot.MAX_KEYED_LINES));
     }
     return new Depot.Origin(
-        Optional.of(caller.name()).filter(_ -> isScanner), keys.stream().findFirst());
+        Optional.of(caller.name()).filter(_ -> isScanner),
+        keys.stream().findFirst(),
+        ReferenceCalls.firstLine(exchange));
   }
 
   private boolean isDeclaredLate(int stream) {
@@ -542,6 +562,7 @@ final class DepotCalls {
           Depot.FarAhead _,
           Depot.Closed _,
           Depot.Sources _,
+          Depot.SnapshotReply _,
           Depot.ClosedAheadReply _,
           Depot.ClockState _ ->
           throw new IllegalStateException("the reply to another call: " + reply);

@@ -39,6 +39,10 @@ final class FactParser {
 
   private static final String COUNTING = " (counting from 0) ";
   private static final String NOTHING_STORED = " Nothing was stored.";
+
+  /** In a source's line for a reference: when its record was written, in milliseconds. */
+  private static final String WRITTEN = "_written";
+
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern NAME = Pattern.compile("\\w{1,64}");
 
@@ -72,6 +76,9 @@ final class FactParser {
           || (reference != null && column == reference.deleted())) {
         positions.put(columns.get(column).name(), column);
       }
+    }
+    if (reference != null) {
+      positions.putIfAbsent(WRITTEN, reference.request());
     }
     seen = new boolean[columns.size()];
     numbers = new long[columns.size()];

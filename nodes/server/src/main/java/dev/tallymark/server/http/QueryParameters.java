@@ -14,6 +14,8 @@ final class QueryParameters {
   private static final Map<String, List<String>> KNOWN =
       Map.of(
           "POST /v1/facts/:stream", List.of("late", "offsets", "confirm"),
+          "POST /v1/facts/:stream/snapshots/:id/rows", List.of("first"),
+          "POST /v1/facts/:stream/snapshots/:id/end", List.of("rows"),
           "POST /v1/ask",
               List.of(
                   "start",

@@ -1,11 +1,9 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.depot.log.UnstampedLines;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.SiteStreams;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
+import java.util.OptionalLong;
 
 /** What is particular to the calls that send or read a reference. */
 final class ReferenceCalls {
@@ -29,21 +27,13 @@ final class ReferenceCalls {
     }
   }
 
-  /** A call with no id of its own gets one, since a member may forward it more than once. */
-  static List<byte[]> marked(Exchange exchange, Schema schema, int stream, List<byte[]> rows) {
-    if (!schema.isReference(stream)) {
-      return rows;
-    }
-    String id =
-        Optional.ofNullable(exchange.request().getHeader("Idempotency-Key"))
-            .orElseGet(() -> UUID.randomUUID().toString());
-    String offset =
-        Optional.ofNullable(exchange.request().getHeader("Idempotency-Offset")).orElse("0");
-    if (!offset.matches("\\d{1,15}")) {
+  /** How many lines went under the call's key before, if it says so. */
+  static OptionalLong firstLine(Exchange exchange) {
+    String offset = exchange.request().getHeader("Idempotency-Offset");
+    if (offset != null && !offset.matches("\\d{1,15}")) {
       throw new Problem(400, "`Idempotency-Offset` must be a number of lines. Nothing was stored.");
     }
-    return new UnstampedLines(id, Long.parseLong(offset), exchange.query("offsets").isPresent())
-        .marked(schema, stream, rows);
+    return offset == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(offset));
   }
 
   static boolean asksForCurrentRows(Exchange exchange, Schema schema, String site, int stream) {

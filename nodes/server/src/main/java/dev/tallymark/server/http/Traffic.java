@@ -37,7 +37,7 @@ final class Traffic {
 
   void appended(Depot.Reply reply, boolean isDeclaredLate, long nanos) {
     switch (reply) {
-      case Depot.Acked(int count, var late, var tooLate) -> {
+      case Depot.Acked(int count, var late, var tooLate, _) -> {
         acked += count - late.size();
         int counted = isDeclaredLate ? late.size() - tooLate.size() : 0;
         countedLate += counted;

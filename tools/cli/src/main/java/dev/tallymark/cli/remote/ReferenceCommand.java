@@ -17,7 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "reference",
     description =
-        "Gives a reference a whole snapshot, of which only what differs is sent, or prints its rows.",
+        "Gives a reference a whole snapshot, of which only what differs is stored, or prints its rows.",
     footer = {
       "%nThe first snapshot holds from the beginning of time, and a later one from the office's close.",
       "Example: tallymark reference account accounts.csv"
@@ -55,9 +55,6 @@ public final class ReferenceCommand extends RemoteCommand {
 
   @Mixin private TimeUnitOption timeUnit = new TimeUnitOption();
 
-  /** Of the row that was read last. */
-  private long line;
-
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     if (fleet.urls().isEmpty() && !fleet.depots().contains(Reference.OFFICE)) {
@@ -73,15 +70,18 @@ public final class ReferenceCommand extends RemoteCommand {
     }
     Path path = file;
     if ((Files.exists(path) && !Files.isRegularFile(path)) || path.toString().equals("-")) {
-      throw Failure.usage("A snapshot is read twice, so it must be a file, and no pipe.");
+      throw Failure.usage(
+          "A snapshot may have to be read again, so it must be a file, and no pipe.");
     }
     ReferenceClient.Difference sent;
     try {
-      sent = reference.snapshot(sink -> read(path, columns, sink));
+      sent = reference.snapshot(sink -> read(path, columns, (_, row) -> sink.take(row)));
     } catch (ReferenceClient.BadRow e) {
       throw new Failure(
           Exit.NO,
-          new BadInput(line, String.valueOf(e.getMessage())).describe(path.toString()) + ".");
+          new BadInput(lineOf(e.number(), path, columns), String.valueOf(e.getMessage()))
+                  .describe(path.toString())
+              + ".");
     } catch (BadInput e) {
       throw new Failure(Exit.NO, e.describe(path.toString()) + ".");
     }
@@ -91,16 +91,22 @@ public final class ReferenceCommand extends RemoteCommand {
             .put("added", sent.added())
             .put("changed", sent.changed())
             .put("deleted", sent.deleted())
-            .put("unchanged", sent.unchanged()),
+            .put("unchanged", sent.unchanged())
+            .put("superseded", sent.superseded()),
         () ->
             say(
-                "%s: %s added, %s changed, %s deleted, %s unchanged."
+                "%s: %s added, %s changed, %s deleted, %s unchanged.%s"
                     .formatted(
                         name,
                         Table.number(sent.added()),
                         Table.number(sent.changed()),
                         Table.number(sent.deleted()),
-                        Table.number(sent.unchanged()))));
+                        Table.number(sent.unchanged()),
+                        sent.superseded() == 0
+                            ? ""
+                            : " Rows that were not closed yet, and that it superseded: "
+                                + Table.number(sent.superseded())
+                                + ".")));
   }
 
   private JsonNode columnsIn(JsonNode schema) {
@@ -125,7 +131,27 @@ public final class ReferenceCommand extends RemoteCommand {
         .path("columns");
   }
 
-  private void read(Path path, JsonNode columns, ReferenceClient.Sink sink)
+  /** The office knows a row by its number alone. */
+  private long lineOf(long number, Path path, JsonNode columns)
+      throws IOException, InterruptedException {
+    var rows = new AtomicLong();
+    var found = new AtomicLong();
+    try {
+      read(
+          path,
+          columns,
+          (line, _) -> found.set(rows.getAndIncrement() <= number ? line : found.get()));
+    } catch (BadInput _) {
+      // That fault lies further down.
+    }
+    return found.get();
+  }
+
+  private interface RowSink {
+    void take(long line, String row) throws IOException, InterruptedException;
+  }
+
+  private void read(Path path, JsonNode columns, RowSink sink)
       throws IOException, InterruptedException {
     List<Field> all = Field.listOf(columns);
     int clock =
@@ -134,16 +160,16 @@ public final class ReferenceCommand extends RemoteCommand {
     declared.set(clock, new Field(all.get(clock).name(), Field.Type.TIME, true));
     var fields = new Fields(declared, ignored, List::of);
     try (InputStream bytes = open(path)) {
-      RowReader rows = RowReader.ofFacts(bytes, fields, Optional.empty(), timeUnit.rule());
+      RowReader rows = RowReader.ofSnapshot(bytes, fields, timeUnit.rule());
       for (Row row = rows.next(); row != null; row = rows.next()) {
-        line = row.line();
+
         if (row.value(clock) != null) {
           throw new BadInput(
-              line,
+              row.line(),
               "has the clock `%1$s`, and a snapshot has one time for all its rows. Leave it out with --ignore-column %1$s"
                   .formatted(all.get(clock).name()));
         }
-        sink.take(fields.json(row));
+        sink.take(row.line(), fields.json(row));
       }
     }
   }

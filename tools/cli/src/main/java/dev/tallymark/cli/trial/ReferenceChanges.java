@@ -6,15 +6,18 @@ import dev.tallymark.language.core.Reference;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The changes that a test gives its references, taken as the office would take them. */
 final class ReferenceChanges {
-  private record Slot(String reference, ByteBuffer key, long clock) {}
+  private record Key(String reference, ByteBuffer values) {}
 
-  private final Map<Slot, ReferenceRow> held = new HashMap<>();
+  private final Map<Key, NavigableMap<Long, ReferenceRow>> held = new LinkedHashMap<>();
 
   /** A row must name its key. One with no clock is stamped when it is played. */
   static Atom completed(Atom written, int line) {
@@ -33,22 +36,22 @@ final class ReferenceChanges {
     return new Atom(written.relation(), values).filled();
   }
 
-  /** The row to give the engine, or nothing for a repeat. */
-  Optional<byte[]> take(Atom change, long closed, int line) {
+  void take(Atom change, long closed, int line) {
     Reference reference = Reference.of(change.relation());
     var row = new ReferenceRow(reference, change.encode());
+    NavigableMap<Long, ReferenceRow> ofKey =
+        held.computeIfAbsent(
+            new Key(change.relation().name(), ByteBuffer.wrap(row.key())), _ -> new TreeMap<>());
     if (row.clock() == ReferenceRow.UNSTAMPED && closed != Time.FOR_EVER) {
       row = row.with(reference.clock(), ReferenceRow.firstOpen(closed));
-      while (held.containsKey(slotOf(row))) {
-        row = row.with(reference.clock(), row.clock() + 1);
-      }
+      ofKey.tailMap(row.clock()).clear();
     }
-    if (held.get(slotOf(row)) instanceof ReferenceRow other) {
+    if (ofKey.get(row.clock()) instanceof ReferenceRow other) {
       if (!other.saysTheSameAs(row)) {
         throw new Mistake(
             line, "the office would refuse this row, since its key has another at that time");
       }
-      return Optional.empty();
+      return;
     }
     if (row.clock() <= closed) {
       throw new Mistake(
@@ -58,11 +61,21 @@ final class ReferenceChanges {
                   change.relation().name(),
                   closed == Time.FOR_EVER ? "for ever" : "through " + Atom.time(closed)));
     }
-    held.put(slotOf(row), row);
-    return Optional.of(row.encode());
+    ofKey.put(row.clock(), row);
   }
 
-  private static Slot slotOf(ReferenceRow row) {
-    return new Slot(row.reference().relation().name(), ByteBuffer.wrap(row.key()), row.clock());
+  /** The rows that the engine gets when a close goes from one time to another. */
+  List<byte[]> closedBetween(String reference, long after, long through) {
+    return held.entrySet().stream()
+        .filter(key -> key.getKey().reference.equals(reference))
+        .flatMap(
+            key ->
+                key
+                    .getValue()
+                    .subMap(after, false, Math.max(after, through), true)
+                    .values()
+                    .stream())
+        .map(ReferenceRow::encode)
+        .toList();
   }
 }

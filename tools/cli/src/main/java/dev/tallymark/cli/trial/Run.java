@@ -139,7 +139,7 @@ final class Run {
   private void take(Atom fact) {
     int stream = plan.schema().streamNumber(fact.relation().name());
     if (fact.relation().isReference()) {
-      references.take(fact, cut.through(stream), line).ifPresent(row -> engine.fact(stream, row));
+      references.take(fact, cut.through(stream), line);
       return;
     }
     long closed = cut.through(stream, known(fact.owner()));
@@ -195,6 +195,10 @@ final class Run {
       for (String site :
           close.depots().isEmpty() ? cut.awaited(stream, Depots.ALL) : close.depots()) {
         if (isOffice(site) && plan.schema().isReference(stream)) {
+          String name = plan.schema().streams().get(stream).name();
+          for (byte[] row : references.closedBetween(name, cut.through(stream), close.through())) {
+            engine.fact(stream, row);
+          }
           cut = cut.afterOffice(stream, close.through());
         } else if (!isOffice(site) && !plan.schema().isReference(stream)) {
           cut = cut.after(stream, known(site), close.through());

@@ -71,7 +71,47 @@ class OpenApiIT {
       cluster.node("d001-b").kill();
       api.call(tally, "POST", "/v1/depots/d001/write-off", "{\"reason\": \"a fire\"}", 200);
       theFleet(tally);
-      assertThat(api.succeeded()).containsExactlyElementsOf(api.operations());
+    }
+    atTheOffice(Files.createDirectory(temp.resolve("with-an-office")));
+    assertThat(api.succeeded()).containsExactlyElementsOf(api.operations());
+  }
+
+  private void atTheOffice(Path temp) throws Exception {
+    Path schema =
+        Files.writeString(
+            temp.resolve("schema.dl"),
+            """
+            .stream scan(depot: symbol owner, at: time clock)
+            .reference account(customer: symbol key, at: time clock, tier: symbol)
+            """);
+    try (var cluster =
+        Cluster.up(
+            temp,
+            "--depots",
+            1,
+            "--tallies",
+            1,
+            "--clock",
+            "manual",
+            "--office",
+            "--schema",
+            schema)) {
+      Node office = cluster.node("office-a").as(cluster.adminToken());
+      String gold = "{\"customer\": \"ann\", \"tier\": \"gold\"}\n";
+      String first = "/v1/facts/account/snapshots/the-first-snapshot";
+      api.call(office, "POST", first, "", 202);
+      api.call(office, "POST", first + "/end?rows=2", "", 412);
+      api.call(office, "POST", first + "/rows?first=0", gold + gold.replace("gold", "basic"), 202);
+      api.call(office, "POST", first + "/end?rows=2", "", 400);
+      String second = first.replace("first", "second");
+      api.call(office, "POST", second, "", 202);
+      api.call(office, "POST", first + "/rows?first=0", gold, 409);
+      api.call(office, "POST", second + "/rows?first=0", gold, 202);
+      Shell.eventually(
+          "the snapshot", () -> office.insist("POST", second + "/end?rows=1", "").status() == 200);
+      api.call(office, "POST", second + "/end?rows=1", "", 200);
+      api.call(office, "POST", "/v1/facts/account", gold, 200);
+      api.call(office, "POST", "/v1/facts/account", gold, 200).includes("{\"superseded\": 1}");
     }
   }
 

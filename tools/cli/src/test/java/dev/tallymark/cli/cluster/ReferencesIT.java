@@ -1,6 +1,7 @@
 package dev.tallymark.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.cli.InProcess;
 import dev.tallymark.client.DepotClient;
@@ -97,7 +98,8 @@ class ReferencesIT {
     assertThat(
             run("reference", "account", write("bad.csv", "customer,tier\nann,gold\nann,basic\n"))
                 .exits(1))
-        .contains("3", "key of an earlier row");
+        .contains("bad.csv:3", "key of an earlier row");
+    assertThat(run("reference", "account", write("empty.csv", "")).exits(1)).contains("is empty");
     assertThat(
             run(
                     "reference",
@@ -152,8 +154,10 @@ class ReferencesIT {
         .is(200);
     office.insistUnderKey("the-first-request-id", path, basic).is(200);
     assertThat(office.insist("GET", path + "?current=true", "").is(200).text()).isEmpty();
-    assertThat(office.insist("GET", path, "").text())
-        .hasLineCount(3)
+    // The deletion has superseded the line before it, unless a close came between them.
+    String changes = office.insist("GET", path, "").text();
+    assertThat(changes)
+        .hasLineCount(changes.contains("basic") ? 3 : 2)
         .contains("\"_deleted\":true")
         .doesNotContain("dropped");
   }
@@ -183,10 +187,21 @@ class ReferencesIT {
         new DepotClient(List.of(URI.create(office.url())), token, Patience.DEFAULT)
             .reference("java");
     assertThat(java.snapshot(sink -> rows(0, 12_000, sink)))
-        .isEqualTo(new ReferenceClient.Difference(12_000, 0, 0, 0));
+        .isEqualTo(new ReferenceClient.Difference(12_000, 0, 0, 0, 0));
     java.change(List.of("{\"customer\":\"c11000\",\"tier\":\"other\"}"));
     assertThat(java.snapshot(sink -> rows(100, 12_005, sink)))
-        .isEqualTo(new ReferenceClient.Difference(5, 1, 100, 11_899));
+        .extracting("added", "changed", "deleted", "unchanged")
+        .containsExactly(5L, 1L, 100L, 11_899L);
+    assertThatThrownBy(
+            () ->
+                java.snapshot(
+                    sink -> {
+                      rows(0, 11_000, sink);
+                      sink.take("{\"customer\":\"last\",\"tier\":7}");
+                    }))
+        .isInstanceOfSatisfying(
+            ReferenceClient.BadRow.class, bad -> assertThat(bad.number()).isEqualTo(11_000));
+    assertThat(office.insist("GET", "/v1/facts/java?current=true", "").text()).hasLineCount(11_905);
   }
 
   @Test
@@ -204,9 +219,41 @@ class ReferencesIT {
             kept.delete([{"customer": "b"}])
             assert kept.snapshot({"customer": name, "tier": "gold"} for name in "abd") == (2, 1, 1, 0)
             assert sorted((row["customer"], row["tier"]) for row in kept.rows()) == [(name, "gold") for name in "abd"]
+            for bad in float("nan"), 7, "silver":
+                try:
+                    kept.snapshot([{"customer": "e", "tier": "gold"}, {"customer": "e", "tier": bad}])
+                    sys.exit("a bad row was taken")
+                except ValueError as refusal:
+                    assert str(refusal).startswith("row 2"), refusal
+            assert sorted(row["customer"] for row in kept.rows()) == list("abd")
             """,
             Shell.HOME.resolve("tools/python"),
             cluster.dir()));
+  }
+
+  @Test
+  void thePythonClientNoticesAListingThatIsBrokenOff() throws Exception {
+    Shell.succeed(
+        Shell.run(
+            "python3",
+            "-B",
+            "-c",
+            """
+            import socket, sys, threading; sys.path.insert(0, sys.argv[1]); import tallymark
+            server = socket.create_server(("127.0.0.1", 0))
+            def serve():
+                with server.accept()[0] as link, link.makefile("rb") as request:
+                    while request.readline().strip():
+                        pass
+                    link.sendall(b"HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n3\\r\\n{}\\n\\r\\n")
+            threading.Thread(target=serve, daemon=True).start()
+            try:
+                rows = list(tallymark.Reference("any", f"http://127.0.0.1:{server.getsockname()[1]}", "token").rows())
+                sys.exit(f"{rows} passed for the whole listing")
+            except tallymark.Unavailable:
+                pass
+            """,
+            Shell.HOME.resolve("tools/python")));
   }
 
   @Test
@@ -256,6 +303,12 @@ class ReferencesIT {
           account{customer: "ann", at: 2h, _deleted: 1}
           booked("p2", "d001", 3h, "ann")
           close at office through 3h
+          expect o("p1", "gold")
+        test an undated row supersedes those that are not closed
+          account{customer: "ann", at: 2h, tier: "basic"}
+          account{customer: "ann", tier: "gold"}
+          booked("p1", "d000", 3h, "ann")
+          close through 5h
           expect o("p1", "gold")
         """;
     InProcess.run("test", write("rules.test", test)).exits(0);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.cli.InProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,12 @@ class KafkaReferenceIT {
           "{\"customer\": \"bob\", \"tier\": \"gold\", \"at\": \"2026-01-01T00:00:00Z\"}");
       send(site, "cy", "{\"customer\": \"cy\", \"tier\": \"gold\"}");
       send(site, "ann", "{\"customer\": \"ann\", \"tier\": \"basic\"}");
-      send(site, "bob", null);
+      long march = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+      site.producer
+          .send(
+              new ProducerRecord<byte[], byte[]>(
+                  "accounts", 0, march, "bob".getBytes(UTF_8), (byte[]) null))
+          .get();
       send(site, "{\"customer\": \"cy\"}", null);
       try (Connector source =
           site.start(
@@ -57,6 +63,11 @@ class KafkaReferenceIT {
                 InProcess.run("ask", question, "--through", "now", "--cluster", site.cluster.dir())
                     .exits(0))
             .contains("c=ann  k=basic", "1 answer");
+        Files.writeString(question, Files.readString(question).replace("06-01", "02-01"));
+        assertThat(
+                InProcess.run("ask", question, "--through", "now", "--cluster", site.cluster.dir())
+                    .exits(0))
+            .contains("c=ann  k=basic", "c=bob  k=gold", "2 answers");
       }
     }
   }
