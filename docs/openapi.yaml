@@ -209,7 +209,7 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ReferenceSnapshot'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'That `row` has the key of an earlier one, and other values. Nothing was stored.'}
         '409': {$ref: '#/components/responses/Problem', description: 'A later snapshot has begun.'}
-        '412': {$ref: '#/components/responses/Problem', description: 'The owner lacks rows, as a new one does. Send them all again, and the end.'}
+        '410': {$ref: '#/components/responses/Problem', description: 'The owner lacks rows, as a new one does. Send them all again, and the end.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/close:
     post:

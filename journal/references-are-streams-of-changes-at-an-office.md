@@ -59,7 +59,7 @@ One run, on eight cores of a machine that was busy with other work: two depots, 
 | answers | each reader gave just the 769 rows that a model-written script expected |
 | one more reader, until its progress passed its deployment | 3.2 s |
 
-Snapshots [have since become quicker](a-snapshot-is-sent-while-it-is-read.md).
+Snapshots and marks [have since moved into the office](the-office-keeps-a-change-until-it-is-closed.md). Before that, snapshots [became quicker](a-snapshot-is-sent-while-it-is-read.md).
 The marks were at first indexed by their hash alone, and the office then spent the load in random reads. They now follow the row's key. The two loads ran beside different work, so the gain is not known.
 
 ## Purging

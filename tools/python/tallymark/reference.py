@@ -10,10 +10,15 @@ import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+from ._hedged import HedgedCalls
 from .client import Client, Refused, Superseded, Unavailable
 
 BATCH_CHARS = 1 << 20
 SNAPSHOT_TRIES = 10
+
+# A change goes to a second node after so long, and a second more for each full batch. The office closes meanwhile.
+CHANGE_SECONDS = 0.2
+STEP_SECONDS = 3.0
 
 Row = Mapping[str, Any]
 
@@ -41,6 +46,7 @@ class Reference:
         """`urls` and `token` are the office's."""
         self._name = name
         self._office = Client(urls, token, authority, patience)
+        self._calls = HedgedCalls([urls] if isinstance(urls, str) else urls, token, authority, patience)
 
     @classmethod
     def from_cluster(cls, name: str, path: str | pathlib.Path) -> Reference:
@@ -84,7 +90,7 @@ class Reference:
                 return self._send(path, parts)
             except Refused as refusal:
                 # A new owner of the office lacks the rows that the last one had.
-                if refusal.status != 412 or tries == SNAPSHOT_TRIES:
+                if refusal.status != 410 or tries == SNAPSHOT_TRIES:
                     raise
                 tries += 1
 
@@ -101,7 +107,7 @@ class Reference:
 
     def _step(self, path: str, query: dict[str, int] | None = None, body: str = "") -> dict[str, Any]:
         try:
-            return dict(self._office._call("POST", path, query, body))
+            return self._calls.post(path, query, body, {}, STEP_SECONDS)
         except Refused as refusal:
             problem = refusal.problem
             if "row" in problem or "line" in problem:
@@ -115,7 +121,8 @@ class Reference:
 
     def _post(self, lines: list[str]) -> None:
         key = {"Idempotency-Key": str(uuid.uuid4())}
-        self._office._open("POST", f"/v1/facts/{self._name}", None, "\n".join(lines), lambda _: key).close()
+        body = "\n".join(lines)
+        self._calls.post(f"/v1/facts/{self._name}", None, body, key, CHANGE_SECONDS + len(body) / BATCH_CHARS)
 
 
 def _batches(rows: Iterable[Row]) -> Iterator[list[str]]:

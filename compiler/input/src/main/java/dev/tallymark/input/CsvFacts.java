@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Facts in delimited text, whose first row is a header. */
 final class CsvFacts implements RowReader {
   private final char delimiter;
+  private final boolean delimiterIsKnown;
   private final Cells cells;
   private final @Nullable Header header;
   private String[] last = {};
@@ -19,23 +20,43 @@ final class CsvFacts implements RowReader {
       throws IOException {
     String first = text.firstLine();
     delimiter =
-        given
-            .or(() -> Cells.declaredDelimiter(first))
-            .orElseGet(
-                () -> Cells.delimitersWithMost(name -> fields.find(name) >= 0, first).getFirst());
+        given.or(() -> Cells.declaredDelimiter(first)).orElseGet(() -> delimiterOf(first, fields));
+    delimiterIsKnown = given.isPresent() || Cells.declaredDelimiter(first).isPresent();
     cells = new Cells(text, delimiter);
     String[] names = cells.next();
     ValueParser parser = given.isPresent() ? values : values.inTextDelimitedBy(delimiter);
     header = names == null ? null : new Header(names, cells.line(), fields, parser);
   }
 
+  /** One column shows none, and is read as CSV. */
+  private static char delimiterOf(String header, Fields fields) {
+    char best = Cells.delimitersWithMost(name -> fields.find(name) >= 0, header).getFirst();
+    return Cells.count(_ -> true, header, best) == 1
+            && Cells.count(name -> fields.find(name) >= 0, header, best) == 1
+        ? ','
+        : best;
+  }
+
   @Override
   public @Nullable Row next() throws IOException {
+    return next(false);
+  }
+
+  /** With no clock, only their widths tell lines that are rows from those of one value. */
+  private @Nullable Row next(boolean hasNoClock) throws IOException {
     String[] row = cells.next();
     if (row == null || header == null) {
       return null;
     }
-    if (hasLineBreak(row) && linesLikeRows(header.width(), row) > 1) {
+    if (row.length == 1
+        && header.width() == 1
+        && !delimiterIsKnown
+        && row[0].chars().anyMatch(it -> ";|\t".indexOf(it) >= 0)) {
+      throw new BadInput(
+          cells.line(),
+          "has a delimiter beside its one value. Delete it. If it is part of the value, give the file as JSON");
+    }
+    if (hasLineBreak(row) && hasLinesLikeRows(header.width(), row, hasNoClock)) {
       throw new BadInput(
           cells.line(),
           "opens a quote that a later line closes, and those lines look like rows of their own. Write a quote that is a value as \"\"\"\". If they are one value, give the file as JSON");
@@ -53,7 +74,7 @@ final class CsvFacts implements RowReader {
           "is empty, as after an export that failed. To delete every key, give a file with only the header");
     }
     return () -> {
-      Row row = next();
+      Row row = next(true);
       if (row == null) {
         TotalsRow.refuse(last, lastLine);
       }
@@ -70,8 +91,8 @@ final class CsvFacts implements RowReader {
     return false;
   }
 
-  /** How many lines would have so many cells and a time, if no quote reached over a line's end. */
-  private long linesLikeRows(int width, String[] row) {
+  /** Whether its lines would be rows, if no quote reached over a line's end. */
+  private boolean hasLinesLikeRows(int width, String[] row, boolean hasNoClock) {
     var lines = new ArrayList<List<String>>();
     lines.add(new ArrayList<>());
     for (String cell : row) {
@@ -85,9 +106,16 @@ final class CsvFacts implements RowReader {
       }
       lines.removeLast();
     }
+    lines.removeIf(line -> width > 1 && line.equals(List.of("")));
+    if (hasNoClock
+        && lines.size() > 1
+        && lines.stream().allMatch(line -> line.size() == row.length)) {
+      return true;
+    }
     return lines.stream()
-        .filter(line -> line.size() >= width)
-        .filter(line -> line.stream().map(String::strip).anyMatch(ValueParser::mayBeTime))
-        .count();
+            .filter(line -> line.size() >= width)
+            .filter(line -> line.stream().map(String::strip).anyMatch(ValueParser::mayBeTime))
+            .count()
+        > 1;
   }
 }

@@ -45,11 +45,32 @@ class SnapshotsTest {
     assertThat(rowsIn("customer,pounds\nTotal,1200\nC2,300\n")).isEqualTo(2);
   }
 
+  @Test
+  void twoStrayQuotesSwallowNoRow() throws IOException {
+    var names = List.of(CREDIT.getFirst(), new Field("address", Field.Type.SYMBOL, false));
+    assertThatThrownBy(() -> rowsIn("customer,address\r\nC1,\"\r\nC2,Leeds\r\nC3,\"\r\n", names))
+        .hasMessageContaining("look like rows");
+    assertThat(rowsIn("customer,address\nC1,\"Flat A\nHigh Street, Leeds\nEngland\"\n", names))
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C2,called", "C2;called", "C2\tcalled", "\"\nC3\n\"", "(2 rows)"})
+  void aListOfKeysHasOneValueInEachRow(String row) throws IOException {
+    assertThatThrownBy(() -> rowsIn("customer\nC1\n" + row + "\n", CREDIT.subList(0, 1)))
+        .hasMessageStartingWith("line 3");
+    assertThat(rowsIn("customer\nC1\n\"Smith, J\"\n", CREDIT.subList(0, 1))).isEqualTo(2);
+  }
+
   private static int rowsIn(String text) throws IOException {
+    return rowsIn(text, CREDIT);
+  }
+
+  private static int rowsIn(String text, List<Field> columns) throws IOException {
     RowReader rows =
         RowReader.ofSnapshot(
             new ByteArrayInputStream(text.getBytes(UTF_8)),
-            new Fields(CREDIT),
+            new Fields(columns),
             TimeRule.MILLISECONDS);
     int count = 0;
     while (rows.next() != null) {

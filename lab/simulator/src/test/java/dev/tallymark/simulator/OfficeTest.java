@@ -212,6 +212,22 @@ class OfficeTest {
   }
 
   @Test
+  void aSourcesFirstLoadHoldsBackOnlyTheFirstClose() {
+    var claims =
+        Map.of(
+            "first-load/g/accounts", new SourceClaim("account", Time.NEVER),
+            "first-load/g/rates", new SourceClaim("rate", Time.NEVER));
+    fleet.call(OFFICE, (node, done) -> node.close(1, List.of(ACCOUNT), done));
+    fleet.call(
+        OFFICE,
+        (node, done) -> node.changeSources(new SourceState(Map.of(), Map.of(), claims, 0), done));
+    fleet.close(100, OFFICE);
+    assertThat(fleet.change("account", false, "ann", 50L, "gold", 1L))
+        .isInstanceOf(Depot.Late.class);
+    assertThat(fleet.change("rate", false, 1L, 50L, 5L)).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
   void theWallClockClosesAReferenceOnlyAfterItsFirstSnapshot() {
     fleet.call(OFFICE, (node, done) -> node.setClock(OptionalLong.of(1_000), done));
     fleet.nodes.settle();

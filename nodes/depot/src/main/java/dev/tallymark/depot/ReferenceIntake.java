@@ -33,6 +33,9 @@ final class ReferenceIntake {
   /** The claims that hold back every close of their reference have names that begin so. */
   static final String SNAPSHOT_CLAIM = "snapshot/";
 
+  /** The same for those that hold back only the first close, while a source reads its backlog. */
+  private static final String FIRST_LOAD_CLAIM = "first-load/";
+
   static final long LAST_CLOCK = -Reference.BEGINNING;
 
   private final Log log;
@@ -290,7 +293,9 @@ final class ReferenceIntake {
         || sources.claims().entrySet().stream()
             .anyMatch(
                 claim ->
-                    claim.getKey().startsWith(SNAPSHOT_CLAIM)
-                        && claim.getValue().stream().equals(name));
+                    claim.getValue().stream().equals(name)
+                        && (claim.getKey().startsWith(SNAPSHOT_CLAIM)
+                            || (claim.getKey().startsWith(FIRST_LOAD_CLAIM)
+                                && closedThrough(stream) == Time.NEVER)));
   }
 }

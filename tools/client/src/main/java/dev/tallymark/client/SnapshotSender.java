@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends one snapshot to the office, which works out the difference. */
 final class SnapshotSender {
-  private static final int LACKS_ROWS = 412;
+  private static final int LACKS_ROWS = 410;
   private static final int MOST_TRIES = 10;
 
   private final Nodes nodes;

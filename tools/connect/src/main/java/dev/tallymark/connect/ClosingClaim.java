@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class ClosingClaim {
   private static final Logger LOG = LoggerFactory.getLogger(ClosingClaim.class);
   private static final String NOTE_ENDING = "//closes";
+  private static final String FIRST_LOAD = "first-load/";
   private static final String EVERY_STREAM = "*";
 
   private final SourceClient depot;
@@ -36,14 +38,31 @@ final class ClosingClaim {
     return streams.keySet();
   }
 
+  /**
+   * At a first start, keeps the office from closing a new reference before this source has read its
+   * backlog. The quickest of several sources would otherwise begin the closes.
+   */
+  void holdFirstClose() throws IOException, InterruptedException {
+    var fresh = new TreeMap<>(streams);
+    depot.offsets().keySet().forEach(partition -> fresh.remove(claimOf(partition)));
+    var claims = new TreeMap<String, String>();
+    fresh.forEach((name, stream) -> claims.put(FIRST_LOAD + name, stream));
+    set(claims);
+  }
+
   /** It is repeated, since a depot that was restored from a backup may lack it. */
   void make() throws IOException, InterruptedException {
-    set(streams);
+    var claims = new TreeMap<>(streams);
+    streams.keySet().forEach(name -> claims.put(FIRST_LOAD + name, ""));
+    set(claims);
   }
 
   /** Only once the topics' records are in the depot, since others may then close over them. */
   void withdraw(Set<String> topics) throws IOException, InterruptedException {
-    set(topics.stream().collect(Collectors.toMap(topic -> group + "/" + topic, _ -> "")));
+    set(
+        topics.stream()
+            .flatMap(topic -> Stream.of(group + "/" + topic, FIRST_LOAD + group + "/" + topic))
+            .collect(Collectors.toMap(name -> name, _ -> "")));
   }
 
   /** The claims of other sources on some streams. */

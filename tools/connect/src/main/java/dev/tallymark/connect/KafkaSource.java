@@ -191,7 +191,8 @@ final class KafkaSource {
     var records = partitions.poll();
     for (var topic : terms.streams.entrySet()) {
       RecordReader reader = Objects.requireNonNull(readers.get(topic.getKey()));
-      delivery.deliver(topic.getValue(), reader.read(records.records(topic.getKey())));
+      delivery.deliver(
+          topic.getValue(), reader.read(Objects.requireNonNull(records.get(topic.getKey()))));
     }
     boolean needsTheEnds = terms.closes != Closes.MARKS || readsAgain;
     if (survey != null && (!needsTheEnds || partitions.hasRead(survey.ends))) {

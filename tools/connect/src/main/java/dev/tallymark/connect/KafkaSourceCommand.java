@@ -143,6 +143,8 @@ final class KafkaSourceCommand implements Callable<Integer> {
       // The depot may have been handed to its clock just before it had the note.
       checkNode(DepotRetries.get(client::schema));
       Thread.ofPlatform().daemon().start(() -> watchNodes(client, claim));
+    } else if (isOffice(schema)) {
+      DepotRetries.run(claim::holdFirstClose);
     }
     List<String> topics = List.copyOf(streams.keySet());
     var progress = new SourceProgress(client.source(), name);
@@ -200,8 +202,12 @@ final class KafkaSourceCommand implements Callable<Integer> {
     return new Outlet(producer, topic);
   }
 
+  private boolean isOffice(JsonNode schema) {
+    return depot.equals("office") && !schema.path("references").isEmpty();
+  }
+
   private void check(JsonNode schema, List<String> named) {
-    boolean isOffice = depot.equals("office") && !schema.path("references").isEmpty();
+    boolean isOffice = isOffice(schema);
     List<String> known =
         schema
             .path(isOffice ? "references" : "streams")
@@ -252,7 +258,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
       throw new Stop("Not every URL is that of a node of " + depot + ".");
     }
     if (closes != KafkaSource.Closes.NONE && schema.path("clock").asString().equals("wall")) {
-      if (depot.equals("office") && !schema.path("references").isEmpty()) {
+      if (isOffice(schema)) {
         throw new Stop(
             "The office closes by its own clock. Give `--closes none`: it then stamps each record that has no clock.");
       }

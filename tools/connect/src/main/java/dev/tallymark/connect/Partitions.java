@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -67,6 +68,7 @@ final class Partitions {
   private final BrokerCalls brokers;
   private final LeaderLogs surveyedLogs;
   private final TrailCheck trails;
+  private final PartitionMerge merge = new PartitionMerge();
 
   // These two belong to the thread that probes.
   private final LeaderLogs probedLogs;
@@ -230,13 +232,40 @@ final class Partitions {
   }
 
   private void seekAcknowledged(TopicPartition partition) {
+    merge.drop(partition);
     Offset held = progress.of(partition);
     Optional<Integer> epoch = Optional.of(held.epoch()).filter(it -> it >= 0);
     consumer.seek(partition, new OffsetAndMetadata(held.offset(), epoch, ""));
   }
 
-  /** The records that follow those which the depot has acknowledged, in the very same logs. */
-  ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
+  /**
+   * By topic, records that follow those which the depot has acknowledged, in the very same logs.
+   */
+  Map<String, Iterable<ConsumerRecord<byte[], byte[]>>> poll() throws InterruptedException {
+    Set<TopicPartition> waiting = merge.withRecords();
+    consumer.resume(consumer.paused().stream().filter(it -> !waiting.contains(it)).toList());
+    consumer.pause(waiting);
+    ConsumerRecords<byte[], byte[]> fetched = fetch();
+    var byTopic = new HashMap<String, Iterable<ConsumerRecord<byte[], byte[]>>>();
+    for (String topic : streams.keySet()) {
+      if (feeds.has(topic)) {
+        List<TopicPartition> own = known.stream().filter(it -> it.topic().equals(topic)).toList();
+        own.forEach(partition -> merge.add(partition, fetched.records(partition)));
+        byTopic.put(
+            topic, merge.take(own, partition -> consumer.currentLag(partition).orElse(1) > 0));
+      } else {
+        byTopic.put(topic, fetched.records(topic));
+      }
+    }
+    return byTopic;
+  }
+
+  /** Of the first record that {@link #poll} has not handed over. */
+  private long position(TopicPartition partition) {
+    return merge.firstHeld(partition).orElseGet(() -> consumer.position(partition));
+  }
+
+  private ConsumerRecords<byte[], byte[]> fetch() throws InterruptedException {
     var compacted = new HashMap<TopicPartition, Long>();
     known.stream()
         .filter(partition -> settings.isCompacted(partition.topic()))
@@ -312,8 +341,7 @@ final class Partitions {
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */
   boolean hasRead(Map<TopicPartition, Long> ends) {
-    return ends.entrySet().stream()
-        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+    return ends.entrySet().stream().allMatch(end -> position(end.getKey()) >= end.getValue());
   }
 
   /** All that Kafka had at this time is in the depot. */
@@ -331,7 +359,7 @@ final class Partitions {
     var positions = new HashMap<TopicPartition, Long>();
     for (TopicPartition partition : known) {
       Offset held = progress.of(partition);
-      long position = consumer.position(partition);
+      long position = position(partition);
       if (!Trail.parse(held.trail()).reaches(position)) {
         positions.put(partition, position);
       } else if (!progress.isReliedOn(partition)) {

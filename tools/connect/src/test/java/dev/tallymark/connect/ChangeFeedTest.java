@@ -107,6 +107,38 @@ class ChangeFeedTest {
     started(true, 61).requireEveryTombstone(PARTITION, after(61));
   }
 
+  @Test
+  void partitionsAreMergedByTheirTimestampsAndEachKeepsItsOrder() {
+    var merge = new PartitionMerge();
+    var added = new TopicPartition("t", 1);
+    List<TopicPartition> both = List.of(PARTITION, added);
+    merge.add(added, List.of(writtenAt(1, 30), writtenAt(1, 5)));
+    assertThat(merge.take(both, PARTITION::equals)).isEmpty();
+    merge.add(PARTITION, List.of(writtenAt(0, 10)));
+    assertThat(merge.take(both, PARTITION::equals))
+        .extracting(ConsumerRecord::timestamp)
+        .containsExactly(10L);
+    merge.add(PARTITION, List.of(writtenAt(0, 20), writtenAt(0, 40)));
+    assertThat(merge.take(both, _ -> false))
+        .extracting(ConsumerRecord::timestamp)
+        .containsExactly(20L, 30L, 5L, 40L);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> writtenAt(int partition, long timestamp) {
+    return new ConsumerRecord<>(
+        "t",
+        partition,
+        0,
+        timestamp,
+        TimestampType.CREATE_TIME,
+        -1,
+        -1,
+        null,
+        null,
+        new RecordHeaders(),
+        Optional.empty());
+  }
+
   private ChangeFeeds started(boolean isReset, int hours) throws InterruptedException {
     var feeds =
         new ChangeFeeds(

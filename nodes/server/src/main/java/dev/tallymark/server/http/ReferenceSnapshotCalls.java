@@ -102,7 +102,7 @@ final class ReferenceSnapshotCalls {
               "Another snapshot of this reference has begun since this one, and has taken its place.");
       case SnapshotOutcome.Lacking() ->
           throw new Problem(
-              412,
+              410,
               "The office lacks some of the snapshot's rows, as it does after a change of owner. Send them all again, under the same id.");
       case SnapshotOutcome.BadRow(long number, String reason) ->
           throw new Problem(

@@ -100,7 +100,7 @@ class OpenApiIT {
       String gold = "{\"customer\": \"ann\", \"tier\": \"gold\"}\n";
       String first = "/v1/facts/account/snapshots/the-first-snapshot";
       api.call(office, "POST", first, "", 202);
-      api.call(office, "POST", first + "/end?rows=2", "", 412);
+      api.call(office, "POST", first + "/end?rows=2", "", 410);
       api.call(office, "POST", first + "/rows?first=0", gold + gold.replace("gold", "basic"), 202);
       api.call(office, "POST", first + "/end?rows=2", "", 400);
       String second = first.replace("first", "second");

@@ -257,6 +257,32 @@ class ReferencesIT {
   }
 
   @Test
+  void thePythonClientDoesNotWaitForANodeThatHangs() throws Exception {
+    Shell.succeed(
+        Shell.run(
+            "python3",
+            "-B",
+            "-c",
+            """
+            import socket, sys; sys.path.insert(0, sys.argv[1]); import tallymark
+            silent = socket.create_server(("127.0.0.1", 0))
+            urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", sys.argv[2]]
+            tallymark.Reference("secret", urls, sys.argv[3]).change([{"customer": "ann", "tier": "gold"}])
+            with silent.accept()[0] as link:
+                link.settimeout(1)
+                try:
+                    while link.recv(1 << 16):
+                        pass
+                    sys.exit("the first try had been given up before the second was made")
+                except socket.timeout:
+                    pass
+            """,
+            Shell.HOME.resolve("tools/python"),
+            office.url(),
+            cluster.adminToken()));
+  }
+
+  @Test
   void evalAndTestReadReferencesWithoutAFleet() throws Exception {
     Path schema =
         write(
