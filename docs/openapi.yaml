@@ -1973,6 +1973,7 @@ components:
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}
         revision: {type: integer, description: 'How often it has been added to.'}
+        warnings: {type: array, items: {type: string}, description: 'Only after a PUT. The programs that count rows of a relation with an added column, and have not been given a new version.'}
         streams: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         references: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         statics: {type: array, items: {$ref: '#/components/schemas/Relation'}}

@@ -22,6 +22,7 @@ import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The front of the compiler. It parses, resolves declarations, and then expands, scopes, types and
@@ -66,12 +67,21 @@ public final class Language {
 
   /** What has become of the sums in a text that a build before formats 11 planned. */
   public static Sums.Stored storedSums(Schema schema, Source source) {
+    return written(schema, source)
+        .map(written -> Sums.stored(written, new LinkedText(source.text()).hasMarkOfSums()))
+        .orElse(Sums.Stored.THE_SAME);
+  }
+
+  /** See {@link Sums#countedColumns}. */
+  public static long countedColumns(Schema schema, Source source) {
+    return written(schema, source).map(Sums::countedColumns).orElse(0L);
+  }
+
+  private static Optional<Program> written(Schema schema, Source source) {
     var findings = new Findings();
     return Parser.parse(source, findings)
         .flatMap(tree -> Imports.check(tree, schema, findings))
-        .map(tree -> written(schema, tree, findings))
-        .map(written -> Sums.stored(written, new LinkedText(source.text()).hasMarkOfSums()))
-        .orElse(Sums.Stored.THE_SAME);
+        .map(tree -> written(schema, tree, findings));
   }
 
   private static Program program(Schema schema, Tree tree, Findings findings) {

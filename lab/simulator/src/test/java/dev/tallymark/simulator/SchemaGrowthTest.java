@@ -21,6 +21,7 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -85,7 +86,55 @@ class SchemaGrowthTest {
   }
 
   @Test
-  void aDeployedProgramDoesNotCountWhatOnlyANewColumnTellsApart() {
+  void aProgramThatCountsWholeFactsFollowsAnAddedColumnAndNoOtherDoes() {
+    String whole = "count : { scan(_, _, u, _, _, _, _), ";
+    Deployment counted = deploy("counted", COUNTED);
+    Deployment summed =
+        deploy(
+            "summed",
+            COUNTED.replace(whole, "sum 5 : { scan{at: u, depot: d}, route_stop(\"r\", d), "));
+    List<Deployment> others =
+        List.of(
+            deploy("quiet", ScriptedFleet.QUIET),
+            deploy(
+                "named", COUNTED.replace(whole, "count distinct p : { scan{parcel: p, at: u}, ")),
+            deploy("other", COUNTED.replace(whole, "count : { dispatch{at: u}, ")));
+    fleet.scan("P1", "d000", 5, "arrive");
+    fleet.close(4, "d000", "d001");
+    grow();
+    assertThat(followSchema()).isEmpty();
+
+    append("d000-a", SCAN, scan("P1", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", counted)).containsExactly(List.of(2L));
+    assertThat(fleet.answers("t0", summed)).containsExactly(List.of(10L));
+    assertThat(fleet.catalog.fleet().programs().values()).containsAll(others);
+  }
+
+  @Test
+  void oneThatCannotIsNamed() {
+    deploy("all", COUNTED.replace("h <= u, ", ""));
+    fleet.scan("P1", "d000", 5, "arrive");
+    fleet.close(9 * HOUR, "d000", "d001");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
+    grow();
+
+    assertThat(followSchema()).singleElement().asString().contains("`all`", "expired");
+  }
+
+  private List<String> followSchema() {
+    var replies = new ArrayList<List<String>>();
+    fleet.tally("t0").call(node -> node.replacements().followSchema(replies::add));
+    fleet.world.run(60_000);
+    assertThat(replies).hasSize(1);
+    return replies.getFirst();
+  }
+
+  @Test
+  void anOldVersionDoesNotCountWhatOnlyANewColumnTellsApart() {
     Deployment before = deploy("before", COUNTED);
     fleet.scan("P1", "d000", 5, "arrive");
     grow();

@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 public final class Sums {
   private static final String CODE = "uncounted-wildcard";
 
+  /** No repeat changes their results. */
+  private static final Set<Literal.Fold> PICKS =
+      Set.of(Literal.Fold.MIN, Literal.Fold.MAX, Literal.Fold.TOP, Literal.Fold.BOTTOM);
+
   /** How the sums of a text that an earlier build planned compare with today's. */
   public enum Stored {
     THE_SAME,
@@ -101,6 +105,36 @@ public final class Sums {
       return Stored.UNCLEAR;
     }
     return changed.isEmpty() ? Stored.THE_SAME : Stored.SHORT;
+  }
+
+  /**
+   * By how many columns the outputs' aggregates tell the rows of streams and tables apart. It grows
+   * with the schema just where an added column can change a total.
+   */
+  public static long countedColumns(Program written) {
+    var sums = new Sums(written);
+    return usedRules(written).stream()
+        .mapToLong(rule -> sums.countedColumns(sums.widened(rule.body())))
+        .sum();
+  }
+
+  private long countedColumns(List<Literal> body) {
+    long columns = 0;
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Point point) {
+        columns += countedColumns(point.body());
+      }
+      if (literal instanceof Aggregate total && !PICKS.contains(total.fold())) {
+        columns +=
+            total.body().stream()
+                .flatMap(one -> one instanceof Atom atom ? Stream.of(atom) : Stream.empty())
+                .filter(atom -> !relationOf(atom).isReference())
+                .flatMap(atom -> atom.arguments().stream())
+                .filter(term -> term instanceof Variable one && total.over().contains(one))
+                .count();
+      }
+    }
+    return columns;
   }
 
   private static List<Rule> usedRules(Program program) {

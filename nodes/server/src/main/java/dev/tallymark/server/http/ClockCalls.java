@@ -86,15 +86,16 @@ record ClockCalls(
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */
   static void fleetSchema(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
+    exchange.reply(200, fleetSchemaJson(exchange, genesis, supervisor));
+  }
+
+  static ObjectNode fleetSchemaJson(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
     Fleet fleet = knownFleet(exchange, genesis, supervisor);
-    exchange.reply(
-        200,
-        SchemaJson.of(
-                genesis,
-                fleet.revisions(),
-                ClosingClock.allowanceOf(fleet, genesis),
-                exchange.reads().rights()::mayRead)
-            .put(LIVE, genesis.followsTimeOfDay(fleet)));
+    return SchemaJson.of(
+        genesis,
+        fleet.revisions(),
+        ClosingClock.allowanceOf(fleet, genesis),
+        exchange.reads().rights()::mayRead);
   }
 
   private static Fleet knownFleet(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {

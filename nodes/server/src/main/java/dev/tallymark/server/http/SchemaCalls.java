@@ -24,6 +24,7 @@ import dev.tallymark.tally.replace.LostAdditions;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Adds to the fleet's schema. */
 record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies) {
@@ -150,7 +151,13 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
   }
 
   private void reply(Session<Tally> session) {
-    ClockCalls.fleetSchema(session.exchange(), genesis, supervisor);
+    session.<List<String>>await(
+        (machines, done) -> machines.role().replacements().followSchema(done),
+        warnings -> {
+          ObjectNode schema = ClockCalls.fleetSchemaJson(session.exchange(), genesis, supervisor);
+          warnings.forEach(schema.putArray("warnings")::add);
+          session.exchange().reply(200, schema);
+        });
   }
 
   private static Problem refused(List<Diagnostic> diagnostics) {

@@ -296,6 +296,11 @@ public final class Replacements {
     new Cutover(context, asCaller, new Restart(program, priority, now), done).start();
   }
 
+  /** See {@link OutgrownCounts}. Calls back once, with warnings. */
+  public void followSchema(Consumer<List<String>> done) {
+    new OutgrownCounts(context, catalog, done).start();
+  }
+
   /**
    * Plans one such run again if it is a catch-up, and otherwise restarts its program. Calls back
    * once.

@@ -12,6 +12,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
@@ -22,8 +23,20 @@ import java.util.OptionalLong;
  * @param priority present if the new version is to be in another lane: that of this priority, on
  *     the current shards. The old runs then go on in their lane up to its time. Otherwise they all
  *     stop, and it catches up from their progress.
+ * @param schemaRevision present if the new version is to read by that revision. The old runs then
+ *     go on too.
  */
-record Restart(Deployment asked, Optional<Priority> priority, long madeAt) implements Revision {
+record Restart(
+    Deployment asked, Optional<Priority> priority, OptionalInt schemaRevision, long madeAt)
+    implements Revision {
+  Restart(Deployment asked, Optional<Priority> priority, long madeAt) {
+    this(asked, priority, OptionalInt.empty(), madeAt);
+  }
+
+  static Restart underSchema(Deployment asked, int revision, long madeAt) {
+    return new Restart(asked, Optional.empty(), OptionalInt.of(revision), madeAt);
+  }
+
   @Override
   public OptionalLong at() {
     return OptionalLong.empty();
@@ -47,7 +60,10 @@ record Restart(Deployment asked, Optional<Priority> priority, long madeAt) imple
     }
     return priority
             .map(wanted -> !fleet.generation().lane(wanted).equals(program.lane()))
-            .orElse(program.tenure().version() == asked.tenure().version())
+            .orElse(
+                schemaRevision.isPresent()
+                    ? program.schemaRevision() < schemaRevision.getAsInt()
+                    : program.tenure().version() == asked.tenure().version())
         ? Optional.empty()
         : Optional.of(new ReplaceOutcome.Done(Time.NEVER, List.of(asked.name())));
   }
@@ -77,7 +93,8 @@ record Restart(Deployment asked, Optional<Priority> priority, long madeAt) imple
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner) {
-    boolean goesOn = priority.isPresent() && !subject.isSuspendedBefore(at);
+    boolean goesOn =
+        (priority.isPresent() || schemaRevision.isPresent()) && !subject.isSuspendedBefore(at);
     return goesOn && plan(subject, at, fleet, planner, true) instanceof RunPlanner.Draft draft
         ? draft
         : plan(subject, at, fleet, planner, false);
@@ -101,7 +118,7 @@ record Restart(Deployment asked, Optional<Priority> priority, long madeAt) imple
                 isFirst ? at : old.from(),
                 isFirst ? ProgramVersion.Cause.REPLACED : old.cause(),
                 old.source(),
-                old.schemaRevision(),
+                Math.max(old.schemaRevision(), schemaRevision.orElse(0)),
                 old.localWork(),
                 old.tables(),
                 old.author(),

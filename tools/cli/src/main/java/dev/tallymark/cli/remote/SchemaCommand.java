@@ -31,6 +31,7 @@ public final class SchemaCommand extends RemoteCommand {
         file == null
             ? fleet.asAnalyst().get("/v1/schema")
             : fleet.asAdmin().call("PUT", "/v1/schema", read(file));
+    schema.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(
         schema,
         () -> {
