@@ -172,7 +172,9 @@ public final class Compiler {
       return Result.refused(List.of(LateReads.unbounded(unbounded.get())));
     }
     return Result.of(
-        unbounded.isPresent() || run.readsLate
+        unbounded.isPresent()
+                || run.readsLate
+                || (goesOn && keptMillis == Time.FOR_EVER && KeptKeys.in(made.plan).isPresent())
             ? made.lookBack.readingLateBy(keptMillis)
             : made.lookBack,
         List.of());

@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.blind.SeededStates;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Placement;
-import dev.tallymark.analyzer.place.PurgeWaits;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -194,9 +193,7 @@ public final class Planner {
         steps.add(Steps.copy(answers.getLast(), output, names));
       }
     }
-    List<Stage> stages =
-        PurgeWaits.addTo(
-            Placement.stages(DropUnused.apply(steps, answers), answers, layout, names), names);
+    List<Stage> stages = Placement.stages(DropUnused.apply(steps, answers), answers, layout, names);
     List<Relation> held =
         stages.stream().flatMap(stage -> stage.tables().stream()).map(Table::relation).toList();
     // A need may name a stream that no step reads, as beneath `count : { ... } >= 0`.

@@ -45,6 +45,7 @@ public final class FakeDisk {
   private final Deque<List<Undo>> unsynced = new ArrayDeque<>();
   private NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
   private boolean checked = true;
+  private int erasures;
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
@@ -215,6 +216,11 @@ public final class FakeDisk {
     return new Copy(new TreeMap<>(items), Optional.of(files.durableCopy()));
   }
 
+  /** How often its node has asked to rid the files of what it has deleted. */
+  public int erasures() {
+    return erasures;
+  }
+
   /** What the worst power cut would leave. */
   public Copy durableCopy() {
     var copy = new TreeMap<>(items);
@@ -316,6 +322,11 @@ public final class FakeDisk {
       @Override
       public FileStore files() {
         return opened;
+      }
+
+      @Override
+      public void eraseDeleted() {
+        erasures++;
       }
 
       @Override

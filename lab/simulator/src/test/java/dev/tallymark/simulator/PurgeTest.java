@@ -456,6 +456,71 @@ class PurgeTest {
   }
 
   @Test
+  void soIsAJoinThatKeepsEachCustomerForEver() {
+    String join =
+        ".decl o(c: symbol) .output o o(c) :- booked{parcel: p, customer: c, at: t}, scan{parcel: p, at: u}%s.";
+    Diagnostic refusal = refusalsOf(join.formatted("")).getFirst();
+    assertThat(refusal.code()).isEqualTo("keeps-erased");
+    String advised = refusal.help().orElseThrow().split("`", -1)[1];
+
+    assertThat(
+            List.of(
+                join.formatted(", " + advised),
+                join.formatted("").replace("o(c) :-", "o(p) :-").replace("customer: c, ", ""),
+                """
+                .state of(p: symbol, c: symbol)
+                +of(p, c) @ t :- booked{parcel: p, customer: c, at: t}.
+                -of(p, c) @ t :- scan{parcel: p, at: t, status: "delivered"}, of(p, c) @ t.
+                .decl o(c: symbol) .output o
+                o(c) :- scan{parcel: p, at: t}, of(p, c) @ t.
+                """,
+                TIERS))
+        .allSatisfy(rules -> assertThat(refusalsOf(rules)).isEmpty());
+
+    var open = new OfficeFleet(1, 2, 2, 1).withOffice();
+    open.deploy("join", join.formatted(""));
+    assertThat(
+            open.nodes.catalog.apply(
+                new Change.Retain(OptionalLong.of(RETENTION), OptionalLong.empty())))
+        .isEqualTo(Catalog.Outcome.REFUSED);
+  }
+
+  @Test
+  void aTallyNodeWithNoTwinErasesItsFilesAtEachStepToo() {
+    var three = new OfficeFleet(1, 2, 3, 1).withOffice();
+    three.retain(RETENTION);
+    three.change("account", false, "one who leaves", Reference.BEGINNING, "gold", 2L);
+    three.change("account", true, "one who leaves", 10_000L, "", 0L);
+    three.close(100_000, "d000", "d001", OFFICE);
+    three.nodes.world.run(300_000);
+
+    assertThat(List.of("t0", "t1", "t2"))
+        .allMatch(node -> three.nodes.tally(node).disk().erasures() > 0);
+  }
+
+  @Test
+  void aMinimumThatReadsAReferenceAmongLateFactsIsPlannedForOneProcess() {
+    String schema =
+        """
+        .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, route: symbol) late 6h
+        .reference route(name: symbol key, at: time clock, kind: symbol)
+        """;
+    String next =
+        """
+        .decl o(p: symbol, at: time) .output o
+        o(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u, route: r}, u > t,
+                                                         u <= t + 1d, route{name: r, kind: "x"} @ u }.
+        """;
+
+    assertThat(
+            Language.schema(new Source("schema.dl", schema))
+                .then(declared -> Language.check(declared, new Source("p.dl", next)))
+                .then(program -> Compiler.forGivenFacts(program, 0))
+                .value())
+        .isPresent();
+  }
+
+  @Test
   void aReadAsOfARecentMaximumIsBounded() {
     Deployment last =
         fleet.deploy(
@@ -512,9 +577,9 @@ class PurgeTest {
 
   private static List<Diagnostic> refusalsOf(String rules) {
     Result<Program> checked = Language.check(OfficeFleet.SCHEMA, new Source("p.dl", rules));
+    Layout layout = new Layout.Fleet(1).keeping(RETENTION);
     return NewRules.refusals(
-        checked.orElseThrow(),
-        Compiler.compileAndExplain(checked, new Layout.Fleet(1).keeping(RETENTION)).orElseThrow());
+        checked.orElseThrow(), Compiler.compileAndExplain(checked, layout).orElseThrow(), layout);
   }
 
   @Test

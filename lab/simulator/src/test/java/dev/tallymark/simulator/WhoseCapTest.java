@@ -95,6 +95,33 @@ class WhoseCapTest {
     assertThat(fleet.catalog.fleet().blinding().caps()).isEmpty();
   }
 
+  @Test
+  void soDoOneOffQuestionsAndDryRunsOfAProgramWithNoCap() {
+    cap(DisclosureCap.FLEET, 1_000);
+    for (int question = 0; question < 12; question++) {
+      String name = new QuestionName("elsewhere", question, QuestionName.ASK).toString();
+      String source = ".decl o(p: symbol)\n.output o\no(p) :- scan{parcel: p}.";
+      fleet.catalog.apply(new Change.AddProgram(name, source, 0, true, "asker " + question));
+      fleet.settle();
+    }
+
+    assertThat(drawn(DisclosureCap.ofQuestionsAboutAnyProgram())).isBetween(40L, 250L);
+    assertThat(drawn(DisclosureCap.FLEET)).isLessThan(400);
+  }
+
+  @Test
+  void anAuthorsQuestionsLeaveMostOfTheirCapToTheirPrograms() {
+    String scope = DisclosureCap.ofAuthor("eve");
+    fleet.catalog.apply(
+        new Change.AddProgram("own", ScriptedFleet.example("missing"), 0, true, "eve"));
+    cap(scope, 100);
+
+    assertThat(held().capped()).get().asString().contains("cap of 25 on questions");
+    fleet.close(30 * HOUR, "d001");
+    assertThat(fleet.answers("t0", requireNonNull(fleet.catalog.fleet().programs().get("own"))))
+        .hasSize(40);
+  }
+
   private void cap(String scope, long values) {
     fleet.catalog.apply(new Change.CapDisclosures(scope, OptionalLong.of(values)));
     fleet.settle();

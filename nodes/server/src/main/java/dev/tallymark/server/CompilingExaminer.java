@@ -469,7 +469,7 @@ public final class CompilingExaminer implements Examiner {
                                             checked.orElseThrow(),
                                             both,
                                             compiled,
-                                            layout.localWork(),
+                                            layout,
                                             guesses,
                                             startup))));
   }
@@ -483,18 +483,18 @@ public final class CompilingExaminer implements Examiner {
       Program written,
       Compiler.Explained both,
       CompiledProgram compiled,
-      LocalWork localWork,
+      Layout.Fleet layout,
       Guesses guesses,
       StartupCost startup) {
     var accepted =
         new Accepted(
             (ObjectNode) Json.tree(both.explanation()),
             compiled,
-            localWork,
+            layout.localWork(),
             Estimate.NOTHING,
             guesses,
             both.plan().outputs(),
-            NewRules.refusals(written, both));
+            NewRules.refusals(written, both, layout));
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

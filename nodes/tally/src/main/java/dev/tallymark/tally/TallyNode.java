@@ -91,6 +91,7 @@ public final class TallyNode implements Tally {
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final HostedGenerations hosted;
+  private final ErasureWithoutTwins erasure;
   private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
@@ -201,6 +202,7 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
+    erasure = new ErasureWithoutTwins(host.name(), host.disk()::eraseDeleted);
     hosted =
         new HostedGenerations(
             host,
@@ -619,6 +621,7 @@ public final class TallyNode implements Tally {
     isolation.follow(fleet);
     answers.follow(fleet);
     hosted.follow(fleet);
+    erasure.follow(fleet);
     for (LaneShard place : List.copyOf(proofs.keySet())) {
       if (hosted.slot(place).isEmpty()) {
         requireNonNull(proofs.remove(place)).stop();

@@ -46,7 +46,8 @@ public final class Placement {
       List<Step> steps, List<String> outputs, Layout layout, Namespace names) {
     return switch (layout) {
       case Layout.OneProcess _ ->
-          new Placement(outputs, LocalWork.AT_DEPOTS, names).inOneProcess(steps);
+          PurgeWaits.addTo(
+              new Placement(outputs, LocalWork.AT_DEPOTS, names).inOneProcess(steps), names);
       case Layout.Fleet(int shards, LocalWork asked, _, _, _) -> {
         boolean forbidden = asked.offloads() && OffloadedSteps.keepPrivateValues(steps, names);
         yield new Placement(outputs, forbidden ? LocalWork.AT_DEPOTS : asked, names)
@@ -81,12 +82,14 @@ public final class Placement {
     List<Step> reduced = ReduceBeforeGathering.apply(steps, localWork, trial);
     List<Stage> plain = inFleet(steps, shards);
     if (reduced.equals(steps)) {
-      return plain;
+      return PurgeWaits.addTo(plain, names);
     }
     List<Stage> spread =
         new Placement(outputs, localWork, trial)
             .inFleet(DropUnused.apply(reduced, outputs), shards);
-    return lasting(spread) <= lasting(plain) ? spread : plain;
+    return lasting(spread) <= lasting(plain)
+        ? PurgeWaits.addTo(spread, trial)
+        : PurgeWaits.addTo(plain, names);
   }
 
   private static long lasting(List<Stage> stages) {

@@ -9,8 +9,11 @@ import dev.tallymark.server.config.PermitFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
@@ -261,11 +264,42 @@ public record RocksPlace(
 
   @Override
   public void dropSnapshot() {
-    if (Files.exists(snapshotDirectory())) {
+    drop(snapshotDirectory());
+  }
+
+  @Override
+  public void dropAbandonedBackup() {
+    if (!Files.exists(backupDirectory())) {
+      return;
+    }
+    try (var lock = FileChannel.open(backupLock(), StandardOpenOption.READ)) {
+      if (lock.tryLock(0, Long.MAX_VALUE, true) != null) {
+        drop(backupDirectory());
+      }
+    } catch (NoSuchFileException _) {
+      drop(backupDirectory());
+    } catch (OverlappingFileLockException _) {
+      // A backup in this very process has it.
+    } catch (IOException e) {
+      LOG.warn("{} could not be locked: {}", backupLock(), e.toString());
+    }
+  }
+
+  /** Where a backup keeps its snapshot while it holds the {@link #backupLock}. */
+  public Path backupDirectory() {
+    return data.toAbsolutePath().resolve("backup-under-way");
+  }
+
+  public Path backupLock() {
+    return data.toAbsolutePath().resolve("backup.lock");
+  }
+
+  private static void drop(Path directory) {
+    if (Files.exists(directory)) {
       try {
-        deleteTree(snapshotDirectory());
+        deleteTree(directory);
       } catch (IOException e) {
-        LOG.warn("{} could not be deleted: {}", snapshotDirectory(), e.toString());
+        LOG.warn("{} could not be deleted: {}", directory, e.toString());
       }
     }
   }

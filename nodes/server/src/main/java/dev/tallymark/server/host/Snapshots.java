@@ -22,6 +22,8 @@ final class Snapshots {
     this.place = place;
     this.store = store;
     this.thread = thread;
+    // The node may have ended before it could drop one that nobody had claimed.
+    place.dropSnapshot();
   }
 
   /** Calls back on that thread, with the reason if it failed. A failure does not end the node. */

@@ -57,6 +57,9 @@ public interface Store extends AutoCloseable {
     }
 
     default void dropSnapshot() {}
+
+    /** Deletes the snapshot that a backup has claimed, if that backup was broken off. */
+    default void dropAbandonedBackup() {}
   }
 
   byte @Nullable [] get(byte[] key);

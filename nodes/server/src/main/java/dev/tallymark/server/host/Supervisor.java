@@ -250,11 +250,12 @@ public final class Supervisor<R> {
         });
   }
 
-  private static void tidyLater(Store store, SideThread scrubber) {
+  private void tidyLater(Store store, SideThread scrubber) {
     scrubber.after(
         scrubber.millisToMidSecondWithin(TIDY_MILLIS),
         () -> {
           store.tidy();
+          place.dropAbandonedBackup();
           tidyLater(store, scrubber);
         });
   }

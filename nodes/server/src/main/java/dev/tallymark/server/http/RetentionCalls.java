@@ -145,7 +145,7 @@ final class RetentionCalls {
             "Facts may expire only once their effects are on two tally nodes, and this fleet has one.")
         : new Problem(
                 409,
-                "These programs read a reference as of a time with no bound, and would keep its deleted rows for longer than that: %s. Replace each by rules that bound the time, and if that is scheduled, wait until it has begun."
+                "These programs read a reference as of a time with no bound, or join its keys with no bound, and would keep its deleted rows for longer than that: %s. Replace each by rules that bound the time, and if that is scheduled, wait until it has begun."
                     .formatted(String.join(", ", readers)))
             .with("programs", readers);
   }

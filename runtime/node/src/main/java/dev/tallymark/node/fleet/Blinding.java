@@ -73,12 +73,12 @@ public record Blinding(
     if (!(DisclosureCap.questionedOf(scope).orElse(null) instanceof String program)) {
       return Optional.ofNullable(caps.get(scope));
     }
-    boolean isOfAll = scope.equals(DisclosureCap.ofQuestionsAboutAnyProgram());
-    return cap(isOfAll ? DisclosureCap.FLEET : DisclosureCap.ofProgram(program))
+    Optional<String> shared = DisclosureCap.sharedOf(scope);
+    return cap(shared.orElse(DisclosureCap.ofProgram(program)))
         .map(
             own ->
                 caps.getOrDefault(scope, new DisclosureCap(own.id(), 0, 0, List.of()))
-                    .withLimit(isOfAll ? Math.ceilDiv(own.limit(), 4) : own.limit()));
+                    .withLimit(shared.isPresent() ? Math.ceilDiv(own.limit(), 4) : own.limit()));
   }
 
   /** Those of the guesses that the person has not made before. */
@@ -222,9 +222,7 @@ public record Blinding(
     caps.compute(scope, (_, _) -> cap);
     if (cap == null) {
       DisclosureCap.programOf(scope).map(DisclosureCap::ofQuestionsAbout).ifPresent(caps::remove);
-      if (scope.equals(DisclosureCap.FLEET)) {
-        caps.remove(DisclosureCap.ofQuestionsAboutAnyProgram());
-      }
+      caps.keySet().removeIf(other -> DisclosureCap.sharedOf(other).equals(Optional.of(scope)));
     }
     return withCaps(fleet, caps);
   }

@@ -23,6 +23,7 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
 
   private static final String PROGRAM = "program ";
   private static final String QUESTIONS = "questions about ";
+  private static final String BY = "anything by ";
   private static final String AUTHOR = "author ";
   private static final String GUESSES = "guesses of ";
   private static final int DRAWS_KEPT = 8;
@@ -53,11 +54,24 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
   }
 
   /**
-   * The scope of the same about all programs together. It has a quarter of the fleet's limit, and
-   * is counted in that too, so that a dashboard which polls {@code held} cannot use that up.
+   * The scope of all questions together, whatever they are about. It has a quarter of the fleet's
+   * limit, and is counted in that too, so that a dashboard which polls {@code held} cannot use that
+   * up.
    */
   public static String ofQuestionsAboutAnyProgram() {
     return ofQuestionsAbout("any program");
+  }
+
+  /** The scope of one person's questions, which has a quarter of their cap in the same way. */
+  public static String ofQuestionsBy(String author) {
+    return ofQuestionsAbout(BY + author);
+  }
+
+  /** Empty unless it is the scope of a share that questions have of another cap. */
+  static Optional<String> sharedOf(String scope) {
+    return scope.equals(ofQuestionsAboutAnyProgram())
+        ? Optional.of(FLEET)
+        : nameAfter(QUESTIONS + BY, scope).map(DisclosureCap::ofAuthor);
   }
 
   public static Optional<String> questionedOf(String scope) {

@@ -66,8 +66,9 @@ public final class BackupCommand extends FleetCommand {
     if (Files.exists(to)) {
       throw new BadConfig(to + " exists already. A backup never overwrites another.");
     }
-    Path claimed = data.resolve("backup-under-way");
-    try (var _ = Folders.lock(dir.run(name + ".backup.lock"))) {
+    var place = new RocksPlace(data, RocksSettings.DEPOT);
+    Path claimed = place.backupDirectory();
+    try (var _ = Folders.lock(place.backupLock())) {
       // The site may have gone on without a node that is stopped.
       boolean running = new Presence(dir, name).isRunning();
       long taken = running ? System.currentTimeMillis() : lastWritten(Backup.storeIn(data));

@@ -1,0 +1,83 @@
+package dev.tallymark.analyzer;
+
+import dev.tallymark.analyzer.ir.Subjects;
+import dev.tallymark.analyzer.plan.Compaction;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Type;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds a join that keeps a reference's keys for ever, so that an erased customer would stay in it.
+ * A stream's column holds such keys if it has the name of a reference's only key column.
+ */
+final class KeptKeys {
+  private KeptKeys() {}
+
+  static Optional<Diagnostic> in(Plan plan) {
+    for (Relation reference : plan.schema().references()) {
+      List<Integer> key = Reference.of(reference).key();
+      Column column = reference.columns().get(key.getFirst());
+      if (key.size() == 1 && column.type() == Type.SYMBOL && isInFacts(plan, reference, column)) {
+        for (Stage stage : plan.stages()) {
+          for (Table table : stage.tables()) {
+            if (table.relation().columnNames().contains(column.name())
+                && isJoinedForEver(plan, stage, table)) {
+              return Optional.of(refusal(table, reference, column));
+            }
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Nearly every join goes by what its streams are about, such as parcels. Those count only where
+   * the program reads the reference.
+   */
+  private static boolean isInFacts(Plan plan, Relation reference, Column key) {
+    List<Relation> streams =
+        plan.schema().streams().stream()
+            .filter(one -> !one.isReference() && plan.streams().contains(one.name()))
+            .filter(one -> one.columnNames().contains(key.name()))
+            .toList();
+    return streams.stream()
+        .anyMatch(
+            one -> {
+              int column = one.columnNames().indexOf(key.name());
+              return column != one.indexOf(Column.Role.OWNER)
+                  && (column != Subjects.columnOf(one)
+                      || plan.streams().contains(reference.name()));
+            });
+  }
+
+  /** A state's own rules say how long it has a tuple, and a reference's rows are purged. */
+  private static boolean isJoinedForEver(Plan plan, Stage stage, Table table) {
+    String name = table.relation().name();
+    return table.spent().stream().anyMatch(wait -> wait.through().isEmpty())
+        && !name.startsWith("+")
+        && !name.startsWith("-")
+        && table.arranged().filter(spec -> plan.schema().isReference(spec.stream())).isEmpty()
+        && stage.compactions().stream()
+            .filter(one -> one instanceof Compaction.Superseded || one instanceof Compaction.Purged)
+            .noneMatch(one -> one.relation().equals(name));
+  }
+
+  private static Diagnostic refusal(Table table, Relation reference, Column key) {
+    return Diagnostic.error(
+            "keeps-erased",
+            "this would keep each `%s` for ever, also after it is erased from `%s`"
+                .formatted(key.name(), reference.name()),
+            table.relation().span(),
+            "a fact of any later time may join these rows")
+        .help(
+            "join facts only within a bounded time of each other, as in `t <= u + 7d, u <= t + 7d`");
+  }
+}
