@@ -24,4 +24,4 @@ Where the row was an output, it came after the progress that covered it, and the
 The same programs are held against the naive evaluator, also with a start, an end and a split. There is a mutant.
 
 **Cost.** A candidate whose wait has a zone from a table or a fact is handed to the engine when it comes, and no longer when its least length is over. So the engine holds it for its whole wait: for `end_of(t + 1d, "day", z)` that is 24 to 48 hours, where it was 0 to 24. That is reckoned, and not measured.
-A wait that divides is now sifted as a variable wait. A twin does not save which rows it has sifted, so a run of an earlier build whose delay has changed [begins again as a new version](w61-sums-were-short.md).
+A wait that divides is now sifted as a variable wait. A twin does not save which rows it has sifted, so a run of an earlier build keeps its delays until the fleet has given its program a new version. We first suspended such runs, and that stopped right alerts whose look-back had expired. Those now go on as they were, with this fault.

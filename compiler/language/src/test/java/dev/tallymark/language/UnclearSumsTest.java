@@ -106,7 +106,8 @@ class UnclearSumsTest {
     assertThat(stored("9 < sum m : { sale{pence: m} }.")).isEqualTo(Sums.Stored.THE_SAME);
     assertThat(stored(fees)).isEqualTo(Sums.Stored.SHORT);
     assertThat(stored(fees.replace("pence:", "kind: g, pence:"))).isEqualTo(Sums.Stored.THE_SAME);
-    assertThat(stored(fees.replace("sale{", "early{"))).isEqualTo(Sums.Stored.UNCLEAR);
+    assertThat(stored(fees.replace("sale{", "early{"))).isEqualTo(Sums.Stored.THE_SAME);
+    assertThat(stored(fees.replace("sale{", "scan{at: t}, sale{"))).isEqualTo(Sums.Stored.UNCLEAR);
   }
 
   private static Sums.Stored stored(String body) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Planned;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,38 @@ class EarlierFaultsTest {
 
     assertThat(ann.now("p").tenure().version()).isEqualTo(2);
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void itGoesOnWhileItCanHaveNoNewVersion() {
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    fleet.catalog.apply(
+        new Change.AddProgram("p", QUIET, 0, true)
+            .with(EarlierPlanner.compile(fleet.genesis(), QUIET)));
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+
+    assertThat(ann.now("p").tenure().version()).isEqualTo(1);
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
+  }
+
+  @Test
+  void aShortSumIsNeverPlannedAgainAsTheSameVersion() {
+    Deployment program = deployWithShortSum(HOURLY);
+
+    assertThat(CompiledProgram.compile(program, fleet.genesis(), program.startAfter(HOUR)))
+        .isEmpty();
+  }
+
+  @Test
+  void anEditOfCommentsDoesNotMakeARightSumPassForAShortOne() {
+    String text = HOURLY + "\n//\0sums count every fact";
+    Deployment program = ann.deploy("p", text, EarlierPlanner.compile(fleet.genesis(), text));
+    ann.replace(program, HOURLY + "// a remark");
+    Deployment edited = ann.now("p");
+
+    assertThat(edited.source()).contains("a remark");
+    assertThat(Planned.of(edited, fleet.genesis()).unusable()).isEmpty();
   }
 
   @Test

@@ -60,6 +60,7 @@ class SumsOverReferencesTest {
         "sum x * g : { sale{route: r, at: t, grams: g}, t < 9, fee{route: r, pence: x} @ t }",
         12 * 160L * 2);
     totals.put("sum 5 : { " + SALE + ", count : { fee{route: r} @ t } > 0 }", 12 * 5L);
+    totals.put("sum g : { sale{route: r, at: t, grams: g}, t < 9, fee{route: r} @ t }", 12 * 2L);
     totals.put("sum x : { line{route: r} @ 5, fee{route: r, pence: x} @ 5 }", 160L);
     Map<String, Deployment> programs = deployAndClose(List.copyOf(totals.keySet()));
 
@@ -76,8 +77,7 @@ class SumsOverReferencesTest {
             List.of(
                 "sum x : { sold(_, r, t), t < 9, fee{route: r, pence: x} @ t }",
                 "sum 5 : { sold(_, r, t), t < 9, fee{route: r} @ t }",
-                "sum x : { " + SALE + ", scan{route: r, at: t}, fee{route: r, pence: x} @ t }",
-                "sum g : { sale{route: r, at: t, grams: g}, t < 9, fee{route: r} @ t }"))
+                "sum x : { " + SALE + ", scan{route: r, at: t}, fee{route: r, pence: x} @ t }"))
         .allMatch(this::isRefused);
   }
 

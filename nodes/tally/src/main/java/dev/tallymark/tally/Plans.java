@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.TableBounds;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Replacements;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,6 +103,7 @@ final class Plans {
   /** Whether the run, if it has to start again, cannot just get another plan. */
   boolean needsANewVersion(Deployment run) {
     return !run.canBePlannedAgain()
+        || of(run).isDelayedWrongly()
         || of(run).unusable().filter(Planned.Unusable::needsANewVersion).isPresent();
   }
 
@@ -173,7 +175,12 @@ final class Plans {
     unsettled.removeIf(
         name ->
             !(fleet.programs().get(name) instanceof Deployment program)
-                || program.runs().filter(run -> of(run).unusable().isPresent()).toList().isEmpty());
+                || program
+                    .runs()
+                    .map(this::of)
+                    .filter(run -> run.unusable().isPresent() || run.isDelayedWrongly())
+                    .toList()
+                    .isEmpty());
     return unsettled.stream().map(name -> requireNonNull(fleet.programs().get(name))).toList();
   }
 
@@ -184,6 +191,11 @@ final class Plans {
     List<Deployment> troubled = load(fleet);
     var replacements = new TreeMap<Long, Optional<CompiledProgram>>();
     for (Deployment program : troubled.stream().flatMap(Deployment::restartable).toList()) {
+      if (program.tenure().until() == Time.FOR_EVER
+          && !program.isCatchUp()
+          && of(program).isDelayedWrongly()) {
+        replacements.put(program.id(), Optional.empty());
+      }
       of(program)
           .unusable()
           .filter(one -> one.replacement().isPresent() || needsANewVersion(program))

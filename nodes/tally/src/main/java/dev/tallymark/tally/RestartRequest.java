@@ -86,7 +86,8 @@ public record RestartRequest(
             moveAsANewVersion();
             return;
           }
-          if (stopped && program.resumesAsANewVersion() && !program.isStranded()) {
+          if (program.versionRuns().stream().anyMatch(tally::countsOtherwise)
+              || (stopped && program.resumesAsANewVersion() && !program.isStranded())) {
             beginAgain(multiple);
             return;
           }
@@ -293,7 +294,9 @@ public record RestartRequest(
     tally.savedProgress(
         run,
         progress -> {
-          if (progress <= run.startPoint().start() || !run.canBePlannedAgain()) {
+          if (progress <= run.startPoint().start()
+              || !run.canBePlannedAgain()
+              || tally.countsOtherwise(run)) {
             check.accept(Optional.empty());
           } else {
             planner.plan(run, progress, check);

@@ -369,6 +369,11 @@ public interface Tally {
   /** Why the program's answers have stopped, if they have. */
   Optional<String> suspended(Deployment program);
 
+  /** Whether a sum of the run's stored plan counts otherwise than a new plan's would. */
+  default boolean countsOtherwise(Deployment run) {
+    return false;
+  }
+
   /** Calls back once, with what could be learned in a second or two. */
   void look(Consumer<View> done);
 

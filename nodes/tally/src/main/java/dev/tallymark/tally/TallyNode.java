@@ -356,6 +356,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public boolean countsOtherwise(Deployment run) {
+    return plans.of(run).countsOtherwise();
+  }
+
+  @Override
   public Optional<String> suspended(Deployment program) {
     return answers.suspended(program);
   }

@@ -97,6 +97,11 @@ public final class ArrangedReads {
     return new ArrangedReads(schema, stage).reads();
   }
 
+  /** As builds before formats 11 chose them. */
+  public static List<ArrangedRead> asOfFormats10(Schema schema, Stage stage) {
+    return new ArrangedReads(schema, stage, Order::excess).reads();
+  }
+
   /** Whether builds before formats 11 held candidates back for a wait that may have no value. */
   public static boolean wereDelayedOtherwise(Schema schema, Stage stage) {
     return !new ArrangedReads(schema, stage, Order::excess)

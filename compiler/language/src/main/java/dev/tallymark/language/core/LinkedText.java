@@ -40,6 +40,11 @@ public record LinkedText(String text) {
     return written.replace(MARK, MARK.replace('\0', ' ')).replace(SUMS, SUMS.replace('\0', ' '));
   }
 
+  /** Another text for the same stored plan, with the mark if this one has it. */
+  public String rewordedAs(String other) {
+    return new LinkedText(other).rules() + (hasMarkOfSums() ? SUMS : "");
+  }
+
   public boolean hasMarkOfSums() {
     return text.endsWith(SUMS);
   }

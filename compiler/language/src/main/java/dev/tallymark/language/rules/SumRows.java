@@ -88,20 +88,19 @@ final class SumRows {
         .filter(
             atom ->
                 switch (kinds.apply(atom)) {
-                  case STREAM, DERIVED -> givesValue(atom) || !countsFacts;
+                  case STREAM, DERIVED, KEYS -> givesValue(atom) || !countsFacts;
                   case TABLE -> !looksTablesUp && (givesValue(atom) || !hasGiver);
                   case LOOKUP -> false;
-                  case KEYS -> true;
                 })
         .findFirst();
   }
 
-  /** Whether formats 10 counted the keys of a reference alone, beside rows that may be several. */
+  /** Whether formats 10 counted the keys of a reference alone, beside facts that may be several. */
   boolean onceCountedOnlyKeys() {
     return countedAtoms().stream().anyMatch(is(Kind.KEYS))
         && givers().stream().noneMatch(is(Kind.STREAM))
         && atoms.stream()
-            .filter(is(Kind.STREAM, Kind.DERIVED))
+            .filter(is(Kind.STREAM))
             .anyMatch(atom -> leftOut(atom).findAny().isPresent());
   }
 

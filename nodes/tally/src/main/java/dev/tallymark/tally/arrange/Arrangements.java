@@ -3,7 +3,6 @@ package dev.tallymark.tally.arrange;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
-import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
@@ -168,7 +167,7 @@ public final class Arrangements {
       burst().noteDeploy();
     }
     Engine.Setup setup = planned.setup(stage);
-    List<ArrangedRead> reads = ArrangedReads.of(setup.schema(), setup.stage());
+    List<ArrangedRead> reads = planned.reads(setup.stage());
     if (reads.isEmpty()) {
       return new Socket(setup, engine -> engine);
     }

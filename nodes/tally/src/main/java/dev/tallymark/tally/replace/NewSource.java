@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.Deployment;
@@ -67,7 +68,7 @@ public record NewSource(
     }
     long since = program.sourceInForceFrom();
     boolean same =
-        program.source().equals(source)
+        new LinkedText(program.source()).rewordedAs(source).equals(program.source())
             && program.schemaRevision() == schemaRevision
             && program.options().localWork() == localWork
             && at.orElse(since) == since
@@ -195,7 +196,8 @@ public record NewSource(
   }
 
   private RunPlanner.Draft withNewText(Deployment program, Fleet fleet) {
-    UnaryOperator<String> edited = text -> text.equals(program.source()) ? source : text;
+    UnaryOperator<String> edited =
+        text -> text.equals(program.source()) ? new LinkedText(text).rewordedAs(source) : text;
     return new RunPlanner.Draft(
         Deployment.of(
             program.versionRuns().stream()

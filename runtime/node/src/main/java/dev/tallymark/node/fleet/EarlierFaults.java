@@ -1,7 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.arrange.ArrangedReads;
-import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -18,8 +16,12 @@ final class EarlierFaults {
 
   private EarlierFaults() {}
 
-  /** Why the run must not go on. Its plan is empty if that cannot be read here. */
-  static Optional<String> in(Schema schema, Source source, Optional<Plan> plan) {
+  /** Why the run must not go on, nor be planned again as the same version. */
+  static Optional<String> in(Deployment run, Schema schema) {
+    if (!isOfAnEarlierBuild(run)) {
+      return Optional.empty();
+    }
+    var source = new Source(run.name(), run.source());
     Sums.Stored sums =
         MAY_HAVE_SUMS.matcher(source.text()).find()
             ? Language.storedSums(schema, source)
@@ -33,15 +35,11 @@ final class EarlierFaults {
                   + ": a `sum` or `mean` over a reference counts rows once if they differ only in"
                   + " the columns that it leaves out. Replace it with a text that names those, or"
                   + " resume it if that is meant");
-      case THE_SAME ->
-          plan.filter(EarlierFaults::wasSiftedOtherwise)
-              .map(_ -> BEGINS_AGAIN + "it held rows back for a wait that may have no value");
+      case THE_SAME -> Optional.empty();
     };
   }
 
-  /** No checkpoint says which rows were sifted, so other delays would pass some of them over. */
-  private static boolean wasSiftedOtherwise(Plan plan) {
-    return plan.stages().stream()
-        .anyMatch(stage -> ArrangedReads.wereDelayedOtherwise(plan.schema(), stage));
+  static boolean isOfAnEarlierBuild(Deployment run) {
+    return run.options().plan().filter(plan -> !plan.isAfterFormats10()).isPresent();
   }
 }

@@ -46,10 +46,7 @@ final class PlanLoader {
     }
     Optional<StoredPlan> stored = program.options().plan();
     Optional<Plan> plan = stored.flatMap(one -> one.decode(genesis.schema()));
-    Optional<String> fault =
-        stored
-            .filter(one -> !one.isAfterFormats10())
-            .flatMap(_ -> EarlierFaults.in(genesis.schema(), source, plan));
+    Optional<String> fault = EarlierFaults.in(program, genesis.schema());
     if (fault.isEmpty() && plan.isPresent() && stored.orElseThrow().isTrusted()) {
       return runnable(plan.get(), program.outline().get());
     }
@@ -137,7 +134,8 @@ final class PlanLoader {
 
   /** The start that its author gave is no progress, so any plan may begin there. */
   private boolean canPlanFrom(StartPoint startPoint) {
-    return startPoint.scope().catchUp().isEmpty()
+    return EarlierFaults.in(program, genesis.schema()).isEmpty()
+        && startPoint.scope().catchUp().isEmpty()
         && !startPoint.scope().isDivided()
         && (!program.mayWaitLonger() || startPoint.start() <= program.requestedStart().start());
   }

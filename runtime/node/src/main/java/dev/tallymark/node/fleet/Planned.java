@@ -1,7 +1,10 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.engine.Engine;
@@ -90,6 +93,25 @@ public record Planned(
             onEveryShard,
             outline,
             unusable);
+  }
+
+  /** Whether a sum of its stored plan counts otherwise than a new plan's would. */
+  public boolean countsOtherwise() {
+    return unusable.isPresent() && EarlierFaults.in(program, genesis.schema()).isPresent();
+  }
+
+  /** No checkpoint says which rows were sifted, so a run keeps the delays that it began with. */
+  public List<ArrangedRead> reads(Stage stage) {
+    return EarlierFaults.isOfAnEarlierBuild(program)
+        ? ArrangedReads.asOfFormats10(plan.schema(), stage)
+        : ArrangedReads.of(plan.schema(), stage);
+  }
+
+  /** Whether it holds rows back for a wait that may have no value, as only earlier builds do. */
+  public boolean isDelayedWrongly() {
+    return EarlierFaults.isOfAnEarlierBuild(program)
+        && plan.stages().stream()
+            .anyMatch(stage -> ArrangedReads.wereDelayedOtherwise(plan.schema(), stage));
   }
 
   /** How many its plan was made for. */
