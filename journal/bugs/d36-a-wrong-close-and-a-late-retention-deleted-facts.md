@@ -28,7 +28,7 @@
 
 **Cause.** The call had no `If-Match`, as in the manual's own `curl`. The ledger's guard covers a call only from the moment that a node has read it.
 
-**Fix.** The ledger refuses a call with no tag that shortens a span which another call has set, and the reply is 428. A call for the retention in force used to be no change, so it left the tag as it was and voided nothing, not even a tagged call. It now stamps the retention.
+**Fix.** The ledger refuses a call with no tag that shortens a span which another call has set, and the reply is 428. A call for the retention in force used to be no change, so it left the tag as it was and voided nothing, not even a tagged call. It now stamps the retention. At first a call with an old tag did not, so that a retry would get the tag of its first try. An independent, model-written attempt to break the fix then repeated an earlier command, got 200, and saw the abandoned call land. A repeat and a retry are the same bytes, so both now stamp, and `ConditionalChangesIT` expects a new tag for this one resource.
 
 | option | outcome |
 | --- | --- |

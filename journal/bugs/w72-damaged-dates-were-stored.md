@@ -10,7 +10,7 @@
 
 | option | why not |
 | --- | --- |
-| Hold written years to 2000 to 2099, as numbers are | A date of birth is valid, and so are the tutorial's times of 1970. No valid date is before 1753, but for the empty one of .NET and Go, which passes as "none" |
+| Hold written years to 2000 to 2099, as numbers are | A date of birth is valid, and so are the tutorial's times of 1970. No valid date is before 1753, but for the empty ones of .NET, Go and Windows, which pass as "none" |
 | Refuse every exponent with a plus sign in JSON, as in CSV | Some programs write `1.79905501e+12`, with every digit. Spreadsheets and `%g` leave six, so only that many are refused. By calculation, an exact writer of that form has one whole second in 10,000 refused |
 
 **Tests.** `FactsTest`, and `CalendarPeriodsTest.theDatabasesNamesThatJavaLeavesOutAreKnown`. The two scripts broke on 9e5374a43.

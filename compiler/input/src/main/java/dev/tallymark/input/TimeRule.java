@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -59,8 +60,9 @@ public enum TimeRule {
   /** 1753, in any zone. Some databases begin there, and mark "none" by it. */
   private static final long FIRST_DATE = Instant.parse("1752-12-31T00:00:00Z").toEpochMilli();
 
-  /** 1 January of the year 1, which is the empty date of .NET and Go. */
-  private static final long FIRST_DAY = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+  /** The empty date of .NET and Go, and that of Windows. */
+  private static final List<Instant> EMPTY_DATES =
+      List.of(Instant.parse("0001-01-01T00:00:00Z"), Instant.parse("1601-01-01T00:00:00Z"));
 
   private static final long ZONES_MILLIS = TimeUnit.HOURS.toMillis(18);
 
@@ -115,8 +117,10 @@ public enum TimeRule {
   private static OptionalLong date(String text, boolean isClock) throws Doubtful {
     OptionalLong date = WrittenDates.parse(text);
     long millis = date.orElse(FIRST);
-    boolean marksNone = !isClock && Math.abs(millis - FIRST_DAY) <= ZONES_MILLIS;
-    if (millis < FIRST_DATE && !marksNone) {
+    if (millis < FIRST_DATE
+        && (isClock
+            || EMPTY_DATES.stream()
+                .allMatch(none -> Math.abs(millis - none.toEpochMilli()) > ZONES_MILLIS))) {
       throw new Doubtful("a date that lies before 1753, as one with a damaged year would");
     }
     return date;

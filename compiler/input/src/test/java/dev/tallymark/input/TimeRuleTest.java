@@ -42,6 +42,12 @@ class TimeRuleTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"0001-01-01T00:00:00Z", "1601-01-01T00:00:00Z", "1753-01-01T00:00:00Z"})
+  void aSystemsEmptyDateIsNoDamagedYear(Instant empty) throws Exception {
+    assertThat(TimeRule.UNKNOWN.read(empty.toString(), false)).hasValue(empty.toEpochMilli());
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "01/02/2027",

@@ -46,13 +46,14 @@ class LateRetentionTest {
   }
 
   @Test
-  void theRetryOfACallThatWasMadeChangesNothing() {
+  void soDoesOneThatIsRepeatedWithItsOldTag() {
     String read = tag();
     tagged(read, 7, 7);
-    String made = tag();
+    String givenUp = tag();
 
-    assertThat(tagged(read, 7, 7)).isEqualTo(Outcome.ALREADY_SO);
-    assertThat(tag()).isEqualTo(made);
+    assertThat(tagged(read, 7, 7)).isEqualTo(Outcome.CHANGED);
+    assertThat(tagged(givenUp, 1, 1)).isEqualTo(Outcome.REFUSED);
+    assertThat(ledger.fleet().retention().spans()).containsExactly(7L, 7L);
   }
 
   @Test

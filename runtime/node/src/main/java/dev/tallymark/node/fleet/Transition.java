@@ -165,9 +165,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     Transition next = apply(fleet, asked.change(), reign);
     boolean stale =
         asked.precondition().filter(it -> !it.allows(asked.change(), fleet)).isPresent();
-    return stale
-        ? unchanged(fleet, next.outcome == Outcome.ALREADY_SO)
-        : RetentionChanges.confirming(asked.change(), next);
+    return RetentionChanges.confirming(
+        asked.change(), stale ? unchanged(fleet, next.outcome == Outcome.ALREADY_SO) : next);
   }
 
   private static boolean isOverfull(Fleet fleet) {

@@ -130,8 +130,10 @@ class ConditionalChangesIT {
     int changed = path.startsWith("/v1/shards/") ? 202 : 200;
     String first = node.etagOf(resource);
     String second = node.insistIfMatch(first, "PUT", path, change).is(changed).etag();
-    assertThat(node.insistIfMatch(first, "PUT", path, change).is(200).etag()).isEqualTo(second);
-    String third = node.insistIfMatch(second, "PUT", path, undo).is(changed).etag();
+    String retried = node.insistIfMatch(first, "PUT", path, change).is(200).etag();
+    // Each call for a retention voids those before it, so it alone gets a new tag.
+    assertThat(retried.equals(second)).isEqualTo(!path.equals("/v1/retention"));
+    String third = node.insistIfMatch(retried, "PUT", path, undo).is(changed).etag();
 
     assertThat(node.insistIfMatch(first, "PUT", path, change).is(412).etag()).isEqualTo(third);
     assertThat(node.etagOf(resource)).isEqualTo(third);
