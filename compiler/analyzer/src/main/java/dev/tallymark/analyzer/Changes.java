@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -259,7 +260,14 @@ public final class Changes {
                 && dependencies.beneath(List.of(output), _ -> false).stream()
                     .allMatch(
                         name -> Objects.equals(old.tables().get(name), next.tables().get(name))));
-    return new CatchUpRules.Earlier(analysis, ranToTheChange, outputs, edited);
+    Set<String> shared =
+        stopped.mayWaitLonger()
+            ? Set.of()
+            : RuleTexts.shared(
+                old.rules(),
+                next.rules(),
+                name -> Objects.equals(old.tables().get(name), next.tables().get(name)));
+    return new CatchUpRules.Earlier(analysis, ranToTheChange, outputs, edited, shared);
   }
 
   private static Result<Optional<Compiler.Compiled>> plan(

@@ -55,6 +55,29 @@ class FinishedRowsTest {
         .containsExactly(List.of("later", 0L));
   }
 
+  @Test
+  void anEditAboveAWaitAsksOnlyAboutEachParcelsOwn() {
+    String rules =
+        """
+        .decl quiet(parcel: symbol, due: time) .decl o(parcel: symbol, due: time, level: symbol) .output o
+        quiet(p, t + 10) :- scan{parcel: p, at: t, status: "new"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 10 }.
+        quiet(p, v + 10) :- scan{parcel: p, at: t, status: "new"}, scan{parcel: p, at: v, status: "mid"},
+            t < v, v <= t + 300, !{ scan{parcel: p, at: u}, v < u, u <= v + 10 }.
+        o(p, x, "%s") :- quiet(p, x), !excused(p).
+        """;
+    scan("dealt with", 10, "new");
+    scan("open", 95, "new");
+
+    assertThat(
+            rows(
+                Event.NEVER,
+                version(rules.formatted("unknown"), "X"),
+                100,
+                version(rules.formatted("none"), "X")))
+        .containsExactlyInAnyOrder(
+            List.of("dealt with", 20L, "unknown"), List.of("open", 105L, "none"));
+  }
+
   private void scan(String parcel, long at, String status) {
     history.add(new Fact("scan", "d0", at, List.of(parcel, "d0", at, status)));
   }

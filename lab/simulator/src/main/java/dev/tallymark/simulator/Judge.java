@@ -392,6 +392,10 @@ final class Judge {
             });
   }
 
+  boolean mayHaveAReport(String output) {
+    return models.mayHaveAReport(output);
+  }
+
   private boolean waitsForItsVersion(Tally.Answer answer) {
     return answer.stamp() == Time.NEVER
         || answer.catchUp()

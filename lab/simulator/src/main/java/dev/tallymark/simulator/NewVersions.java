@@ -39,6 +39,7 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
+  private static final Pattern TOTALS = Pattern.compile("^the (?:totals|windows) of `(\\w+)`");
   private static final Pattern FORGOTTEN =
       Pattern.compile("gave up to (-?\\d+), but those answers");
   static final long FIRST_ADDING_SEED = 8_000_000;
@@ -220,6 +221,10 @@ final class NewVersions {
       return cluster.fleets().values().stream()
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
           .anyMatch(program -> program.source().contains(".output added"));
+    }
+    Matcher totals = TOTALS.matcher(reason);
+    if (totals.find()) {
+      return judgesOf(name).anyMatch(judge -> judge.mayHaveAReport(totals.group(1)));
     }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()

@@ -121,6 +121,13 @@ final class VersionModels {
         .anyMatch(one -> one.version().number() == number && one.mayGive(row, asCatchUp));
   }
 
+  /** Whether the oracle finds that the output shows an aggregate, in some version. */
+  boolean mayHaveAReport(String output) {
+    return history().stream()
+        .map(one -> of(one.number()))
+        .anyMatch(model -> model.outputs().contains(output) && model.mayBeAReport(output));
+  }
+
   /** The part of a row that its version takes for a report's key, or else the whole row. */
   Row keyOf(Row row, int number) {
     return version(number).handover().keys().get(row.relation()) instanceof List<Integer> key

@@ -41,9 +41,14 @@ public final class CatchUpRules {
    *     count then, or each new table would give again all that an old edit gave.
    * @param outputs those for which it could have been waiting on other rows than the new version
    * @param edited those whose rules differ from the new version's
+   * @param shared the relations that have the same rules and tables in the new version
    */
   public record Earlier(
-      Analysis analysis, boolean ranToTheChange, Set<String> outputs, Set<String> edited) {}
+      Analysis analysis,
+      boolean ranToTheChange,
+      Set<String> outputs,
+      Set<String> edited,
+      Set<String> shared) {}
 
   /**
    * @param stoppedAt the old versions have given all that is final by then
@@ -57,6 +62,7 @@ public final class CatchUpRules {
     private static final long serialVersionUID = 1;
   }
 
+  private final Analysis analysis;
   private final Derivations next;
   private final Times times;
   private final TableReader tables;
@@ -64,6 +70,7 @@ public final class CatchUpRules {
   private final StampTests names = new StampTests("catch-up");
 
   private CatchUpRules(Analysis next, Times times, TableReader tables) {
+    analysis = next;
     this.next = new Derivations(next);
     this.times = times;
     this.tables = tables;
@@ -87,7 +94,7 @@ public final class CatchUpRules {
       for (String output : earlier.get(i).outputs) {
         if (!next.needs().timeless(output)
             && !StateOutput.is(next.program().relation(output))
-            && olds.get(i).hasTooManyWays(output)) {
+            && downToSharedWaits(earlier.get(i), olds.get(i), output).hasTooManyWays(output)) {
           throw new TooManyWays();
         }
       }
@@ -121,6 +128,11 @@ public final class CatchUpRules {
     return draft.finish();
   }
 
+  private Derivations downToSharedWaits(Earlier version, Derivations old, String output) {
+    Optional<String> shared = SharedWaits.beneath(output, old, next, version.shared);
+    return shared.isEmpty() ? old : new Derivations(version.analysis, shared);
+  }
+
   private List<Rule> finalAfter(String output, long time, String suffix) {
     if (time >= times.until) {
       return List.of();
@@ -144,6 +156,7 @@ public final class CatchUpRules {
   /** The tests of one output against one earlier version. */
   private final class OldOutput {
     private final Earlier version;
+    private final Optional<String> shared;
     private final Derivations old;
     private final String output;
     private final String prefix;
@@ -159,9 +172,10 @@ public final class CatchUpRules {
     private final Set<Integer> shownAggregates = new TreeSet<>();
     private final Map<String, List<List<Literal>>> ofFacts = new HashMap<>();
 
-    OldOutput(Earlier version, Derivations old, String output, String prefix) {
+    OldOutput(Earlier version, Derivations whole, String output, String prefix) {
       this.version = version;
-      this.old = old;
+      shared = SharedWaits.beneath(output, whole, next, version.shared);
+      old = downToSharedWaits(version, whole, output);
       this.output = output;
       this.prefix = prefix;
       row = RowTest.rowOf(next.program().relation(output));
@@ -171,7 +185,7 @@ public final class CatchUpRules {
       deadlines =
           new OpenDeadlines(
               old, ways, draft, oldTables, tables, prefix + output + "/", times.stoppedAt);
-      Optional<List<Integer>> own = new ReportKeys(old, tables, times.stoppedAt).of(output);
+      Optional<List<Integer>> own = new ReportKeys(whole, tables, times.stoppedAt).of(output);
       isReport = own.isPresent();
       List<Integer> key = own.orElseGet(() -> IntStream.range(0, row.size()).boxed().toList());
       ofRow = waits.boundedByRow(new TreeSet<>(key));
@@ -243,6 +257,9 @@ public final class CatchUpRules {
     }
 
     List<Rule> openRows() {
+      if (shared.isPresent()) {
+        return onRowsOf(shared.get());
+      }
       List<List<Literal>> rowTests = ready(ofRow);
       var rules = new ArrayList<Rule>();
       for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
@@ -253,7 +270,92 @@ public final class CatchUpRules {
           new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
               .of(output));
       rules.addAll(factless(rowTests));
-      return rules.isEmpty() ? rules : unlessFinished(rules);
+      var open = new ArrayList<>(rules.isEmpty() ? rules : unlessFinished(rules));
+      if (isEdited()) {
+        open.addAll(onOtherFacts());
+      } else if (version.ranToTheChange) {
+        open.addAll(newlyListed());
+      }
+      return open;
+    }
+
+    /** The row is tested too, if the new rules may pick a row that the old ones passed over. */
+    private List<Rule> onRowsOf(String relation) {
+      var own = new Derivations(analysis, shared);
+      List<List<Literal>> tests = ready(waits.onRowsOf(relation));
+      Function<Literal, List<List<Literal>>> isAwaited =
+          literal ->
+              tests.stream()
+                  .filter(_ -> own.isGiven(literal))
+                  .map(test -> applied(test, ((Literal.Atom) literal).arguments()))
+                  .toList();
+      var rules =
+          new ArrayList<>(
+              new RowParts(own, draft, "/open for " + prefix + output, _ -> false, isAwaited)
+                  .of(output));
+      List<Way> picking = all(own.waysOf(output));
+      List<Set<Literal>> before = filters(waits, ways, relation);
+      if (!filters(new OpenWaits(own, picking), picking, relation).stream()
+          .allMatch(filter -> before.stream().anyMatch(filter::containsAll))) {
+        List<List<Literal>> rowTests = ready(ofRow);
+        for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
+          rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
+        }
+      }
+      return rules;
+    }
+
+    private static List<Set<Literal>> filters(OpenWaits waits, List<Way> ways, String relation) {
+      return ways.stream()
+          .flatMap(way -> way.atomsOf(relation).map(atom -> waits.filterOf(way, atom)))
+          .toList();
+    }
+
+    private List<Rule> onOtherFacts() {
+      List<Way> own = next.waysOf(output).orElse(List.of());
+      if (isReport || !shownAggregates.isEmpty()) {
+        return List.of();
+      }
+      var rules = new ArrayList<Rule>();
+      for (StandIns.Pair pair : new StandIns(old, waits, next, new OpenWaits(next, own)).pairs()) {
+        Way way = pair.fact().way();
+        String awaited = "%sawaited %d of %s".formatted(prefix, rules.size(), output);
+        List<Term> subject = pair.subject().stream().map(way.row()::get).toList();
+        draft.declare(ProgramDraft.derived(awaited, subject));
+        for (List<Literal> test : ready(waits.waitsAfter(pair.awaited()))) {
+          draft.add(awaited, pair.awaitedSubjects(awaited, next, test, times.stoppedAt));
+        }
+        List<Literal> test =
+            List.of(
+                new Literal.Atom(awaited, subject, Span.NOWHERE),
+                StampTests.none(pair.laterFact(names, times.until), Variables.of(way.body())));
+        for (List<Term> wait : latestWaits(way)) {
+          rules.add(ruleOf(way, Literals.concat(test, after(wait, times.requestedStart))));
+        }
+      }
+      return rules;
+    }
+
+    /** Nobody was waiting on a name that the old table lacked, but its deadline may be past. */
+    private List<Rule> newlyListed() {
+      var listings = new NewListings(old, ways, next, oldTables, names);
+      var rules = new ArrayList<Rule>();
+      for (Way way : next.waysOf(output).orElse(List.of())) {
+        for (Literal isNew : listings.testsOf(way, shownNames)) {
+          for (List<Term> wait : latestWaits(way)) {
+            narrowed(way, Literals.concat(List.of(isNew), after(wait, times.requestedStart)))
+                .ifPresent(rules::add);
+          }
+        }
+      }
+      return rules;
+    }
+
+    private Rule ruleOf(Way way, List<Literal> test) {
+      return new Rule(
+          new Literal.Atom(output, way.row(), Span.NOWHERE),
+          Literals.concat(way.body(), test),
+          Span.NOWHERE);
     }
 
     /** A row that shows its day can have been final before a start that came in that day. */

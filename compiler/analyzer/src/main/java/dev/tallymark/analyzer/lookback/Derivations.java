@@ -48,10 +48,17 @@ final class Derivations {
    * @param waits it is final at the latest of these, which come subgoal by subgoal. Each is the
    *     least of its times.
    */
-  record Way(List<Term> row, List<Literal> body, List<List<Term>> waits) {}
+  record Way(List<Term> row, List<Literal> body, List<List<Term>> waits) {
+    Stream<Literal.Atom> atomsOf(String relation) {
+      return body.stream()
+          .flatMap(one -> one instanceof Literal.Atom atom ? Stream.of(atom) : Stream.empty())
+          .filter(atom -> atom.relation().equals(relation));
+    }
+  }
 
   private final Program program;
   private final Needs needs;
+  private final Optional<String> given;
   private final Map<String, Long> lateness;
   private final Set<Literal.Point> thresholds = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<String> withFactlessRows = new HashSet<>();
@@ -62,15 +69,22 @@ final class Derivations {
   private int deepest = Integer.MAX_VALUE;
 
   Derivations(Analysis analysis) {
-    this(analysis.program(), analysis.needs(), analysis.points());
+    this(analysis, Optional.empty());
+  }
+
+  /** The rows of {@code given} are taken as facts are, and its rules are not written out. */
+  Derivations(Analysis analysis, Optional<String> given) {
+    this(analysis.program(), analysis.needs(), analysis.points(), given);
   }
 
   /** Of rules that have not been analyzed, so that each threshold is taken to wait. */
   Derivations(Program program) {
-    this(program, Needs.of(program), List.of());
+    this(program, Needs.of(program), List.of(), Optional.empty());
   }
 
-  private Derivations(Program program, Needs needs, List<Analysis.Verdict> points) {
+  private Derivations(
+      Program program, Needs needs, List<Analysis.Verdict> points, Optional<String> given) {
+    this.given = given;
     this.program = program;
     this.needs = needs;
     lateness = LateUnions.latenessIn(program);
@@ -140,9 +154,14 @@ final class Derivations {
   /** Whether it is an atom that has rules of the program's own, and changes. */
   boolean isDerived(Literal literal) {
     return literal instanceof Literal.Atom atom
+        && !isGiven(atom)
         && !needs.timeless(atom)
         && streamOf(atom).isEmpty()
         && tickOf(atom).isEmpty();
+  }
+
+  boolean isGiven(Literal literal) {
+    return literal instanceof Literal.Atom atom && given.equals(Optional.of(atom.relation()));
   }
 
   Optional<Relation.Tick> tickOf(Literal literal) {
@@ -162,7 +181,7 @@ final class Derivations {
     return body.stream()
         .allMatch(
             literal ->
-                isDerived(literal)
+                isDerived(literal) || isGiven(literal)
                     ? withFactlessRows.contains(((Literal.Atom) literal).relation())
                     : streamOf(literal).isEmpty() && !isThreshold(literal));
   }

@@ -65,6 +65,10 @@ final class FixedTerms {
     }
   }
 
+  Windows windows() {
+    return windows;
+  }
+
   boolean has(Term term) {
     return nameOf(term).isPresent();
   }

@@ -7,9 +7,11 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,6 +71,22 @@ final class ImpliedBounds {
   /** {@link Time#FOR_EVER} if none can be shown. */
   long upperBound(Term term) {
     return constantsAbove(Linear.of(term)).min().orElse(Time.FOR_EVER);
+  }
+
+  /** By how much the last of the waits can end after a time. {@link Time#FOR_EVER} if unknown. */
+  long delayOf(List<List<Term>> waits, Variable time) {
+    Function<Linear, List<Linear>> byTime = needs.upperBounds(literals, Set.of(time));
+    return waits.stream()
+        .mapToLong(
+            wait ->
+                wait.stream()
+                    .map(Linear::of)
+                    .flatMap(end -> Stream.concat(Stream.of(end), byTime.apply(end).stream()))
+                    .mapToLong(end -> upperBound(end.relaxed().minus(Linear.of(time)).toTerm()))
+                    .filter(millis -> millis < MAX_CLOCK / 8)
+                    .min()
+                    .orElse(Time.FOR_EVER))
+        .reduce(0, Math::max);
   }
 
   /** The comparisons that hold each term at or above its bound. */

@@ -311,21 +311,9 @@ final class OpenDeadlines {
   }
 
   private long delayBy(ImpliedBounds bounds, Way way) {
-    long longest = 0;
-    for (Literal atom : freeTicks(way, old)) {
-      Linear tick = Linear.of(Variables.of(atom).iterator().next());
-      for (List<Term> wait : way.waits()) {
-        long delay =
-            wait.stream()
-                .mapToLong(
-                    time -> bounds.upperBound(Linear.of(time).relaxed().minus(tick).toTerm()))
-                .filter(millis -> millis < LookBack.LAST_CLOCK / 8)
-                .min()
-                .orElse(Time.FOR_EVER);
-        longest = Math.max(longest, delay);
-      }
-    }
-    return longest;
+    return freeTicks(way, old).stream()
+        .mapToLong(atom -> bounds.delayOf(way.waits(), Variables.of(atom).iterator().next()))
+        .reduce(0, Math::max);
   }
 
   private void add(String relation, List<Term> row, List<Literal> body, Literal... tests) {

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,6 +43,9 @@ final class OpenWaits {
    * @param ends for each wait, terms over those that are at least its time
    */
   record Evaluated(List<Literal> conditions, Set<Variable> known, List<List<Term>> ends) {}
+
+  /** An atom of a way that is a fact of the stream, on time or late. */
+  record Ground(Way way, Literal.Atom atom, Relation stream) {}
 
   private final Derivations old;
   private final List<Way> ways;
@@ -63,25 +67,62 @@ final class OpenWaits {
 
   /** A wait that a fact of this stream bounds ends after the change. */
   List<RowTest> boundedByFact(Relation stream) {
-    Linear clock = Linear.of(RowTest.rowOf(stream).get(LookBackAnalysis.clockOf(stream)));
-    var tests = new ArrayList<RowTest>();
+    return widest(
+        facts().stream()
+            .filter(one -> one.stream.name().equals(stream.name()))
+            .flatMap(one -> waitsAfter(one).stream()));
+  }
+
+  /** Each fact that each way rests on. */
+  List<Ground> facts() {
+    var found = new ArrayList<Ground>();
     for (Way way : ways) {
       for (Literal literal : way.body()) {
-        if (old.streamOf(literal).filter(one -> one.name().equals(stream.name())).isPresent()) {
-          // Nobody waits for a fact that has come.
-          var others = new ArrayList<>(way.waits());
-          old.waitsOf(literal).forEach(others::remove);
-          var rest = new Way(way.row(), way.body(), others);
-          tests.addAll(testsOf(rest, ((Literal.Atom) literal).arguments(), _ -> true));
-        }
+        old.streamOf(literal)
+            .ifPresent(stream -> found.add(new Ground(way, (Literal.Atom) literal, stream)));
       }
     }
+    return found;
+  }
+
+  /** The tests for the waits that the fact bounds, and that can outlast it. */
+  List<RowTest> waitsAfter(Ground fact) {
+    Linear clock = Linear.of(RowTest.rowOf(fact.stream).get(LookBackAnalysis.clockOf(fact.stream)));
     // No row that is final by the change rests on a fact after it.
-    tests.removeIf(
-        test ->
-            test.ends().isEmpty()
-                || test.ends().stream().anyMatch(end -> Order.atMost(Linear.of(end), clock)));
-    return widest(tests.stream());
+    return otherWaits(fact.way, fact.atom).stream()
+        .filter(test -> !test.ends().isEmpty())
+        .filter(test -> test.ends().stream().noneMatch(end -> Order.atMost(Linear.of(end), clock)))
+        .toList();
+  }
+
+  /** What the way asks of the atom's own columns, with no table. */
+  Set<Literal> filterOf(Way way, Literal.Atom atom) {
+    return conditionsOn(way, atom).conditions().stream()
+        .filter(one -> one instanceof Literal.Comparison)
+        .filter(one -> Variables.of(one).stream().allMatch(RowTest::isColumn))
+        .map(RuleTexts::plain)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private RowTest conditionsOn(Way way, Literal.Atom atom) {
+    var forEver = new Way(way.row(), way.body(), List.of(List.of()));
+    return testsOf(forEver, atom.arguments(), _ -> true).getFirst();
+  }
+
+  /**
+   * A wait on a row of this relation, which the ways have not written out, ends after the change.
+   */
+  List<RowTest> onRowsOf(String relation) {
+    return widest(
+        ways.stream()
+            .flatMap(way -> way.atomsOf(relation).flatMap(atom -> otherWaits(way, atom).stream())));
+  }
+
+  /** Nobody waits for what has come. */
+  List<RowTest> otherWaits(Way way, Literal.Atom atom) {
+    var others = new ArrayList<>(way.waits());
+    old.waitsOf(atom).forEach(others::remove);
+    return testsOf(new Way(way.row(), way.body(), others), atom.arguments(), _ -> true);
   }
 
   /** The columns that every way copies from a fact. */
@@ -115,10 +156,9 @@ final class OpenWaits {
           Set<Variable> given = Variables.of(fact);
           given.addAll(Variables.ofTerms(way.row()));
           if (evaluate(way.body(), way.waits(), given, old.needs()).ends.contains(List.of())) {
-            var forEver = new Way(way.row(), way.body(), List.of(List.of()));
             tests
                 .computeIfAbsent(stream.name(), _ -> new ArrayList<>())
-                .addAll(testsOf(forEver, ((Literal.Atom) fact).arguments(), _ -> true));
+                .add(conditionsOn(way, (Literal.Atom) fact));
           }
         }
       }

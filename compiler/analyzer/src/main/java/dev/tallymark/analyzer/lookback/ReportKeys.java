@@ -98,9 +98,24 @@ public final class ReportKeys {
     return Optional.of(List.copyOf(without(columnsOf(ways.getFirst()), totals)));
   }
 
-  /** Whether some row shows an aggregate of facts, whether or not the other columns are a key. */
-  public boolean showsTotals(String output) {
-    return waysOf(output).stream().anyMatch(way -> !aggregatesOf(way).isEmpty());
+  Derivations version() {
+    return version;
+  }
+
+  /** Those that show an aggregate of facts, whether or not the other columns are a key. */
+  List<Way> waysWithTotals(String output) {
+    return waysOf(output).stream().filter(way -> !aggregatesOf(way).isEmpty()).toList();
+  }
+
+  /** Where the windows of an output with this key begin, if its rules agree on their length. */
+  Optional<LongerWindow.Starts> startsOf(String output, List<Integer> key) {
+    List<Optional<LongerWindow.Starts>> ofEach =
+        waysOf(output).stream()
+            .map(way -> fixedBy(way, new TreeSet<>(key)).windows().startsIn(way, version))
+            .toList();
+    return ofEach.stream().map(one -> one.map(LongerWindow.Starts::length)).distinct().count() == 1
+        ? ofEach.getFirst()
+        : Optional.empty();
   }
 
   private List<Way> waysOf(String output) {

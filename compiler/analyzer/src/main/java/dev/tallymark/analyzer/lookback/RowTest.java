@@ -11,9 +11,11 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -57,6 +59,33 @@ record RowTest(List<Literal> conditions, List<Term> ends) {
     return new RowTest(inOrder.body(kept), inOrder.terms(ends));
   }
 
+  /** With only what its ends are computed from, and with no name for a term. */
+  RowTest withoutFilters() {
+    for (Literal literal : conditions) {
+      if (literal instanceof Literal.Comparison(var operator, Variable name, var value, _)
+          && operator == Literal.Operator.EQUAL
+          && !isColumn(name)
+          && !Variables.of(value).contains(name)
+          && conditions.stream()
+              .noneMatch(
+                  one ->
+                      !(one instanceof Literal.Comparison) && Variables.of(one).contains(name))) {
+        Substitution inPlace = Substitution.of(Map.of(name, value));
+        List<Literal> rest = conditions.stream().filter(one -> !one.equals(literal)).toList();
+        return new RowTest(inPlace.body(rest), inPlace.terms(ends)).withoutFilters();
+      }
+    }
+    Set<Variable> used = Variables.ofTerms(ends);
+    used.removeIf(RowTest::isColumn);
+    List<Literal> lookups =
+        conditions.stream()
+            .filter(one -> !(one instanceof Literal.Comparison || one instanceof Literal.Negation))
+            .filter(one -> !Collections.disjoint(Variables.of(one), used))
+            .map(RuleTexts::plain)
+            .toList();
+    return new RowTest(lookups, ends).tidied();
+  }
+
   private boolean isUnusedDefinition(Literal literal, List<Literal> all) {
     List<Term> defined =
         switch (literal) {
@@ -84,7 +113,7 @@ record RowTest(List<Literal> conditions, List<Term> ends) {
     return kept;
   }
 
-  private boolean covers(RowTest other, Needs needs) {
+  boolean covers(RowTest other, Needs needs) {
     return other.conditions.containsAll(conditions)
         && ends.stream()
             .allMatch(

@@ -10,8 +10,10 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Compares rules, whatever their layout, their order and the names of their variables. */
@@ -23,6 +25,30 @@ public final class RuleTexts {
     return one.outputs().contains(output)
         && other.outputs().contains(output)
         && beneath(one, output).equals(beneath(other, output));
+  }
+
+  /** The relations that have the same rules in both programs, as have all beneath them. */
+  public static Set<String> shared(Program one, Program other, Predicate<String> hasItsTable) {
+    Dependencies own = Dependencies.of(one);
+    Dependencies others = Dependencies.of(other);
+    var shared = new HashSet<String>();
+    for (List<String> component : own.components()) {
+      if (component.stream()
+          .allMatch(
+              name ->
+                  hasItsTable.test(name)
+                      && other.relations().containsKey(name)
+                      && rulesOf(own, name).equals(rulesOf(others, name))
+                      && own.reads(name).stream()
+                          .allMatch(read -> shared.contains(read) || component.contains(read)))) {
+        shared.addAll(component);
+      }
+    }
+    return shared;
+  }
+
+  private static Set<Rule> rulesOf(Dependencies program, String relation) {
+    return program.rules(relation).stream().map(RuleTexts::plain).collect(Collectors.toSet());
   }
 
   private static Set<Rule> beneath(Program program, String output) {

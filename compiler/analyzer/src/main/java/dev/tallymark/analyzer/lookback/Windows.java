@@ -1,11 +1,20 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.lookback.Derivations.Way;
+import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.PinnedZone;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -50,6 +60,15 @@ final class Windows {
       return zone.equals(UTC) && 0 < length && length <= DAY
           ? every(length)
           : new Periods(unit, length, zone);
+    }
+
+    long roughLength() {
+      return switch (unit) {
+        case "month" -> 30 * DAY;
+        case "quarter" -> 91 * DAY;
+        case "year" -> 365 * DAY;
+        default -> length;
+      };
     }
 
     boolean lieWithin(Periods wider) {
@@ -129,6 +148,70 @@ final class Windows {
 
   Optional<Term> nameOfTick(Term tick, long period) {
     return nameOf(new Rounding(tick, Mark.START, tick, Periods.every(period), Optional.empty()));
+  }
+
+  /**
+   * The longest periods whose start the row fixes. Empty also if the window ends there, since a
+   * longer one then only counts some facts again.
+   */
+  Optional<LongerWindow.Starts> startsIn(Way way, Derivations version) {
+    var found = new ArrayList<Rounding>();
+    for (Literal literal : way.body()) {
+      if (literal instanceof Literal.Comparison(_, var left, var right, _)) {
+        List.of(left, right).forEach(side -> addRoundingsIn(side, found));
+      } else if (version.tickOf(literal).orElse(null) instanceof Relation.Tick tick) {
+        Term time = ((Literal.Atom) literal).arguments().getFirst();
+        found.add(
+            new Rounding(time, Mark.START, time, Periods.every(tick.period()), Optional.empty()));
+      }
+    }
+    return found.stream()
+        .filter(one -> one.mark == Mark.START && fixed.has(one.term))
+        .max(Comparator.comparingLong(one -> one.periods.roughLength()))
+        .flatMap(window -> startsOf(window, way, version));
+  }
+
+  private void addRoundingsIn(Term term, List<Rounding> found) {
+    roundingOf(term).ifPresent(found::add);
+    if (term instanceof Term.Call call) {
+      call.arguments().forEach(part -> addRoundingsIn(part, found));
+    }
+  }
+
+  private Optional<LongerWindow.Starts> startsOf(Rounding window, Way way, Derivations version) {
+    long length = window.periods.roughLength();
+    long lateness = version.longestLateness();
+    if (!window.periods.unit.isEmpty()) {
+      Optional<CalendarPeriods> calendar =
+          Optional.of(window.periods.zone)
+              .filter(Term.Symbol.class::isInstance)
+              .flatMap(zone -> pinned(((Term.Symbol) zone).value()))
+              .map(zone -> new CalendarPeriods(window.periods.unit, PinnedZone.read(zone)));
+      return Optional.of(
+          new LongerWindow.Starts(
+              length,
+              calendar.map(it -> it::start),
+              start -> calendar.map(it -> it.end(start)).orElse(start) + lateness));
+    }
+    var start = new Variable("the window's start", Type.TIME);
+    long delay =
+        new ImpliedBounds(
+                version.needs(),
+                Literals.concat(way.body(), List.of(Literals.equal(start, window.term))))
+            .delayOf(way.waits(), start);
+    return delay <= lateness
+        ? Optional.empty()
+        : Optional.of(
+            new LongerWindow.Starts(
+                length,
+                Optional.<LongUnaryOperator>of(time -> Math.floorDiv(time, length) * length)
+                    .filter(_ -> delay < Time.FOR_EVER),
+                first -> first + delay));
+  }
+
+  /** A constant in a call has its rules with it, and one that a variable is set to has not. */
+  private static Optional<String> pinned(String zone) {
+    return zone.contains("\n") ? Optional.of(zone) : PinnedZone.pin(zone);
   }
 
   private Optional<Term> nameOf(Rounding window) {

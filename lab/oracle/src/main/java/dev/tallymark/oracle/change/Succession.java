@@ -98,7 +98,7 @@ public record Succession(List<Version> versions, String output) {
         && times(place, row).anyMatch(time -> time.mayBeWithin(from(0), at))) {
       return true;
     }
-    if (isRecent(old, place, row)) {
+    if (isRecent(old, place, row) || mayStandInByItsName(old, place, row)) {
       return true;
     }
     var copied = new HashSet<>(waits.copiedColumns());
@@ -134,6 +134,29 @@ public record Succession(List<Version> versions, String output) {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether an edit has dropped the wait on a fact with one of the row's names, or a table is the
+   * first to list them.
+   */
+  private boolean mayStandInByItsName(int old, int place, List<Object> row) {
+    long at = from(place);
+    WaitBounds waits = waitsOf(old);
+    if (old != place - 1 || times(place, row).noneMatch(time -> time.mayBeWithin(from(0), at))) {
+      return false;
+    }
+    if (!isEdit(old, place)) {
+      return !waits.lists(row) && waitsOf(place).lists(row);
+    }
+    return versions.get(old).model().facts().stream()
+        .filter(fact -> fact.clock() <= at)
+        .filter(
+            fact -> row.stream().anyMatch(it -> it instanceof String && fact.values().contains(it)))
+        .anyMatch(
+            fact ->
+                waits.mayWaitForFact(fact, at)
+                    && !waitsOf(place).mayWaitForFact(fact, Event.NEVER));
   }
 
   /** Whether the old version may wait for ever on the fact whose clock the row shows. */

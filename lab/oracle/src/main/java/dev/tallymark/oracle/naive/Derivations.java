@@ -62,6 +62,20 @@ public final class Derivations {
     return solver.rows(relation);
   }
 
+  /** Those of every stream. */
+  public List<Derivation.Ground> facts() {
+    return held.keySet().stream()
+        .filter(relations::isStream)
+        .flatMap(
+            stream ->
+                rows(stream).stream()
+                    .map(
+                        row ->
+                            new Derivation.Ground(
+                                stream, (Long) row.get(relations.clockColumn(stream)), row)))
+        .toList();
+  }
+
   /** What the text and the tables alone say of an output's waits. */
   public WaitBounds waitsOf(String output) {
     return waitBounds.computeIfAbsent(output, _ -> new WaitBounds(relations, solver, output));

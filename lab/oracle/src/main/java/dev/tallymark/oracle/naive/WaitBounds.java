@@ -104,6 +104,11 @@ public final class WaitBounds {
             .noneMatch(one -> finalAt <= one.all.earliest() && one.all.latest() <= time);
   }
 
+  /** Whether the tables leave the row's symbols any way. */
+  public boolean lists(List<Object> row) {
+    return !endsOf(part(row, column -> row.get(column) instanceof String), false).isEmpty();
+  }
+
   /** Whether some way rests on a tick. */
   public boolean hasTicks() {
     return ways.stream()

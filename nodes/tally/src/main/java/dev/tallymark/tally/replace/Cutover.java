@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import static java.util.function.Predicate.not;
 
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
@@ -74,7 +75,11 @@ final class Cutover {
       ReservedWorkers reservedWorkers,
       RecentPlans plans) {}
 
-  private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
+  private record Finding(
+      Deployment program,
+      boolean concerned,
+      Optional<String> objection,
+      List<LongerWindow> longerWindows) {}
 
   private record Outlook(RunPlanner.Verdict verdict, List<String> awaitedDepots) {}
 
@@ -122,6 +127,9 @@ final class Cutover {
 
   /** Whether the time is to be after each scan that may have ended one of those waits. */
   private boolean followsWitnesses;
+
+  /** The fleet chooses a time at which these begin. */
+  private List<LongerWindow> longerWindows = List.of();
 
   private int attempts;
   private boolean isRehearsal;
@@ -199,10 +207,19 @@ final class Cutover {
 
   private void survey() {
     List<Deployment> candidates = revision.candidates(fleet);
+    Fleet basis = fleet;
+    long reached =
+        candidates.stream().mapToLong(context.answers::highWater).reduce(Time.NEVER, Math::max);
     context.workers.map(
         candidates,
-        one -> new Finding(one, revision.concerns(one, planner), revision.objection(one, planner)),
+        one ->
+            new Finding(
+                one,
+                revision.concerns(one, planner),
+                revision.objection(one, planner),
+                revision.longerWindows(one, reached, basis, planner)),
         findings -> {
+          longerWindows = findings.stream().flatMap(one -> one.longerWindows.stream()).toList();
           var objections = new TreeMap<String, String>();
           findings.forEach(
               one -> one.objection.ifPresent(reason -> objections.put(one.program.name(), reason)));
@@ -342,9 +359,10 @@ final class Cutover {
     long earliest = chosenTime(first);
     long byPace = Math.max(earliest, aheadOfSubscribers(first));
     long at =
-        revision.wallClock()
-            ? Math.max(byPace, Math.max(earliest, context.answers.timeOfDay()) + 2 * millis)
-            : byPace;
+        betweenWindows(
+            revision.wallClock()
+                ? Math.max(byPace, Math.max(earliest, context.answers.timeOfDay()) + 2 * millis)
+                : byPace);
     if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made
         && made.at() <= at) {
       finish(made);
@@ -442,7 +460,12 @@ final class Cutover {
             .mapToLong(this::refutedThrough)
             .max()
             .orElse(Time.NEVER);
-    return Math.max(revision.earliest(Math.max(reached, refuted), seen, programs, fleet), seen);
+    return betweenWindows(
+        Math.max(revision.earliest(Math.max(reached, refuted), seen, programs, fleet), seen));
+  }
+
+  private long betweenWindows(long time) {
+    return LongerWindow.firstOfAll(longerWindows, time).orElse(time);
   }
 
   private long refutedThrough(Deployment program) {

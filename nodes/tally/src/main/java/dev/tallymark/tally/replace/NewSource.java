@@ -2,6 +2,8 @@ package dev.tallymark.tally.replace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.lookback.EditedReports;
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.LinkedText;
@@ -142,6 +144,11 @@ public record NewSource(
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
+    if (handover
+        && planner.reports(program, next, time, fleet).flatMap(it -> harmTo(it, time)).orElse(null)
+            instanceof String harm) {
+      return new RunPlanner.Failure(harm);
+    }
     boolean mayStop = subject.isProgressKnown() || !handover;
     boolean isSuspended = mayStop && subject.isSuspendedBefore(time);
     RunPlanner.Verdict verdict = planWith(next, isSuspended, subject, fleet, planner);
@@ -170,6 +177,40 @@ public record NewSource(
                     + " Resume it with larger `quotas`, or give them up with `handover=false`")
                 .formatted(name))
         : verdict;
+  }
+
+  private static Optional<String> harmTo(EditedReports reports, long time) {
+    if (!reports.countedAgain().isEmpty()) {
+      return Optional.of(
+          ("the totals of `%s` would wait for longer, and its rows do not show all that groups them, so a"
+                  + " group that has had its total could get a second. Add an output that shows the whole"
+                  + " group, or accept that with `handover=false`")
+              .formatted(String.join("` and `", reports.countedAgain())));
+    }
+    OptionalLong common = LongerWindow.firstOfAll(reports.longerWindows(), time);
+    if (common.equals(OptionalLong.of(time))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the windows of `%s` would become longer, and the rest of one whose start has had its total would go uncounted. %s, or accept that with `handover=false`"
+            .formatted(
+                reports.longerWindows().stream()
+                    .map(LongerWindow::output)
+                    .collect(Collectors.joining("` and `")),
+                common.isPresent()
+                    ? "Give the `start` %d, where both begin".formatted(common.getAsLong())
+                    : "They never all begin together, so give the longer ones an output of their own"));
+  }
+
+  @Override
+  public List<LongerWindow> longerWindows(
+      Deployment program, long time, Fleet fleet, RunPlanner planner) {
+    return handover && at.isEmpty()
+        ? planner
+            .reports(program, versionAt(time, program, fleet, planner), time, fleet)
+            .map(EditedReports::longerWindows)
+            .orElse(List.of())
+        : List.of();
   }
 
   @Override

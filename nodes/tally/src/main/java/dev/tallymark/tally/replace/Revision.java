@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
@@ -46,6 +47,12 @@ interface Revision {
    * @param seen how far the depots have come, if that is known
    */
   long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet);
+
+  /** Those that it would make of the windows in force at a time. On a worker's thread. */
+  default List<LongerWindow> longerWindows(
+      Deployment program, long at, Fleet fleet, RunPlanner planner) {
+    return List.of();
+  }
 
   /** The program's next version but for its time, if that has other rules. On a worker's thread. */
   default Optional<ProgramVersion> edit(Deployment program, Fleet fleet, RunPlanner planner) {

@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -350,6 +351,14 @@ final class RunPlanner {
         && CompiledProgram.compile(program, genesis, program.startPoint())
             .map(CompiledProgram::plan)
             .equals(program.options().plan());
+  }
+
+  /** What a next version would do to the totals of the one that is in force at that time. */
+  Optional<EditedReports> reports(Deployment program, ProgramVersion next, long at, Fleet fleet) {
+    return at <= program.requestedStart().start()
+        ? Optional.empty()
+        : new VersionAnalyses(genesis, fleet.revisions())
+            .reports(new Timeline(program.history()).inForceAfter(at - 1), next, at);
   }
 
   /** Why the program cannot have this next version, if that could give an expired answer again. */

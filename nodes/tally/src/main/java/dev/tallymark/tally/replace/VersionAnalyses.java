@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
@@ -142,6 +143,14 @@ public final class VersionAnalyses {
       earlier.add(version.with(ReportKey.storedIn(version.handover(), own)));
     }
     return number -> keys.getOrDefault(number, Map.of());
+  }
+
+  /** For an edit at about this time. Empty if this build refuses either text. */
+  Optional<EditedReports> reports(ProgramVersion old, ProgramVersion next, long at) {
+    return ask(old, rules -> Changes.keys(rules, at, tables))
+        .flatMap(
+            before ->
+                ask(next, rules -> new EditedReports(before, Changes.keys(rules, at, tables))));
   }
 
   private Map<String, List<Integer>> columnsOfKeys(ProgramVersion version, long at) {

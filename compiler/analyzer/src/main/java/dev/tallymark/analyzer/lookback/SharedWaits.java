@@ -1,0 +1,68 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A relation that a change leaves alone has the same rows at the same times in both versions. If
+ * every row of an output rests on one of those, it is enough to ask whether the old version still
+ * waited on that very row. The facts beneath it would only say how long any row can take.
+ */
+final class SharedWaits {
+  private SharedWaits() {}
+
+  /** The highest such relation that waits for anything, and whose rows all rest on facts. */
+  static Optional<String> beneath(
+      String output, Derivations old, Derivations next, Set<String> shared) {
+    Dependencies dependencies = next.needs().dependencies();
+    Set<String> read = dependencies.beneath(List.of(output), next.needs()::timeless);
+    return dependencies.components().reversed().stream()
+        .flatMap(List::stream)
+        .filter(name -> read.contains(name) && shared.contains(name) && !name.equals(output))
+        .filter(name -> old.program().relations().containsKey(name))
+        .filter(name -> isBeneathEachWay(name, output, old) && isBeneathEachWay(name, output, next))
+        .findFirst()
+        .filter(name -> !next.mayLackFacts(List.of(atomOf(name, next))) && waits(name, next));
+  }
+
+  private static boolean isBeneathEachWay(String relation, String output, Derivations version) {
+    Dependencies dependencies = version.needs().dependencies();
+    var above = new HashSet<>(Set.of(relation));
+    for (List<String> component : dependencies.components()) {
+      for (String name : component) {
+        List<Rule> rules = dependencies.rules(name);
+        if (!rules.isEmpty()
+            && rules.stream()
+                .allMatch(
+                    rule ->
+                        rule.body().stream()
+                            .anyMatch(
+                                one ->
+                                    one instanceof Literal.Atom atom
+                                        && above.contains(atom.relation())))) {
+          above.add(name);
+        }
+      }
+    }
+    return above.contains(output);
+  }
+
+  private static boolean waits(String relation, Derivations version) {
+    Dependencies dependencies = version.needs().dependencies();
+    return dependencies.beneath(List.of(relation), version.needs()::timeless).stream()
+        .flatMap(name -> dependencies.rules(name).stream())
+        .flatMap(rule -> rule.body().stream())
+        .anyMatch(one -> one instanceof Literal.Point && !version.needs().timeless(one));
+  }
+
+  private static Literal.Atom atomOf(String relation, Derivations version) {
+    return new Literal.Atom(
+        relation, RowTest.rowOf(version.program().relation(relation)), Span.NOWHERE);
+  }
+}
