@@ -12,13 +12,13 @@
 
 **Fixes.**
 
-1. `SharedWaits` finds the highest relation that the change leaves alone and that every row rests on. Its rows are the same in both versions, so they are tested as facts are, by their own columns.
+1. `SharedWaits` finds the highest relation that the change leaves alone and that every row rests on. Its rows are the same in both versions, so they are tested as facts are, by their own columns. That alone would only put the second alerts off until the next table. So `Respellings` also finds the constants that an edit has renamed in an otherwise equal rule, and the log drops a row that catches up if it has it in an earlier spelling.
 2. Only the rows that rest on a fact of the unbounded rule go back to the start.
 3. Where one row can have several stamps, the test of the row takes only derivations that are final after the start.
 
 **Not chosen.** The log could withhold a row in exchange for a like one that the new version no longer derives. A model of that lost an alert in 2 of 1,020 chains, where a change disowned one alert and hastened another.
 
-**Tests.** `FinishedRowsTest`, with a mutant.
+**Tests.** `FinishedRowsTest` and `RespeltAlertsTest`, with two mutants.
 
 **Cost.** None. Planning the catch-up of that rename took 5.3 s and read 31 days of facts. It now takes 0.3 s, and finds that no catch-up is needed.
 

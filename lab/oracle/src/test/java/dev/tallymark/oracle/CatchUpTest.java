@@ -146,7 +146,10 @@ class CatchUpTest {
         inForce.get("patience"),
         IntStream.range(0, 600).mapToObj(i -> row("d" + i, 1L + i % 30)).toList());
     stop(rules);
-    String next = missing("t", 12).replace("new", "mid");
+    // Any scan ends this wait, so that only the row is tested.
+    String next =
+        ROW
+            + "o(p, t) :- scan{parcel: p, at: t, status: \"mid\"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 12 }.";
     assertThat(catchUp(next)).containsOnly("q 71");
     assertThat(ScopedProgram.staticsReadBy(plan(next).orElseThrow().orElseThrow().analysis()))
         .isEmpty();

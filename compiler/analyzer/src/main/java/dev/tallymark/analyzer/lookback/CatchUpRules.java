@@ -261,10 +261,7 @@ public final class CatchUpRules {
         return onRowsOf(shared.get());
       }
       List<List<Literal>> rowTests = ready(ofRow);
-      var rules = new ArrayList<Rule>();
-      for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
-        rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
-      }
+      var rules = new ArrayList<>(byTheirRows(rowTests));
       rules.addAll(onFactsAwaitedForEver());
       rules.addAll(
           new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
@@ -297,10 +294,7 @@ public final class CatchUpRules {
       List<Set<Literal>> before = filters(waits, ways, relation);
       if (!filters(new OpenWaits(own, picking), picking, relation).stream()
           .allMatch(filter -> before.stream().anyMatch(filter::containsAll))) {
-        List<List<Literal>> rowTests = ready(ofRow);
-        for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
-          rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
-        }
+        rules.addAll(byTheirRows(ready(ofRow)));
       }
       return rules;
     }
@@ -356,6 +350,14 @@ public final class CatchUpRules {
           new Literal.Atom(output, way.row(), Span.NOWHERE),
           Literals.concat(way.body(), test),
           Span.NOWHERE);
+    }
+
+    private List<Rule> byTheirRows(List<List<Literal>> rowTests) {
+      var rules = new ArrayList<Rule>();
+      for (Rule rule : rowTests.isEmpty() ? List.<Rule>of() : onFacts()) {
+        rowTests.forEach(test -> rules.add(with(rule, applied(test, rule.head().arguments()))));
+      }
+      return rules;
     }
 
     /** A row that shows its day can have been final before a start that came in that day. */

@@ -46,8 +46,9 @@ public final class EditedReports {
   }
 
   private static boolean mayWaitLonger(ReportKeys old, ReportKeys next, String output) {
-    Map<String, List<RowTest>> before = waitsOfTotals(old, output);
-    return waitsOfTotals(next, output).entrySet().stream()
+    boolean isLater = old.version().longestLateness() < next.version().longestLateness();
+    Map<String, List<RowTest>> before = waitsOfTotals(old, old.waysWithTotals(output, true));
+    return waitsOfTotals(next, next.waysWithTotals(output, isLater)).entrySet().stream()
         .filter(own -> before.containsKey(own.getKey()))
         .anyMatch(
             own ->
@@ -59,9 +60,8 @@ public final class EditedReports {
   }
 
   /** By the stream, or "tick", whose row bounds them. No filter is left in them. */
-  private static Map<String, List<RowTest>> waitsOfTotals(ReportKeys keys, String output) {
+  private static Map<String, List<RowTest>> waitsOfTotals(ReportKeys keys, List<Way> ways) {
     Derivations version = keys.version();
-    List<Way> ways = keys.waysWithTotals(output);
     var waits = new OpenWaits(version, ways);
     var found = new TreeMap<String, List<RowTest>>();
     for (Way way : ways) {

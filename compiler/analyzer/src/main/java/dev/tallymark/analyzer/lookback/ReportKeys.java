@@ -102,9 +102,24 @@ public final class ReportKeys {
     return version;
   }
 
-  /** Those that show an aggregate of facts, whether or not the other columns are a key. */
-  List<Way> waysWithTotals(String output) {
-    return waysOf(output).stream().filter(way -> !aggregatesOf(way).isEmpty()).toList();
+  /**
+   * The ways that show an aggregate of facts, key or no key, with only their aggregates' waits.
+   *
+   * @param withEarliest whether to count a minimum of times, which only a late fact can change
+   */
+  List<Way> waysWithTotals(String output, boolean withEarliest) {
+    var found = new ArrayList<Way>();
+    for (Way way : waysOf(output)) {
+      List<List<Term>> waits =
+          foldsIn(way.body()).stream()
+              .filter(fold -> withEarliest || !isEarliest(fold))
+              .flatMap(fold -> version.waitsOf(fold).stream())
+              .toList();
+      if (!aggregatesOf(way).isEmpty()) {
+        found.add(new Way(way.row(), way.body(), waits));
+      }
+    }
+    return found;
   }
 
   /** Where the windows of an output with this key begin, if its rules agree on their length. */
@@ -206,9 +221,7 @@ public final class ReportKeys {
     }
     // The least of some clocks is decided as soon as no earlier fact can come.
     List<List<Term>> decided =
-        fold.fold() == Literal.Fold.MIN && isOfTimes(fold)
-            ? List.of(List.of(fold.result()))
-            : version.waitsOf(fold);
+        isEarliest(fold) ? List.of(List.of(fold.result())) : version.waitsOf(fold);
     Set<Variable> open =
         Variables.ofTerms(way.row().stream().filter(one -> !fixed.has(one)).toList());
     open.removeIf(fixed::has);
@@ -225,9 +238,10 @@ public final class ReportKeys {
         .allMatch(wait -> fixed.namesOf(wait).isPresent() || endsBy(wait, decided, way));
   }
 
-  private static boolean isOfTimes(Literal.Aggregate fold) {
-    return Variables.ofTerms(fold.target().stream().toList()).stream()
-        .anyMatch(one -> one.type() == Type.TIME);
+  private static boolean isEarliest(Literal.Aggregate fold) {
+    return fold.fold() == Literal.Fold.MIN
+        && Variables.ofTerms(fold.target().stream().toList()).stream()
+            .anyMatch(one -> one.type() == Type.TIME);
   }
 
   private Optional<Report> reportOf(Way way, Set<Integer> totals) {

@@ -25,6 +25,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.StateChanges.Change;
 import dev.tallymark.tally.replace.Overrun;
 import dev.tallymark.tally.replace.RunCoverage;
+import dev.tallymark.tally.replace.VersionAnalyses;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.nio.ByteBuffer;
@@ -262,7 +263,7 @@ final class AnswerLog {
   }
 
   /** The program has been added, or has started again, perhaps with another plan. */
-  void runsAs(Deployment program, Supplier<Planned> itsPlan) {
+  void runsAs(Deployment program, Supplier<Planned> itsPlan, Supplier<VersionAnalyses> analyses) {
     plan = itsPlan;
     planned = null;
     chances = List.of();
@@ -270,7 +271,7 @@ final class AnswerLog {
     this.program = Optional.of(program);
     overruns = Overrun.allOf(program);
     findGaps();
-    gate.follow(program);
+    gate.follow(program, analyses);
     differences.follow(program);
     offered = Time.NEVER; // a new version may have begun before it
     reachedByRun.keySet().retainAll(program.runs().map(Deployment::id).toList());
@@ -331,6 +332,11 @@ final class AnswerLog {
         hasExpired(answer.tuple.stamp())
             && (changesOf(answer.output).isEmpty() || stateExpiry.hasHad(answer));
     return !isPast && !isSecondGuess(answer.tuple) && offer(answer);
+  }
+
+  /** Whether it has that row, or remembers it. */
+  boolean hasHad(int output, byte[] row) {
+    return tail.has(output, row, outputs().get(output));
   }
 
   VersionGate gate() {

@@ -11,14 +11,12 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.disclose.DisclosureLimits;
-import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.VersionAnalyses;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -405,12 +403,6 @@ public final class Answers {
     return byOrigin.get(id.program()) instanceof AnswerLog log && log.hasExpired(id.stamp());
   }
 
-  private Map<String, ReportKey> keysOf(ProgramVersion version) {
-    return version.handover().keys().isEmpty()
-        ? Map.of()
-        : new VersionAnalyses(genesis, fleet.revisions()).keysOf(version);
-  }
-
   private void attach(Deployment program) {
     AnswerLog log = byOrigin.computeIfAbsent(program.origin(), _ -> open(program));
     List<Deployment> runs = program.versionRuns();
@@ -419,8 +411,10 @@ public final class Answers {
       changed |= in(run.lane()).attach(run, log);
     }
     if (changed) {
-      log.gate().findKeysBy(this::keysOf);
-      log.runsAs(program, () -> plans.apply(program));
+      log.runsAs(
+          program,
+          () -> plans.apply(program),
+          () -> new VersionAnalyses(genesis, fleet.revisions()));
       log.runsBeside(
           () -> program.earlierRuns().stream().filter(run -> !run.isCatchUp()).map(plans).toList());
       log.setSuspended(

@@ -124,10 +124,14 @@ final class Tail {
   }
 
   byte[] identityOf(Entry entry) {
+    return identityOf(entry.output(), entry.tuple().values());
+  }
+
+  private byte[] identityOf(int output, byte[] row) {
     return new Out(identities.length + Integer.BYTES)
         .raw(identities)
-        .natural(entry.output())
-        .followedBy(entry.tuple().values(), 0);
+        .natural(output)
+        .followedBy(row, 0);
   }
 
   long length() {
@@ -174,10 +178,7 @@ final class Tail {
     }
     long date = Sightings.dateOf(relation, tuple.values());
     writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
-    while (copies.mayHave(date)) {
-      indexNewestCopies();
-    }
-    if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
+    if (isStored(identity, hash, date)) {
       return false;
     }
     sightings.add(hash, date);
@@ -188,6 +189,20 @@ final class Tail {
         new Fresh(identity, answer.placed(length++, sum), weight, writer.recent.generation()));
     writer.note(this, weight);
     return true;
+  }
+
+  boolean has(int output, byte[] row, Relation relation) {
+    byte[] identity = identityOf(output, row);
+    long hash = Sightings.hash(identity);
+    return writer.recent.find(identity, hash) != null
+        || isStored(identity, hash, Sightings.dateOf(relation, row));
+  }
+
+  private boolean isStored(byte[] identity, long hash, long date) {
+    while (copies.mayHave(date)) {
+      indexNewestCopies();
+    }
+    return sightings.mayHave(hash, date) && isOnDisk(identity);
   }
 
   /**

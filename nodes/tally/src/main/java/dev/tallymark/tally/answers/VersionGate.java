@@ -1,5 +1,8 @@
 package dev.tallymark.tally.answers;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
@@ -10,12 +13,15 @@ import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.FirstTotals.Report;
 import dev.tallymark.tally.replace.ReportKey;
 import dev.tallymark.tally.replace.Timeline;
+import dev.tallymark.tally.replace.VersionAnalyses;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +45,11 @@ final class VersionGate {
   /** By version. Those of formats 10 take an analysis, so none is found before it is needed. */
   private final Map<Integer, Map<String, ReportKey>> keys = new HashMap<>();
 
-  private Function<ProgramVersion, Map<String, ReportKey>> keysOf = _ -> Map.of();
+  /** By version, as {@link VersionAnalyses#formerSpellings} gives them. */
+  private final Map<Integer, Map<String, Set<String>>> spellings = new HashMap<>();
+
+  private @Nullable Supplier<VersionAnalyses> analyses;
+  private List<ProgramVersion> history = List.of();
   private int newest;
   private boolean isPreparing;
 
@@ -49,7 +59,11 @@ final class VersionGate {
     totals = new FirstTotals(disk, keyOf);
   }
 
-  void follow(Deployment program) {
+  void follow(Deployment program, Supplier<VersionAnalyses> itsAnalyses) {
+    analyses = itsAnalyses;
+    history =
+        new Timeline(program.history()).periods().stream().map(Timeline.Period::version).toList();
+    spellings.clear();
     successors.clear();
     keys.clear();
     new Timeline(program.history())
@@ -57,10 +71,6 @@ final class VersionGate {
             .filter(period -> period.tenure().from() > program.requestedStart().start())
             .forEach(period -> successors.put(period.version().number(), period));
     newest = program.tenure().version();
-  }
-
-  void findKeysBy(Function<ProgramVersion, Map<String, ReportKey>> finder) {
-    keysOf = finder;
   }
 
   ParkedAnswers waiting() {
@@ -87,7 +97,7 @@ final class VersionGate {
     if (waits) {
       waiting.add(answer);
     }
-    return !waits && !isSecondTotal(answer, period);
+    return !waits && !hasCome(answer, period);
   }
 
   /**
@@ -118,7 +128,7 @@ final class VersionGate {
               taker.accept(
                   entries.stream()
                       .filter(one -> one.tuple().stamp() <= period.replacedAt())
-                      .filter(one -> !isSecondTotal(one, period))
+                      .filter(one -> !hasCome(one, period))
                       .toList()));
       waiting.remove(version);
     }
@@ -164,6 +174,43 @@ final class VersionGate {
         && key.givesWay(version, first);
   }
 
+  private boolean hasCome(Entry answer, Timeline.Period period) {
+    return isSecondTotal(answer, period) || (answer.catchUp() && cameWithAnotherSpelling(answer));
+  }
+
+  private boolean cameWithAnotherSpelling(Entry answer) {
+    Map<String, Set<String>> former =
+        spellings.computeIfAbsent(
+            answer.version(),
+            version ->
+                requireNonNull(analyses)
+                    .get()
+                    .formerSpellings(
+                        history.stream().filter(one -> one.number() <= version).toList()));
+    return !former.isEmpty()
+        && spellingsOf(answer.tuple().values(), former).stream()
+            .skip(1)
+            .anyMatch(row -> log.hasHad(answer.output(), row));
+  }
+
+  /** The row itself comes first. */
+  private static List<byte[]> spellingsOf(byte[] row, Map<String, Set<String>> former) {
+    List<Object> values = Values.decode(row);
+    var rows = new ArrayList<List<Object>>(List.of(values));
+    for (int column = 0; column < values.size(); column++) {
+      if (values.get(column) instanceof String symbol) {
+        for (List<Object> one : List.copyOf(rows)) {
+          for (String spelling : former.getOrDefault(symbol, Set.of())) {
+            var other = new ArrayList<>(one);
+            other.set(column, spelling);
+            rows.add(other);
+          }
+        }
+      }
+    }
+    return rows.stream().map(Values::encode).toList();
+  }
+
   private boolean isSecondTotal(Entry answer, Timeline.Period period) {
     return reportOf(period, answer.output()) instanceof Report report
         && givesWay(answer.version(), report, totals.firstVersion(report, answer.tuple().values()));
@@ -176,7 +223,8 @@ final class VersionGate {
   }
 
   private @Nullable ReportKey keyOf(Timeline.Period period, int output) {
-    return keys.computeIfAbsent(period.version().number(), _ -> keysOf.apply(period.version()))
+    return keys.computeIfAbsent(
+            period.version().number(), _ -> requireNonNull(analyses).get().keysOf(period.version()))
         .get(log.outputs().get(output).name());
   }
 

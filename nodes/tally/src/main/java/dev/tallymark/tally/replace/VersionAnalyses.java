@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
+import dev.tallymark.analyzer.lookback.Respellings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.lookback.TakenWaits;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -36,6 +38,9 @@ import java.util.function.IntFunction;
 /** Asks the compiler about the versions of one program, question or trial. It is for one thread. */
 public final class VersionAnalyses {
   private record Text(String source, int schemaRevision) {}
+
+  /** A catch-up is compared with the rows of so many texts. */
+  private static final int MOST_TEXTS = 8;
 
   private final Genesis genesis;
   private final Revisions revisions;
@@ -143,6 +148,21 @@ public final class VersionAnalyses {
       earlier.add(version.with(ReportKey.storedIn(version.handover(), own)));
     }
     return number -> keys.getOrDefault(number, Map.of());
+  }
+
+  /** See {@link Respellings}. The last of the versions is the one that is asked about. */
+  public Map<String, Set<String>> formerSpellings(List<ProgramVersion> versions) {
+    var edits = new ArrayList<ProgramVersion>();
+    for (ProgramVersion version : versions.reversed()) {
+      if (edits.size() < MOST_TEXTS
+          && (edits.isEmpty() || !edits.getFirst().source().equals(version.source()))) {
+        edits.addFirst(version);
+      }
+    }
+    return edits.size() < 2
+        ? Map.of()
+        : Respellings.in(
+            edits.stream().flatMap(one -> ask(one, VersionRules::rules).stream()).toList());
   }
 
   /** For an edit at about this time. Empty if this build refuses either text. */
