@@ -14,6 +14,6 @@
 **Cost.** A tally node with no twin now compacts its whole store at each step, as the others do. That was not timed.
 
 **What is left.**
-- `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished.
+- `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished. `ValuesThatNobodyNeedsTest` shows that, as a known bug.
 - The text of a question also reaches the depots' copies of the catalog, whose files no purge compacts. At the voters it stays in the log until the next snapshot.
 - A join that an earlier build accepted goes on, and so does one that keeps the keys under another name.
