@@ -49,6 +49,26 @@ class SlowSpareTest {
   }
 
   @Test
+  void aSpareThatWasGivenUpDoesNotStopTheSiteWhenItIsLaterCutOff() {
+    for (int stalled = 0; stalled < 2; stalled++) {
+      Rig rig = justBeforeAClose();
+      Machine<DepotNode> member = rig.site.get(stalled);
+      member.pause();
+      rig.world.after(320, member::resume);
+      rig.world.run(30_000);
+      assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(rig.spare().name());
+      assertThat(rig.listed(Rig.DEPOT).epoch()).isLessThanOrEqualTo(1);
+
+      rig.catalog.setDown(true);
+      member.crash();
+      member.start();
+
+      assertThat(rig.serving().append(rig.a, scan("P1", rig.world.wallMillis())))
+          .isEqualTo(Rig.acked(1));
+    }
+  }
+
+  @Test
   void oneThatStaysAwayIsReplacedByItAllTheSame() {
     for (int lost = 0; lost < 2; lost++) {
       Rig rig = justBeforeAClose();

@@ -4,6 +4,7 @@ import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeLine;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -57,6 +58,43 @@ class SpareTest {
     rig.append(rig.a, scan("P1", 5));
     rig.world.run(1500);
     assertThat(rig.copiesOf(List.of(scan("P1", 5)))).isEqualTo(3);
+  }
+
+  @Test
+  void anEmptiedSpareOfAnIdleSiteIsFilledAgain() {
+    var rig = Rig.manual(0);
+    rig.append(rig.a, scan("P1", 5));
+    addSpare(rig);
+    Machine<DepotNode> spare = rig.machine(ADDED);
+    for (int loss = 0; loss < 3; loss++) {
+      spare.wipe();
+      spare.start();
+      rig.world.run(15_000);
+
+      assertThat(spare.node().log().length()).isEqualTo(rig.a.node().log().length());
+      assertThat(Rig.serves(spare)).isTrue();
+    }
+  }
+
+  @Test
+  void aSlowMemberMakesWayForANewSpareOnlyOnceThatHasTheLog() {
+    var rig = Rig.wall(0);
+    for (int call = 0; call < 200; call++) {
+      rig.append(rig.a, scan(call + "x".repeat(200_000), rig.world.wallMillis()));
+    }
+    rig.b.disk().setSyncMillis(60, 60);
+    rig.world.run(10_000);
+    var _ = rig.world.network().addLine(ADDED::equals, new FakeLine.Spec(20_000, 250, 0));
+    rig.catalog.apply(new Change.AddSpare(Rig.DEPOT, ADDED));
+    rig.startSite(Rig.DEPOT, List.of(ADDED));
+
+    for (int call = 0; call < 200; call++) {
+      long began = rig.world.now();
+      assertThat(rig.append(rig.a, scan("P" + call, rig.world.wallMillis()))).isEqualTo(acked(1));
+      assertThat(rig.world.now() - began).as("the wait of call %d", call).isLessThan(1000);
+      rig.world.run(200);
+    }
+    assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(rig.b.name());
   }
 
   @Test

@@ -174,7 +174,7 @@ final class Failover {
       return Optional.empty();
     }
     return spares()
-        .filter(spare -> !spare.unfit && isWarm(spare, partner().length))
+        .filter(spare -> !spare.unfit && couldStepInAtOnce(spare, partner().length))
         .map(spare -> spare.name)
         .findFirst();
   }
@@ -206,7 +206,7 @@ final class Failover {
 
   /** Whether a spare runs, and has so much of the log that it could step in at once. */
   boolean hasWarmSpare() {
-    return spares().anyMatch(spare -> isWarm(spare, self.log.committed()));
+    return spares().anyMatch(spare -> couldStepInAtOnce(spare, self.log.committed()));
   }
 
   /**
@@ -309,7 +309,7 @@ final class Failover {
   private boolean isFarQuicker(Peers.Peer spare) {
     return isFarBehind(partner(), spare)
         && now() - spare.beatAt < TIMES.freshBeatMillis()
-        && isWarm(spare, partner().length)
+        && couldStepInAtOnce(spare, partner().length)
         && !spare.unfit
         && !self.fitness.isUnfit()
         && !self.fitness.missesTwins();
@@ -330,6 +330,11 @@ final class Failover {
       return !spare.leaving && !spare.hungUp && !spare.silence.lasted(TIMES.spareSilenceMillis());
     }
     return isWarm(spare, partner().length);
+  }
+
+  /** A partner that still serves is given up only for such a spare. */
+  private boolean couldStepInAtOnce(Peers.Peer spare, long length) {
+    return isWarm(spare, length) && spare.lag.keepsUp(now());
   }
 
   private static boolean isWarm(Peers.Peer spare, long length) {

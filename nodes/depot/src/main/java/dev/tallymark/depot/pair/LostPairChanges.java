@@ -58,10 +58,14 @@ final class LostPairChanges {
     return sure;
   }
 
-  /** For an owner that leads. Tells the catalog of this pair and its log, if it has lost them. */
+  /**
+   * For an owner that leads. Tells the catalog of this pair and its log, if it has lost them. And
+   * it ends an epoch in which a spare was recruited in vain, since a member that restarts cannot
+   * rule that change out without the catalog.
+   */
   void mendCatalog() {
     long now = self.host.clock().steadyMillis();
-    if (!catalogLacksThePair() && self.site().log().isPresent()) {
+    if (!catalogLacksThePair() && self.site().log().isPresent() && !hasFencedSpare()) {
       agreedAtMillis = now;
     } else if (!asking && now - agreedAtMillis >= PATIENCE_MILLIS) {
       asking = true;
@@ -79,6 +83,9 @@ final class LostPairChanges {
               self.warn("tells the catalog of the log that it has lost");
               self.catalog.propose(
                   new Change.CreateLog(self.depot, self.log.name()), _ -> asking = false);
+            } else if (fresh && pair.equals(self.pair()) && hasFencedSpare()) {
+              self.note("renews the pair, since a spare was recruited and then given up");
+              self.catalog.propose(self.renewal(), _ -> asking = false);
             } else {
               asking = false;
             }
@@ -92,6 +99,12 @@ final class LostPairChanges {
     return listed.epoch() < own.epoch()
         || (listed.epoch() == own.epoch()
             && !(listed.owner().equals(own.owner()) && listed.replica().equals(own.replica())));
+  }
+
+  private boolean hasFencedSpare() {
+    Pair pair = self.pair();
+    return peers.all().stream()
+        .anyMatch(peer -> !pair.has(peer.name) && peer.fencedIn >= pair.epoch());
   }
 
   private boolean isIdleSpare(Peers.Peer spare) {

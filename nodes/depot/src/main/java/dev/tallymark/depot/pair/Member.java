@@ -500,6 +500,7 @@ public final class Member {
     boolean beginsToServe = beat.serving() && !(from.serving && beat.pair().equals(from.pair));
     peers.heard(from, beat, self.incarnation);
     from.beatAt = from.heardAt;
+    from.lag.heard(beat.length(), self.log.committed(), from.beatAt);
     learn(beat.pair());
     if (strangers) {
       beat(from);

@@ -21,6 +21,7 @@ final class Peers {
   static final class Peer {
     final String name;
     final Silence silence;
+    final CopyLag lag = new CopyLag();
     long incarnation;
 
     /** It has said which pair it knows of, since this process started. */

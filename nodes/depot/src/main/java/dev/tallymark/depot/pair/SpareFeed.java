@@ -75,7 +75,8 @@ final class SpareFeed {
             && flights.peek() instanceof Flight first
             && (flights.size() == 1
                 || self.host.clock().steadyMillis() - first.sentAt >= LOST_MILLIS);
-    lost |= from < sentWithBeats;
+    // With nothing on its way, a fetch of what was sent comes from a spare that has lost it.
+    lost |= from < sentWithBeats || (flights.isEmpty() && from < sent);
     sentWithBeats = -1;
     follows = !lost && asked <= from && from <= sent;
     asked = from;
