@@ -13,6 +13,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber changes nodes more often than a burst of answers with one time takes to read. */
 class RestlessSubscriberTest {
@@ -96,17 +98,57 @@ class RestlessSubscriberTest {
     assertThat(rows.size()).isEqualTo(25 * 700);
   }
 
+  /** Its cursors then name that answer, and not every answer has one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 800})
+  void itGetsThroughAfterAnAnswerThatRanAheadOfItsProgress(int aConnection) {
+    Deployment seen =
+        fleet.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
+    fleet.scan("ahead", "d000", 2 * HOUR, "out");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    readSome("t0", seen);
+    assertThat(progress).isEqualTo(HOUR);
+    int burst = 3 * aConnection + 20;
+    fleet.scans(IntStream.range(0, burst).mapToObj(i -> "p" + i).toList(), "d000", 3 * HOUR, "out");
+    fleet.close(3 * HOUR, "d000");
+    fleet.settle();
+
+    for (int read = 0;
+        read < 2 * burst + 2 * aConnection && progress < 3 * HOUR;
+        read += aConnection) {
+      int answers = 0;
+      for (Tally.Event event : poll(fleet, "t0", seen, aConnection + 10)) {
+        if (answers < aConnection) {
+          take(List.of(event));
+        }
+        answers += event instanceof Tally.Answer ? 1 : 0;
+      }
+    }
+
+    assertThat(progress).isEqualTo(3 * HOUR);
+    assertThat(rows.size()).isEqualTo(burst + 1);
+  }
+
   private void readSome(String node, Deployment program) {
     readSome(fleet, node, program);
   }
 
   private void readSome(ScriptedFleet of, String node, Deployment program) {
+    take(poll(of, node, program, 500));
+  }
+
+  private List<Tally.Event> poll(ScriptedFleet of, String node, Deployment program, int enough) {
     Tally.Subscription subscription = of.tally(node).node().subscribe(program, cursor, () -> {});
     var events = new ArrayList<Tally.Event>();
-    for (int polls = 0; polls < 1_000 && events.size() < 500; polls++) {
+    for (int polls = 0; polls < 1_000 && events.size() < enough; polls++) {
       events.addAll(subscription.poll(100));
     }
     subscription.cancel();
+    return events;
+  }
+
+  private void take(List<Tally.Event> events) {
     rows.addAll(ScriptedFleet.rowsOf(events));
     for (Tally.Event event : events) {
       cursor = event.cursor().isEmpty() ? cursor : Optional.of(event.cursor());

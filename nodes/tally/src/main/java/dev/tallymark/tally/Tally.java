@@ -53,7 +53,11 @@ public interface Tally {
       String cursor,
       int version,
       boolean catchUp)
-      implements Event {}
+      implements Event {
+    public Answer withCursor(String other) {
+      return new Answer(relation, values, stamp, need, seal, other, version, catchUp);
+    }
+  }
 
   /** Answers that several subscribers may be given, so that their text is made only once. */
   final class SharedAnswers {

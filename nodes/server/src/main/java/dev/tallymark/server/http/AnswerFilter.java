@@ -10,6 +10,7 @@ import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -103,8 +104,23 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         .findFirst();
   }
 
+  /** Few answers may have a cursor, so one that is left out gives its own to the answer before. */
   List<Tally.Event> select(List<Tally.Event> events) {
-    return relation.isEmpty() ? events : events.stream().filter(this::passes).toList();
+    if (relation.isEmpty()) {
+      return events;
+    }
+    var selected = new ArrayList<Tally.Event>();
+    for (Tally.Event event : events) {
+      if (passes(event)) {
+        selected.add(event);
+      } else if (!event.cursor().isEmpty()
+          && !selected.isEmpty()
+          && selected.getLast() instanceof Tally.Answer last
+          && last.cursor().isEmpty()) {
+        selected.set(selected.size() - 1, last.withCursor(event.cursor()));
+      }
+    }
+    return selected;
   }
 
   /** Every event that is no answer passes. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's place in an answer log. */
@@ -23,9 +24,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       long through,
       List<Long> named,
       long namedThrough,
-      List<Bookmark.Place> elsewhere) {}
+      List<Bookmark.Place> elsewhere,
+      int given) {}
 
-  /** A cursor that names answers is long, so only progress and one answer in so many have one. */
+  /**
+   * A cursor that names answers is long, so only progress and one answer in so many have one. A
+   * connection's first answers have them more often, so that even the shortest gets further.
+   */
   private static final int ANSWERS_A_LONG_CURSOR = 1024;
 
   private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
@@ -50,6 +55,9 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   /** Its places at other nodes, until it has come to the end of this log. */
   private List<Bookmark.Place> elsewhere;
+
+  /** How many answers it has been given, counted up to {@link #ANSWERS_A_LONG_CURSOR}. */
+  private int given;
 
   private boolean cancelled;
   private long positionWhenTold;
@@ -185,12 +193,20 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     summed = position;
     sum = all.getLast().sum();
     if (wanted.size() == all.size() && events.isEmpty()) {
-      var view = new View(positionWhenTold, through, named, namedThrough, elsewhere);
+      var view =
+          new View(
+              positionWhenTold,
+              through,
+              named,
+              namedThrough,
+              elsewhere,
+              named.isEmpty() ? 0 : given);
       shared = Optional.of(read.as(view, () -> answersOf(all)));
       events.addAll(shared.get().answers());
     } else {
       events.addAll(answersOf(wanted));
     }
+    given = Math.min(given + wanted.size(), ANSWERS_A_LONG_CURSOR);
   }
 
   @Override
@@ -304,10 +320,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   private List<Tally.Answer> answersOf(List<AnswerLog.Stored> stored) {
-    return stored.stream().map(this::answerOf).toList();
+    return IntStream.range(0, stored.size())
+        .mapToObj(i -> answerOf(stored.get(i), given + i + 1))
+        .toList();
   }
 
-  private Tally.Answer answerOf(AnswerLog.Stored stored) {
+  /** It is the connection's answer of this number, from 1. */
+  private Tally.Answer answerOf(AnswerLog.Stored stored, int number) {
     Need need = stored.tuple().need();
     Optional<String> seal =
         need.parts().isEmpty()
@@ -316,8 +335,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
                 new SealId(log.program(), need, stored.tuple().stamp(), OptionalLong.of(fleet))
                     .encode());
     long after = stored.position() + 1;
-    String cursor =
-        named.isEmpty() || after % ANSWERS_A_LONG_CURSOR == 0 ? cursorAt(after, stored.sum()) : "";
+    boolean isDue =
+        after % ANSWERS_A_LONG_CURSOR == 0
+            || (number < ANSWERS_A_LONG_CURSOR && Integer.bitCount(number) == 1);
+    String cursor = named.isEmpty() || isDue ? cursorAt(after, stored.sum()) : "";
     return new Tally.Answer(
         stored.relation(),
         stored.tuple().values(),
