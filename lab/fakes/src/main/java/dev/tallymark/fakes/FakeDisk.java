@@ -49,6 +49,7 @@ public final class FakeDisk {
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
+  private long erasures;
   private long stallMillis;
   private long stalledMillis;
   private long lastSyncEnds;
@@ -269,6 +270,11 @@ public final class FakeDisk {
 
   long stalledMillis() {
     return stalledMillis;
+  }
+
+  /** How often a real store would have been rewritten whole, to erase what was deleted. */
+  public long erasures() {
+    return erasures;
   }
 
   public long syncs() {

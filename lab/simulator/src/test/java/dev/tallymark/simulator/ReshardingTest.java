@@ -178,6 +178,30 @@ class ReshardingTest {
     awaitEnd();
   }
 
+  /** A refusal at the start would do as well as moving it. */
+  @Test
+  @KnownBug("the old shards")
+  void aReshardingThatIsAcceptedBesideAStateEndsThoughFactsHaveExpired() {
+    keepFactsForTwoHours();
+    deploy(
+        "held",
+        """
+        .state held(parcel: symbol)
+        .output held
+        +held(p) @ t :- scan{parcel: p, at: t, status: "arrive"}.
+        -held(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
+        """);
+    loseAParcel(EARLY);
+    fleet.world.run(45_000);
+    assertThat(catalog().retention().expiredThrough()).isPositive();
+    begin(TWO);
+    loseAParcel(LATE);
+    loseAParcel(LAST);
+    fleet.world.run(90_000);
+
+    assertThat(catalog().generations().leaving()).as("the old shards").isEmpty();
+  }
+
   @Test
   void aSuccessorTakesOverOnlyFromAnswersThatTwoNodesHaveSaved() {
     Deployment program = deployMissing();

@@ -677,6 +677,25 @@ class RestoredSiteTest {
   }
 
   @Test
+  @KnownBug("after a pause that lost no message")
+  void norDoesAPauseOfTheOtherWhileTheSiteIsOff() {
+    backUp();
+    fleet.tally("t1").crash();
+    fleet.close(HOUR, "d000");
+    fleet.world.run(30_000);
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    fleet.tally("t0").pause();
+    fleet.world.run(12_000);
+    fleet.tally("t0").resume();
+    fleet.world.run(48_000);
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying())
+        .as("after a pause that lost no message")
+        .allMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
   void twoDo() {
     fleet = new ScriptedFleet(1, 3, 1);
     backUp();

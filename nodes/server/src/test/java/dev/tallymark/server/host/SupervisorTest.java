@@ -18,9 +18,11 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.wire.Loop;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -81,6 +83,33 @@ class SupervisorTest {
     assertThat(store.calls).containsExactly("open", "write", "sync", "close", "open", "open");
     assertThat(lives.getLast().random().nextLong()).isNotEqualTo(first.random().nextLong());
     assertThat(halts).isEmpty();
+  }
+
+  @Test
+  @KnownBug("what a timer of the old life holds")
+  void andItsTimersKeepNothingOfItOnTheHeap() throws Exception {
+    Host first = started();
+    WeakReference<Object> state = heldByATimer(first.clock());
+    store.failures.add(Failure.Kind.FULL);
+    first.clock().after(0, () -> commitSomething(first));
+    until(() -> lives.size() == 2);
+    for (int collection = 0; collection < 3; collection++) {
+      System.gc();
+    }
+
+    assertThat(state.get()).as("what a timer of the old life holds").isNull();
+  }
+
+  private static void commitSomething(Host host) {
+    host.disk().write(new Batch().delete(new byte[1]));
+    host.disk().sync(() -> {});
+  }
+
+  private WeakReference<Object> heldByATimer(Clock clock) {
+    var state = new Object();
+    CompletableFuture.runAsync(() -> clock.after(3_600_000, () -> heard.add("" + state)), loop)
+        .join();
+    return new WeakReference<>(state);
   }
 
   @Test

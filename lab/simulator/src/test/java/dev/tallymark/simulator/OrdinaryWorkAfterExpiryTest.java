@@ -1,0 +1,115 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Facts are kept for five days, which is more than any of these calls needs. */
+class OrdinaryWorkAfterExpiryTest {
+  private static final long DAY = 24 * HOUR;
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  """
+                  .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)
+                  .reference cancelled(parcel: symbol key, at: time clock)
+                  .static zone(depot: symbol, name: symbol)
+                  """))
+          .orElseThrow();
+
+  private final OfficeFleet fleet = new OfficeFleet(SCHEMA, 1, 2, 2, 1).withOffice();
+  private final Reviser ann = new Reviser(fleet.nodes, "t0");
+
+  @Test
+  @KnownBug("a table beside that reader")
+  void aReaderOfAllHistoryAndOfAReferenceBarsNoTable() {
+    fleet.deploy(
+        "moved",
+        """
+        .state held(parcel: symbol)
+        +held(p) @ t :- scan{parcel: p, at: t, status: "hold"}, !cancelled{parcel: p} @ t.
+        -held(p) @ t :- scan{parcel: p, at: t, status: "release"}.
+        .decl o(parcel: symbol, zone: symbol) .output o
+        o(p, z) :- scan{parcel: p, depot: d, at: t, status: "depart"}, held(p) @ t, zone(d, z).
+        """);
+    expire();
+
+    assertThat(ann.putTable("zone", List.of(List.of("d000", "Europe/Paris"))))
+        .as("a table beside that reader")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("an edit with no wait open")
+  void aFinishedPickupThatWasDueNextYearBarsNoEdit() {
+    String late =
+        """
+        .decl o(parcel: symbol) .output o
+        o(p) :- scan{parcel: p, at: t, status: "pickup", due: e}, t <= e, !cancelled{parcel: p} @ e,
+                !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
+        """;
+    Deployment program = fleet.deploy("late", late);
+    fleet.send("scan", "P", "d000", HOUR, "pickup", 365 * DAY);
+    fleet.send("scan", "P", "d001", 2 * HOUR, "done", 0L);
+    expire();
+
+    assertThat(ann.replace(program, late.replace("u <= e", "u <= e + 2h")))
+        .as("an edit with no wait open")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("a count of tuples that end within three days")
+  void aCountOfAStateWhoseTuplesAllEndIsDeployed() {
+    expire();
+    String backlog =
+        """
+        .state open(parcel: symbol, since: time)
+        +open(p, t) @ t :- scan{parcel: p, at: t, status: "damaged"}.
+        -open(p, t) @ t + 3d :- scan{parcel: p, at: t, status: "damaged"}.
+        .decl o(day: time, cases: number) .output o
+        o(w, n) :- tick(1d, w), n = count : { open(_p, _since) @ w + 1 }.
+        """;
+
+    assertThat(fleet.offer("backlog", backlog, StartPoint.at(14 * DAY), LocalWork.AT_DEPOTS))
+        .as("a count of tuples that end within three days")
+        .isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void aWaitUntilTomorrowBeginsInAListedZoneIsPlanned() {
+    String unseen =
+        """
+        .decl o(parcel: symbol) .output o
+        o(p) :- scan{parcel: p, depot: d, at: t}, zone(d, z),
+                !{ scan{parcel: p, at: u}, t < u, u < start_of(t + 1d, "day", z) }.
+        """;
+
+    assertThat(
+            CompiledProgram.compile(SCHEMA, 1, new Source("p", unseen), StartPoint.BEGINNING)
+                .value())
+        .as("a wait until tomorrow")
+        .isPresent();
+  }
+
+  private void expire() {
+    fleet.retain(5 * DAY);
+    fleet.send("scan", "old", "d000", 3 * HOUR, "arrive", 0L);
+    fleet.nodes.world.setWallMillis(14 * DAY);
+    fleet.close(14 * DAY, "d000", "d001", OfficeFleet.OFFICE);
+    fleet.nodes.world.run(60_000);
+    assertThat(fleet.nodes.catalog.fleet().retention().expiredThrough()).isGreaterThan(3 * HOUR);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Change;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A program that never comes to rest should not keep the twins from saving the others. */
+class RunawayBesideExpiryTest {
+  /** It tries each pair of packings, and reads no scan. */
+  private static final String RUNAWAY =
+      """
+      .decl last(item: symbol, at: time)
+      last(i, t) :- packed{item: i, at: t}, !{ packed{item: i, at: u}, t < u, u <= t + 1h }.
+      .decl o(at: time) .output o
+      o(t) :- last(_, t), last(_, u), (t * u) % 1000003 = 1000004 + t - t.
+      """;
+
+  @Test
+  void scansExpireBesideAProgramThatRests() {
+    assertThat(aScanExpiresBeside(Reviser.hits("never"))).isTrue();
+  }
+
+  @Test
+  @KnownBug("the scans beside a runaway")
+  void andBesideARunaway() {
+    assertThat(aScanExpiresBeside(RUNAWAY)).as("the scans beside a runaway").isTrue();
+  }
+
+  private static boolean aScanExpiresBeside(String program) {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.deploy("seen", Reviser.hits("arrive"));
+    fleet.deploy("other", program);
+    // Work takes no virtual time, so the turns are spaced out.
+    fleet.busyThreads.slowDown(200);
+    List<byte[]> packings =
+        IntStream.range(0, 12_000)
+            .mapToObj(i -> Values.encode(List.of("I" + i, "bag", "d000", HOUR + i)))
+            .toList();
+    int packed = ScriptedFleet.SCHEMA.streamNumber("packed");
+    fleet.member("d000-a").call(node -> node.append(packed, packings, false, _ -> {}));
+    fleet.settle();
+    fleet.close(3 * HOUR, "d000");
+    fleet.settle();
+    CommittedLog log = fleet.member("d000-a").node().log();
+    fleet.scan("P", "d000", 4 * HOUR, "arrive");
+    long afterScan = log.length();
+    fleet.close(20 * HOUR, "d000");
+    fleet.world.run(60_000);
+    return log.start() >= afterScan;
+  }
+}
