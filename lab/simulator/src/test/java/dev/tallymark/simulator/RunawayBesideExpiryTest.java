@@ -37,9 +37,9 @@ class RunawayBesideExpiryTest {
     var fleet = new ScriptedFleet(1, 2, 1);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.deploy("seen", Reviser.hits("arrive"));
-    fleet.deploy("other", program);
+    var other = fleet.deploy("other", program);
     // Work takes no virtual time, so the turns are spaced out.
-    fleet.busyThreads.slowDown(200);
+    fleet.busyThreads.slowDown(1_000);
     List<byte[]> packings =
         IntStream.range(0, 12_000)
             .mapToObj(i -> Values.encode(List.of("I" + i, "bag", "d000", HOUR + i)))
@@ -54,6 +54,10 @@ class RunawayBesideExpiryTest {
     long afterScan = log.length();
     fleet.close(20 * HOUR, "d000");
     fleet.world.run(60_000);
-    return log.start() >= afterScan;
+    boolean hasExpired = log.start() >= afterScan;
+    fleet.catalog.apply(new Change.RemoveProgram(other.origin()));
+    fleet.world.run(60_000);
+    assertThat(log.start()).as("once it is deleted").isGreaterThanOrEqualTo(afterScan);
+    return hasExpired;
   }
 }

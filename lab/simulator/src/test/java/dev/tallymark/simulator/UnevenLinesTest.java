@@ -20,7 +20,7 @@ class UnevenLinesTest {
       o(p) :- scan{parcel: p, at: t, status: "arrive"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1h }.
       """;
 
-  private final ScriptedFleet fleet = ScriptedFleet.blinded(2, 2, 1);
+  private ScriptedFleet fleet = ScriptedFleet.blinded(2, 2, 1);
   private long closed;
   private long parcels;
 
@@ -67,6 +67,7 @@ class UnevenLinesTest {
   }
 
   private long lagWithDelays(long leastMillis, long mostMillis) {
+    fleet = ScriptedFleet.blinded(2, 2, 4);
     var _ = deploy("alert", MISSING, Priority.CRITICAL, 0);
     Deployment normal = deploy("normal", MISSING, Priority.NORMAL, 0);
     play(5, 1_100);
@@ -80,7 +81,7 @@ class UnevenLinesTest {
                 hub.contains(message.from()) == hub.contains(message.to())
                     ? 0
                     : dice.nextLong(leastMillis, mostMillis + 1));
-    play(60, 1_100);
+    play(30, 2_000);
     return lagOf(normal);
   }
 
