@@ -49,7 +49,6 @@ public final class FakeDisk {
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
-  private long erasures;
   private long stallMillis;
   private long stalledMillis;
   private long lastSyncEnds;
@@ -270,11 +269,6 @@ public final class FakeDisk {
 
   long stalledMillis() {
     return stalledMillis;
-  }
-
-  /** How often a real store would have been rewritten whole, to erase what was deleted. */
-  public long erasures() {
-    return erasures;
   }
 
   public long syncs() {

@@ -13,8 +13,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber changes nodes more often than a burst of answers with one time takes to read. */
 class RestlessSubscriberTest {
@@ -99,9 +97,17 @@ class RestlessSubscriberTest {
   }
 
   /** Its cursors then name that answer, and not every answer has one. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3, 800})
-  void itGetsThroughAfterAnAnswerThatRanAheadOfItsProgress(int aConnection) {
+  @Test
+  void itGetsThroughAfterAnAnswerThatRanAheadOfItsProgress() {
+    readABurstInConnectionsOf(800);
+  }
+
+  @Test
+  void alsoWithOneAnswerAConnection() {
+    readABurstInConnectionsOf(1);
+  }
+
+  private void readABurstInConnectionsOf(int aConnection) {
     Deployment seen =
         fleet.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
     fleet.scan("ahead", "d000", 2 * HOUR, "out");

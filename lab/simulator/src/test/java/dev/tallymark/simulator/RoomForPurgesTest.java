@@ -29,7 +29,7 @@ class RoomForPurgesTest {
     fleet.change("account", false, "C", 1L, "gold", 1L);
     fleet.send("booked", "P", "d000", HOUR, "C");
     close(HOUR);
-    long before = fleet.nodes.tally("t0").disk().erasures();
+    int before = fleet.nodes.tally("t0").disk().erasures();
     close(10 * HOUR);
     close(11 * HOUR);
     assertThat(fleet.nodes.catalog.fleet().retention().expiredThrough())
