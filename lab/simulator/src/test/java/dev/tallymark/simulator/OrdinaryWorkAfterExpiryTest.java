@@ -9,10 +9,12 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Facts are kept for five days, which is more than any of these calls needs. */
@@ -60,6 +62,7 @@ class OrdinaryWorkAfterExpiryTest {
         o(p) :- scan{parcel: p, at: t, status: "pickup", due: e}, t <= e, !cancelled{parcel: p} @ e,
                 !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
         """;
+    fleet.retain(5 * DAY);
     Deployment program = fleet.deploy("late", late);
     fleet.send("scan", "P", "d000", HOUR, "pickup", 365 * DAY);
     fleet.send("scan", "P", "d001", 2 * HOUR, "done", 0L);
@@ -105,7 +108,7 @@ class OrdinaryWorkAfterExpiryTest {
   }
 
   private void expire() {
-    fleet.retain(5 * DAY);
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(5 * DAY), OptionalLong.empty()));
     fleet.send("scan", "old", "d000", 3 * HOUR, "arrive", 0L);
     fleet.nodes.world.setWallMillis(14 * DAY);
     fleet.close(14 * DAY, "d000", "d001", OfficeFleet.OFFICE);
