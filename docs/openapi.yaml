@@ -1635,7 +1635,7 @@ components:
         node_answers: {type: integer, format: int64, description: 'How many answers this node has had, whatever the filter, with those that have expired. A last page with fewer than an earlier page is of a node that is behind.'}
         node_summary: {type: string, description: 'While there is more, names all the answers that this node has now.'}
         reached: {type: array, items: {type: string}, description: 'On a last page, each `reach` whose answers the reading is sure to have passed.'}
-        cut_off: {type: boolean, description: 'On a last page, if the node is cut off, so that others may have more.'}
+        cut_off: {type: boolean, description: 'On a last page, or on any of current tuples, if the node is cut off, so that others may have more.'}
         next: {type: string}
         origin: {type: integer, format: int64, description: 'Differs if the name has come to hold another program.'}
         through: {$ref: '#/components/schemas/Time'}
@@ -2052,6 +2052,11 @@ components:
       required: [held]
       properties:
         incomplete: {const: true}
+        through: {$ref: '#/components/schemas/Time', description: 'The progress of the program at this node.'}
+        if_closed_through: {$ref: '#/components/schemas/Time', description: 'The close that it supposes of the sites which are behind.'}
+        cut_off: {const: true, description: 'If the node is cut off. The reply is then incomplete too.'}
+        suspended: {type: string}
+        written_off: {type: array, items: {type: string}, description: 'The lost depots without whose facts `through` holds.'}
         held:
           type: array
           items:

@@ -234,24 +234,12 @@ class Client:
                 if _identity(answer) not in seen:
                     seen.add(_identity(answer))
                     found.append(answer)
-        if found.expired_through is not None:
-            _warn(f"the answers of {name} up to {found.expired_through} have expired")
-        if found.suspended is not None:
-            _warn(f"{name} is suspended, so later answers are missing: {found.suspended}")
-        _warn_of_write_off(found.written_off)
-        if not pages.whole:
-            found.behind = True
-            _warn(f"answers of {name} may be missing: each tally node that replied is cut off or behind")
-        described = self._description_if_served(name)
-        found.warnings = described.get("cautions", [])
-        found.undefined_results = described.get("meters", {}).get("undefined_results")
-        _warn_of_caveats(found)
-        return found
+        return self._with_warnings(name, found, pages.whole)
 
     def current(self, name: str, relation: str | None = None, where: str | Iterable[str] = ()) -> Answers:
         """The tuples of an output that is a state, as they hold at the result's `through`."""
         query = {"relation": relation, "where": [where] if isinstance(where, str) else list(where), "current": "true", "limit": 10_000}
-        page = self._call("GET", _program(name) + "/rows", query)
+        page = first = self._listing(_program(name) + "/rows", query, SILENCE_SECONDS)
         found = Answers(page["outputs"], None)
         while True:
             found.extend(map(_answer, page["answers"]))
@@ -260,9 +248,34 @@ class Client:
             page = self._call("GET", _program(name) + "/rows", {**query, "after": page["next"]})
         for member in ("through", "suspended", "written_off"):
             setattr(found, member, page.get(member, getattr(found, member)))
+        return self._with_warnings(name, found, whole=not first.get("cut_off"))
+
+    def _listing(self, path: str, query: dict[str, Any], timeout: float) -> Any:
+        """The reply of a node that is not cut off, if there is one."""
+        reply = self._call("GET", path, query, timeout=timeout)
+        for url in list(self._urls) if reply.get("cut_off") else ():
+            one_node = copy.copy(self)
+            one_node._urls, one_node._patience = collections.deque([url]), -1
+            with contextlib.suppress(Refused, Unavailable):
+                other = one_node._call("GET", path, query, timeout=timeout)
+                if not other.get("cut_off"):
+                    return other
+        return reply
+
+    def _with_warnings(self, name: str, found: Answers, whole: bool) -> Answers:
+        """Warns of all that a reading of a program leaves out."""
+        if found.expired_through is not None:
+            _warn(f"the answers of {name} up to {found.expired_through} have expired")
         if found.suspended is not None:
-            _warn(f"{name} is suspended, so later changes are missing: {found.suspended}")
+            _warn(f"{name} is suspended, so later answers are missing: {found.suspended}")
         _warn_of_write_off(found.written_off)
+        if not whole:
+            found.behind = True
+            _warn(f"answers of {name} may be missing: each tally node that replied is cut off or behind")
+        described = self._description_if_served(name)
+        found.warnings = described.get("cautions", [])
+        found.undefined_results = described.get("meters", {}).get("undefined_results")
+        _warn_of_caveats(found)
         return found
 
     def _description_if_served(self, name: str) -> dict[str, Any]:
@@ -276,7 +289,10 @@ class Client:
 
     def held(self, name: str) -> Any:
         """The rows that depots which are behind hold back, under `held`. They are not final."""
-        return self._call("GET", _program(name) + "/held", timeout=WHY_SECONDS)
+        reply = self._listing(_program(name) + "/held", {}, timeout=WHY_SECONDS)
+        if reply.get("incomplete"):
+            _warn(f"{name} may hold back more rows than could be worked out")
+        return reply
 
     def why(self, name, relation, row):
         """Why a row is an answer, or is not. The row may leave columns out."""

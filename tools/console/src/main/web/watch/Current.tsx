@@ -20,6 +20,8 @@ type Page = {
   next: string;
   through?: number;
   written_off?: string[];
+  suspended?: string;
+  cut_off?: boolean;
 };
 
 export const isState = ({ columns }: Relation) => columns.at(-1)?.role === "change";
@@ -74,6 +76,14 @@ function Tuples({
           <code>tallymark export --current</code> gives all.
         </Notice>
       )}
+      {page.cut_off && (
+        <Notice tone="warn">
+          This tally node is cut off, so these may be stale. Try again, or at another one.
+        </Notice>
+      )}
+      {page.suspended && (
+        <Notice tone="warn">The program is suspended, so later changes are missing.</Notice>
+      )}
       {page.written_off && (
         <Notice tone="info">
           These hold only without what was lost at {page.written_off.join(", ")}.
@@ -90,7 +100,7 @@ function Tuples({
           <RefreshCw /> Read again
         </button>
         <button
-          disabled={page.more || !!wanted.problem}
+          disabled={page.more || page.cut_off || !!wanted.problem}
           onClick={() => download(`${state.name}_now.csv`, csv(state, rows))}
         >
           <Download /> Export CSV

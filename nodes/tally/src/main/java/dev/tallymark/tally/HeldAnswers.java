@@ -5,6 +5,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.replace.Workers;
@@ -52,6 +53,7 @@ final class HeldAnswers {
   private Map<Identity, Tally.HeldRow> rowsWithoutLinks = Map.of();
   private int linksPreviewed;
   private int linkSteps;
+  private long supposed = Time.NEVER;
 
   HeldAnswers(
       Inquiries inquiries,
@@ -113,6 +115,12 @@ final class HeldAnswers {
     boolean complete =
         previews.stream().allMatch(Preview::complete)
             && inputs.stream().allMatch(HeldAnswers::fits);
+    List<Long> closes = leastCloses(previews);
+    supposed =
+        planned.streams().stream()
+            .mapToLong(stream -> stream < closes.size() ? closes.get(stream) : Time.NEVER)
+            .min()
+            .orElse(Time.NEVER);
     int next = stage + 1;
     if (links.size() > linksPreviewed || (!complete && stage >= firstFetchingStage())) {
       forgetWhatLackedLinks();
@@ -124,17 +132,17 @@ final class HeldAnswers {
       disclose(List.copyOf(rows.values()), complete);
       return;
     }
-    ask(
-        next,
-        IntStream.range(
-                0, previews.stream().mapToInt(one -> one.closes().size()).min().orElseThrow())
-            .mapToObj(
-                stream ->
-                    previews.stream()
-                        .mapToLong(one -> one.closes().get(stream))
-                        .min()
-                        .orElseThrow())
-            .toList());
+    ask(next, closes);
+  }
+
+  /** By stream, the closes that every shard has supposed. */
+  private static List<Long> leastCloses(List<Preview> previews) {
+    return IntStream.range(
+            0, previews.stream().mapToInt(one -> one.closes().size()).min().orElseThrow())
+        .mapToObj(
+            stream ->
+                previews.stream().mapToLong(one -> one.closes().get(stream)).min().orElseThrow())
+        .toList();
   }
 
   private int firstFetchingStage() {
@@ -163,7 +171,7 @@ final class HeldAnswers {
             case DisclosureResult.Disclosed(List<byte[]> values) ->
                 workers.map(
                     List.of(values),
-                    all -> new Tally.Held(withValues(held, all), complete),
+                    all -> new Tally.Held(withValues(held, all), complete, supposed),
                     made -> done.accept(Optional.of(made.getFirst())));
             case DisclosureResult.Capped(String reason) ->
                 done.accept(Optional.of(Tally.Held.capped(reason)));

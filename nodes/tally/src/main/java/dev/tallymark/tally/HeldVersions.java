@@ -1,11 +1,17 @@
 package dev.tallymark.tally;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.answers.DifferenceForecast;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -15,7 +21,8 @@ import java.util.stream.IntStream;
 
 /**
  * Puts together the held rows of the versions of a program that still owe answers, oldest first. As
- * among its answers, no row comes twice, and a report's key keeps its first total.
+ * among its answers, no row comes twice, a report's key keeps its first total, and a state has its
+ * difference.
  */
 final class HeldVersions {
   /** Each is a preview at every shard. With more, the reply says that it is incomplete. */
@@ -26,23 +33,26 @@ final class HeldVersions {
   private final Deployment program;
   private final List<Deployment> runs;
   private final BiConsumer<Deployment, Consumer<Optional<Tally.Held>>> ofOne;
-  private final BiConsumer<List<Tally.Total>, Consumer<BitSet>> findSecondTotals;
+  private final Tally tally;
+  private final Answers answers;
   private final Consumer<Optional<Tally.Held>> done;
-  private final Set<List<Object>> identities = new HashSet<>();
-  private final List<Tally.HeldRow> rows = new ArrayList<>();
+  private final Map<List<Object>, Tally.HeldRow> rows = new HashMap<>();
   private final List<Tally.Total> totals = new ArrayList<>();
   private int firstIncomplete = NONE;
+  private long supposed = Time.FOR_EVER;
 
   HeldVersions(
       Deployment program,
       List<Deployment> runs,
       BiConsumer<Deployment, Consumer<Optional<Tally.Held>>> ofOne,
-      BiConsumer<List<Tally.Total>, Consumer<BitSet>> findSecondTotals,
+      Tally tally,
+      Answers answers,
       Consumer<Optional<Tally.Held>> done) {
     this.program = program;
     this.runs = runs;
     this.ofOne = ofOne;
-    this.findSecondTotals = findSecondTotals;
+    this.tally = tally;
+    this.answers = answers;
     this.done = done;
   }
 
@@ -77,6 +87,7 @@ final class HeldVersions {
       if (!reply.get().complete()) {
         firstIncomplete = Math.min(firstIncomplete, version);
       }
+      supposed = Math.min(supposed, reply.get().supposed());
       gather(index + 1);
     }
   }
@@ -89,20 +100,51 @@ final class HeldVersions {
   }
 
   private void add(Tally.HeldRow row, int version) {
-    String relation = row.relation().name();
-    if (identities.add(List.of(relation, ByteBuffer.wrap(row.values())))) {
-      rows.add(row);
-      totals.add(new Tally.Total(relation, row.values(), version));
+    var total = new Tally.Total(row.relation().name(), row.values(), version);
+    if (rows.putIfAbsent(identityOf(total), row) == null) {
+      totals.add(total);
     }
   }
 
   private void finish(boolean hasAskedAll) {
     boolean complete = hasAskedAll && firstIncomplete == NONE;
-    findSecondTotals.accept(
+    answers.findSecondTotals(
+        program,
         totals,
         seconds -> {
-          IntStream firsts = IntStream.range(0, rows.size()).filter(row -> !seconds.get(row));
-          done.accept(Optional.of(new Tally.Held(firsts.mapToObj(rows::get).toList(), complete)));
+          IntStream firsts = IntStream.range(0, totals.size()).filter(row -> !seconds.get(row));
+          var coming =
+              new DifferenceForecast.Result(firsts.mapToObj(totals::get).toList(), complete);
+          answers.foretellDifferences(program, coming, supposed, this::findWhomTheyAwait);
         });
+  }
+
+  /** A row that the log itself adds waits for the progress, and so for all who hold that back. */
+  private void findWhomTheyAwait(DifferenceForecast.Result found) {
+    if (found.rows().stream().map(HeldVersions::identityOf).allMatch(rows::containsKey)) {
+      reply(found, List.of());
+    } else {
+      tally.waiting(program, behind -> reply(found, behind.orElse(List.of())));
+    }
+  }
+
+  private void reply(DifferenceForecast.Result found, List<Tally.Waiting> behind) {
+    List<String> depots = behind.stream().map(Tally.Waiting::depot).distinct().sorted().toList();
+    Map<String, Relation> outputs =
+        tally.outputs(program).stream().collect(Collectors.toMap(Relation::name, one -> one));
+    List<Tally.HeldRow> held =
+        found.rows().stream()
+            .map(
+                row ->
+                    rows.get(identityOf(row)) instanceof Tally.HeldRow previewed
+                        ? previewed
+                        : new Tally.HeldRow(
+                            requireNonNull(outputs.get(row.relation())), row.values(), depots))
+            .toList();
+    done.accept(Optional.of(new Tally.Held(held, found.isWhole(), supposed)));
+  }
+
+  private static List<Object> identityOf(Tally.Total row) {
+    return List.of(row.relation(), ByteBuffer.wrap(row.values()));
   }
 }

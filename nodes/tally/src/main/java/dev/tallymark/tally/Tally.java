@@ -195,15 +195,18 @@ public interface Tally {
   /** A row that would be an answer, but for the closes of the depots that it {@code awaits}. */
   record HeldRow(Relation relation, byte[] values, List<String> awaits) {}
 
-  /** {@code complete} is false if there may be more than could be worked out. */
-  record Held(List<HeldRow> rows, boolean complete, Optional<String> capped) {
-    public Held(List<HeldRow> rows, boolean complete) {
-      this(rows, complete, Optional.empty());
+  /**
+   * @param complete false if there may be more than could be worked out
+   * @param supposed the progress that the closes which it supposes would bring
+   */
+  record Held(List<HeldRow> rows, boolean complete, long supposed, Optional<String> capped) {
+    public Held(List<HeldRow> rows, boolean complete, long supposed) {
+      this(rows, complete, supposed, Optional.empty());
     }
 
     /** For when a cap on disclosures does not allow the rows to be shown. */
     static Held capped(String reason) {
-      return new Held(List.of(), false, Optional.of(reason));
+      return new Held(List.of(), false, Time.NEVER, Optional.of(reason));
     }
   }
 
@@ -300,6 +303,16 @@ public interface Tally {
    */
   default void findSecondTotals(Deployment program, List<Total> rows, Consumer<BitSet> done) {
     done.accept(new BitSet());
+  }
+
+  /** That of the program's answers at this node. */
+  default long progress(Deployment program) {
+    return Time.NEVER;
+  }
+
+  /** The lost sites whose write-off the program's progress here rests on. */
+  default List<String> writtenOff(Deployment program) {
+    return List.of();
   }
 
   Evidence evidence(String seal);

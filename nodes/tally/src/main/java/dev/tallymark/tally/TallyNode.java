@@ -30,6 +30,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.AnswerLane;
@@ -278,7 +279,7 @@ public final class TallyNode implements Tally {
   @Override
   public void held(Deployment program, String asker, Consumer<Optional<Held>> done) {
     if (suspended(program).isPresent()) {
-      done.accept(Optional.of(new Held(List.of(), false)));
+      done.accept(Optional.of(new Held(List.of(), false, Time.NEVER)));
     } else {
       List<Deployment> owing =
           program.versionRuns().stream()
@@ -299,10 +300,21 @@ public final class TallyNode implements Tally {
                           asker,
                           then)
                       .gather(),
-              (rows, then) -> findSecondTotals(program, rows, then),
+              this,
+              answers,
               done)
           .gather();
     }
+  }
+
+  @Override
+  public long progress(Deployment program) {
+    return answers.progress(program);
+  }
+
+  @Override
+  public List<String> writtenOff(Deployment program) {
+    return answers.writtenOff(program);
   }
 
   @Override

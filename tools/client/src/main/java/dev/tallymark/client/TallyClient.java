@@ -3,6 +3,7 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -273,7 +274,7 @@ public final class TallyClient {
 
   /** The rows that depots which are behind hold back, under {@code held}. They are not final. */
   public JsonNode held(String program) throws IOException, InterruptedException {
-    return nodes.call("GET", path(program) + "/held", "");
+    return listing(path(program) + "/held");
   }
 
   /**
@@ -311,17 +312,37 @@ public final class TallyClient {
   /**
    * Hands over the tuples of a state that hold at the first page's {@code through}, page by page,
    * while {@code reader} returns true. Each comes once, even if it goes on at another node.
+   *
+   * @return false if that time may be stale, since each node that replied is cut off
    */
-  public void current(String program, AnswerQuery first, Predicate<AnswerQuery.Page> reader)
+  public boolean current(String program, AnswerQuery first, Predicate<AnswerQuery.Page> reader)
       throws IOException, InterruptedException {
-    for (AnswerQuery query = first; ; ) {
-      String target = path(program) + "/rows" + query.query() + "&current=true";
-      var page = AnswerQuery.Page.of(nodes.call("GET", target, ""));
-      if (!reader.test(page) || !page.more()) {
-        return;
-      }
+    String rows = path(program) + "/rows";
+    var page = AnswerQuery.Page.of(listing(rows + first.query() + "&current=true"));
+    boolean isFresh = !isCutOff(page.json());
+    for (AnswerQuery query = first; reader.test(page) && page.more(); ) {
       query = query.following(page);
+      page = AnswerQuery.Page.of(nodes.call("GET", rows + query.query() + "&current=true", ""));
     }
+    return isFresh;
+  }
+
+  /** The reply of a node that is not cut off, if there is one. */
+  private JsonNode listing(String target) throws IOException, InterruptedException {
+    JsonNode reply = nodes.call("GET", target, "");
+    for (Iterator<URI> others = nodes.urls().iterator(); isCutOff(reply) && others.hasNext(); ) {
+      try {
+        JsonNode other = nodes.once(others.next(), "GET", target, "");
+        reply = isCutOff(other) ? reply : other;
+      } catch (IOException _) {
+        // The first reply stands, and says that it is of a node which is cut off.
+      }
+    }
+    return reply;
+  }
+
+  private static boolean isCutOff(JsonNode reply) {
+    return reply.path("cut_off").asBoolean(false);
   }
 
   /**

@@ -9,7 +9,6 @@ import dev.tallymark.client.Event;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -21,12 +20,9 @@ import tools.jackson.databind.JsonNode;
  * written in the same transactions. A tuple's latest change decides, in whatever order they came.
  */
 final class CurrentTable {
-  static final String SUFFIX = "_now";
-
   /** In both tables. A long symbol could not be part of an index itself. */
   static final String TUPLE = "_tuple";
 
-  /** Marks such a table, since an output could have its name. */
   private static final String COMMENT = "The tuples of a state that hold.";
 
   private final Connection database;
@@ -48,18 +44,8 @@ final class CurrentTable {
 
   /** Says whether it was missing, so that all changes must be read again. */
   boolean createIfMissing() throws SQLException {
-    try (PreparedStatement select =
-        database.prepareStatement(
-            "select obj_description(oid, 'pg_class') from pg_class where oid = to_regclass(?)")) {
-      select.setString(1, table);
-      try (ResultSet row = select.executeQuery()) {
-        if (row.next()) {
-          if (!COMMENT.equals(row.getString(1))) {
-            throw new Stop(table + " is not a state's table. Rename it, or give another --schema.");
-          }
-          return false;
-        }
-      }
+    if (SideTable.CURRENT.exists(database, table)) {
+      return false;
     }
     execute(
         "create table %s (%s_since timestamptz not null, %s uuid primary key)"

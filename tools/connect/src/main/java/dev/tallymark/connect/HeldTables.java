@@ -7,11 +7,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,12 +20,14 @@ import tools.jackson.databind.JsonNode;
  * look at them replaces the last, in one transaction.
  */
 final class HeldTables {
-  /** Marks such a table, since an output could have its name. */
+  private static final Logger LOG = LoggerFactory.getLogger(HeldTables.class);
   private static final String COMMENT = "Rows that wait for depots. They are not final.";
 
   private final Connection database;
   private final String schema;
   private final String program;
+  private boolean storesExtent;
+  private boolean wasIncomplete;
 
   HeldTables(Connection database, String schema, String program) {
     this.database = database;
@@ -33,17 +36,27 @@ final class HeldTables {
   }
 
   /** The first look can take long, and a dashboard must find its tables meanwhile. */
-  void open(JsonNode outputs) throws SQLException {
+  void open(JsonNode outputs, PostgresTables tables) throws SQLException {
+    execute("select pg_advisory_xact_lock(" + PostgresTables.CREATION_LOCK + ")");
+    storesExtent =
+        tables.addColumnIfMissing(schema + "._progress", "held_at", "timestamptz")
+            && tables.addColumnIfMissing(schema + "._progress", "held_incomplete", "boolean");
     for (Map.Entry<String, JsonNode> output : outputs.properties()) {
-      createIfMissing(tableOf(output.getKey()), output.getValue().valueStream().toList());
+      createIfMissing(tableOf(output.getKey(), outputs), output.getValue().valueStream().toList());
     }
     database.commit();
   }
 
   /** {@code outputs} are those of a page, and {@code held} is the reply of that call. */
   void replace(JsonNode outputs, JsonNode held) throws SQLException {
+    boolean isIncomplete = held.path("incomplete").asBoolean(false);
+    if (isIncomplete && !wasIncomplete) {
+      LOG.warn(
+          "the held rows of {} are incomplete: more may wait than could be worked out", program);
+    }
+    wasIncomplete = isIncomplete;
     for (Map.Entry<String, JsonNode> output : outputs.properties()) {
-      String table = tableOf(output.getKey());
+      String table = tableOf(output.getKey(), outputs);
       List<JsonNode> columns = output.getValue().valueStream().toList();
       createIfMissing(table, columns);
       // Readers go on meanwhile, but a second sink must not add its rows to these.
@@ -54,20 +67,35 @@ final class HeldTables {
               .valueStream()
               .filter(row -> row.required("relation").stringValue().equals(output.getKey()))
               .toList();
-      insert(table, columns, rows, held.path("incomplete").asBoolean(false));
+      insert(table, columns, rows, isIncomplete);
+    }
+    if (storesExtent) {
+      showExtent(isIncomplete);
     }
     database.commit();
   }
 
-  private String tableOf(String output) {
-    return schema + "." + quoted(PostgresTables.tableName(program, output) + "_held");
+  /** A table with no rows cannot say these things itself. */
+  private void showExtent(boolean isIncomplete) throws SQLException {
+    try (PreparedStatement update =
+        database.prepareStatement(
+            "update %s._progress set held_at = now(), held_incomplete = ? where program = ?"
+                .formatted(schema))) {
+      update.setBoolean(1, isIncomplete);
+      update.setString(2, program);
+      update.executeUpdate();
+    }
+  }
+
+  private String tableOf(String output, JsonNode outputs) {
+    return schema + "." + quoted(SideTable.HELD.nameFor(program, output, outputs.propertyNames()));
   }
 
   private void createIfMissing(String table, List<JsonNode> columns) throws SQLException {
-    if (!isOwn(table)) {
+    if (!SideTable.HELD.exists(database, table)) {
       execute("select pg_advisory_xact_lock(" + PostgresTables.CREATION_LOCK + ")");
     }
-    if (!isOwn(table)) {
+    if (!SideTable.HELD.exists(database, table)) {
       execute(
           "create table %s (%s_awaits text[] not null, _incomplete boolean not null, _seen_at timestamptz not null default now())"
               .formatted(
@@ -77,22 +105,12 @@ final class HeldTables {
                       .collect(joining())));
       execute("comment on table %s is '%s'".formatted(table, COMMENT));
     }
-  }
-
-  /** False if there is no such table. */
-  private boolean isOwn(String table) throws SQLException {
-    try (PreparedStatement select =
-        database.prepareStatement(
-            "select obj_description(oid, 'pg_class') from pg_class where oid = to_regclass(?)")) {
-      select.setString(1, table);
-      try (ResultSet row = select.executeQuery()) {
-        boolean exists = row.next();
-        if (exists && !COMMENT.equals(row.getString(1))) {
-          throw new Stop(
-              table + " is not a table of held rows. Rename it, or give another --schema.");
-        }
-        return exists;
-      }
+    // It has no key, and a database that publishes its changes would refuse each deletion.
+    if (SideTable.holds(
+        database,
+        "select relreplident = 'd' and pg_has_role(relowner, 'usage') from pg_class where oid = to_regclass(?)",
+        table)) {
+      execute("alter table " + table + " replica identity full");
     }
   }
 

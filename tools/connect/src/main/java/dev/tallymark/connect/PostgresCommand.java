@@ -143,7 +143,7 @@ final class PostgresCommand implements Callable<Integer> {
           shared.inTurn(
               database,
               () -> {
-                heldTables.open(first.json().required("outputs"));
+                heldTables.open(first.json().required("outputs"), tables);
                 return true;
               });
     }

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,17 +98,25 @@ final class PostgresTables {
     var _ = addColumnIfMissing(schema + "._progress", "written_off", "jsonb");
     storesSuspension = addColumnIfMissing(schema + "._progress", "suspended", "text");
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
+      SideTable.makeWay(database, table(output.getKey()), tableName(output.getKey()));
+    }
+    for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
       cursors.put(tableName(output.getKey()), claim(output.getKey()));
-      create(output.getKey(), output.getValue().valueStream().toList());
+      create(
+          output.getKey(),
+          output.getValue().valueStream().toList(),
+          page.required("outputs").propertyNames());
     }
     if (page.has("complete_from")
         && addColumnIfMissing(schema + "._progress", "complete_from", "timestamptz")) {
       showCompleteFrom(page.get("complete_from"));
     }
+    boolean beginsAgain = anyCursor().isEmpty();
     for (CurrentTable table : currentTables()) {
-      if (table.createIfMissing()) {
-        forgetCursors();
-      }
+      beginsAgain |= table.createIfMissing();
+    }
+    if (beginsAgain) {
+      forgetCursors();
     }
     database.commit();
     return cursors.values().stream().distinct().count() == 1 ? anyCursor() : Optional.empty();
@@ -132,11 +141,6 @@ final class PostgresTables {
       return false;
     }
     if (hasMissedChanges(page)) {
-      // A deletion may have been among them. The insertions of all tuples that hold will come
-      // again.
-      for (CurrentTable table : currentTables()) {
-        table.clear();
-      }
       forgetCursors();
       database.commit();
       return false;
@@ -197,8 +201,14 @@ final class PostgresTables {
     }
   }
 
-  /** All answers are then read again, and the tables are not complete until they have been. */
+  /**
+   * All answers are then read again, and the tables are not complete until they have been. A
+   * deletion may have expired unread, but the insertions of all tuples that hold will come again.
+   */
   private void forgetCursors() throws SQLException {
+    for (CurrentTable table : currentTables()) {
+      table.clear();
+    }
     try (PreparedStatement update =
         database.prepareStatement(
             "update %s._progress set cursor = null, complete_through = null where table_name = any(?)"
@@ -322,7 +332,8 @@ final class PostgresTables {
     }
   }
 
-  private void create(String relation, List<JsonNode> columns) throws SQLException {
+  private void create(String relation, List<JsonNode> columns, Collection<String> all)
+      throws SQLException {
     boolean isState = CurrentTable.isOfAState(columns);
     String declared =
         columns.stream()
@@ -358,7 +369,7 @@ final class PostgresTables {
             ? Optional.of(
                 new CurrentTable(
                     database,
-                    schema + "." + quoted(tableName(relation) + CurrentTable.SUFFIX),
+                    schema + "." + quoted(SideTable.CURRENT.nameFor(program, relation, all)),
                     table(relation),
                     columns))
             : Optional.empty();
@@ -366,7 +377,7 @@ final class PostgresTables {
   }
 
   /** Returns whether the table then has the column. Only its owner may add one. */
-  private boolean addColumnIfMissing(String table, String column, String type) throws SQLException {
+  boolean addColumnIfMissing(String table, String column, String type) throws SQLException {
     if (holds(
         "count(*) > 0 from pg_attribute where attrelid = to_regclass(?) and attname = ?",
         table,

@@ -151,23 +151,42 @@ final class AnswerCalls {
                 (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),
                 held ->
                     reply(
-                        exchange,
+                        session,
+                        program,
                         held.orElseThrow(
                             () ->
                                 Problem.unavailable("a shard did not answer, or no depot did")))));
   }
 
-  private static void reply(Exchange exchange, Tally.Held held) {
+  private static void reply(Session<Tally> session, Deployment program, Tally.Held held) {
+    Exchange exchange = session.exchange();
     if (held.capped().isPresent()) {
       throw new Problem(403, "This call is refused, because " + held.capped().get() + ".");
     }
     exchange.holdForReply(
         held.rows().stream().mapToLong(row -> BYTES_A_ROW + 3L * row.values().length).sum());
-    LongText.reply(exchange, text -> write(text, held));
+    boolean isCutOff = ListingExtent.isCutOff(session);
+    ObjectNode extent =
+        session
+            .ask(
+                machines ->
+                    new ListingExtent(
+                        machines.role().progress(program),
+                        machines.role().writtenOff(program),
+                        machines.role().suspended(program),
+                        isCutOff))
+            .addTo(Json.object());
+    if (held.supposed() != Time.NEVER) {
+      extent.put("if_closed_through", held.supposed());
+    }
+    if (!held.complete() || isCutOff) {
+      extent.put("incomplete", true);
+    }
+    LongText.reply(exchange, text -> write(text, held, extent));
   }
 
   /** With no seal, and {@code final} false, so that no row can be taken for an answer. */
-  private static void write(JsonText text, Tally.Held held) {
+  private static void write(JsonText text, Tally.Held held, ObjectNode extent) {
     JsonGenerator json = text.json().writeStartObject().writeArrayPropertyStart("held");
     for (Tally.HeldRow row : held.rows()) {
       json.writeStartObject()
@@ -180,9 +199,7 @@ final class AnswerCalls {
           .writeEndObject();
     }
     json.writeEndArray();
-    if (!held.complete()) {
-      json.writeBooleanProperty("incomplete", true);
-    }
+    extent.forEachEntry((name, value) -> json.writeName(name).writeRawValue(value.toString()));
     json.writeEndObject();
     text.raw("\n");
   }

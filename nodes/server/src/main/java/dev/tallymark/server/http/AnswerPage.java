@@ -2,7 +2,6 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
@@ -98,7 +97,7 @@ final class AnswerPage {
     if (more) {
       session.ask(_ -> subscription.progressAtEnd()).ifPresent(it -> rest.put("node_through", it));
       rest.put("node_summary", session.<String>ask(_ -> subscription.summary()));
-    } else if (session.ask(machines -> isCutOff(machines.role()))) {
+    } else if (ListingExtent.isCutOff(session)) {
       rest.put("cut_off", true);
     }
     for (String summary : more ? List.<String>of() : awaited) {
@@ -109,11 +108,6 @@ final class AnswerPage {
     session.<Boolean>await(
         (_, done) -> subscription.whenDurable(() -> done.accept(true)),
         _ -> LongText.reply(session.exchange(), this::write));
-  }
-
-  private static boolean isCutOff(Tally tally) {
-    return tally.readiness() instanceof Health.Serving
-        && tally.health() instanceof Health.NotServing;
   }
 
   private void take(Tally.Event event) {

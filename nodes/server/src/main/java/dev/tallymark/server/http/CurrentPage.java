@@ -5,7 +5,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -115,13 +114,9 @@ final class CurrentPage {
     ObjectNode rest = Json.object().put("origin", program.origin());
     rest.putObject("outputs").set(state.name(), AskJson.columns(state));
     rest.put("more", step.more()).put("next", step.next());
-    if (step.through() != Time.NEVER) {
-      rest.put("through", step.through());
-    }
-    if (!step.writtenOff().isEmpty()) {
-      rest.set("written_off", Json.tree(step.writtenOff()));
-    }
-    step.suspended().ifPresent(why -> rest.put("suspended", why));
+    new ListingExtent(
+            step.through(), step.writtenOff(), step.suspended(), ListingExtent.isCutOff(session))
+        .addTo(rest);
     LongText.reply(session.exchange(), text -> write(text, rest));
   }
 

@@ -289,6 +289,25 @@ public final class Answers {
     new SecondTotalSearch(host.clock(), logOf(program), rows, done).step();
   }
 
+  /**
+   * Calls back once, with the rows that the log would gain if these came, and a progress through
+   * that time. They differ only if a state has a new version.
+   */
+  public void foretellDifferences(
+      Deployment program,
+      DifferenceForecast.Result coming,
+      long through,
+      Consumer<DifferenceForecast.Result> done) {
+    DifferenceForecast.make(host.clock(), logOf(program), coming, through, done);
+  }
+
+  /** The lost sites whose write-off the program's progress rests on. */
+  public List<String> writtenOff(Deployment program) {
+    return byOrigin.get(program.origin()) instanceof AnswerLog log && log.progress() != Time.NEVER
+        ? log.writtenOff(log.progress())
+        : List.of();
+  }
+
   public static boolean isCursorOf(Deployment program, String cursor) {
     return Bookmark.parse(cursor).filter(mark -> mark.program() == program.origin()).isPresent();
   }

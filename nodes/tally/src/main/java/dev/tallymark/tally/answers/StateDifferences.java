@@ -1,27 +1,22 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.analyzer.lookback.StateStart;
-import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.StateChanges.Change;
 import dev.tallymark.tally.replace.Timeline;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a new version's states to what the log has of them.
@@ -90,18 +85,34 @@ final class StateDifferences {
     copiedThrough = Math.max(copiedThrough, stamp);
   }
 
+  List<Timeline.Period> successors() {
+    return successors;
+  }
+
   /** Says whether the answer is a change up to its version's difference, which it then keeps. */
   boolean holdsBack(Entry answer) {
+    OptionalLong date = backdateOf(answer);
+    if (date.isPresent() && answer.tuple().stamp() > log.progress()) {
+      backdated.add(answer, date.getAsLong());
+    }
+    return date.isPresent();
+  }
+
+  /** Empty unless it is such a change. */
+  OptionalLong backdateOf(Entry answer) {
     if (successors.isEmpty() // nearly every log, for every answer
         || !(periodOf(answer).orElse(null) instanceof Timeline.Period period)
         || !(continued(period, answer.output()).orElse(null) instanceof StateChanges changes)) {
-      return false;
+      return OptionalLong.empty();
     }
     long date = changes.of(answer.tuple().values()).at();
-    if (date <= differenceOf(period) && answer.tuple().stamp() > log.progress()) {
-      backdated.add(answer, date);
-    }
-    return date <= differenceOf(period);
+    return date <= StateOutput.firstChangeAfter(period.tenure().from())
+        ? OptionalLong.of(date)
+        : OptionalLong.empty();
+  }
+
+  boolean mayOweDeletions(Timeline.Period period, long through) {
+    return period.version().number() > done && period.tenure().from() < through;
   }
 
   /**
@@ -152,7 +163,7 @@ final class StateDifferences {
   }
 
   private void admit(List<Entry> entries, Timeline.Period period) {
-    var step = new Step(period);
+    var step = new DifferenceStep(log, period);
     Map<TupleId, TupleHistory> histories = new HashMap<>();
     for (Entry entry : entries) {
       long stamp = entry.tuple().stamp();
@@ -168,7 +179,7 @@ final class StateDifferences {
               new TupleId(entry.output(), ByteBuffer.wrap(change.tuple())),
               _ -> step.historyOf(change.tuple(), changes.ofTuple(change.tuple()))));
     }
-    step.write();
+    write(step);
   }
 
   private void deleteSome(Timeline.Period period, long through) {
@@ -186,9 +197,13 @@ final class StateDifferences {
             .orElse(List.of());
     if (!tuples.isEmpty()) {
       lastTuple = Optional.of(tuples.getLast().getFirst().tuple());
-      var step = new Step(period);
-      tuples.forEach(changes -> step.deleteIfDue(output, changes));
-      step.write();
+      var step = new DifferenceStep(log, period);
+      for (List<Change> changes : tuples) {
+        step.deleteIfDue(output, step.historyOf(changes.getFirst().tuple(), changes), passThrough);
+      }
+      mayOweMore |= step.nextDue().isPresent();
+      nextDue = Math.min(nextDue, step.nextDue().orElse(Time.FOR_EVER));
+      write(step);
     } else if (++output < log.outputs().size()) {
       lastTuple = Optional.empty();
     } else {
@@ -206,7 +221,7 @@ final class StateDifferences {
   }
 
   /** Empty unless that output is a state, which earlier versions have had too. */
-  private Optional<StateChanges> continued(Timeline.Period period, int position) {
+  Optional<StateChanges> continued(Timeline.Period period, int position) {
     String name = log.outputs().get(position).name();
     return period.version().handover().added().get(name) instanceof Long from
             && from == period.tenure().from()
@@ -214,84 +229,11 @@ final class StateDifferences {
         : log.changesOf(position);
   }
 
-  private static long differenceOf(Timeline.Period period) {
-    return StateOutput.firstChangeAfter(period.tenure().from());
-  }
-
-  /** What one step adds to the log for a version. */
-  private final class Step {
-    private final Timeline.Period period;
-
-    /** Empty if no run of the version is left. A peer then has its deletions. */
-    private final Optional<LastChance> chance;
-
-    private final List<Long> differences;
-    private final List<Entry> rows = new ArrayList<>();
-    private final List<byte[]> identities = new ArrayList<>();
-
-    Step(Timeline.Period period) {
-      this.period = period;
-      var run = log.planOf(period.version().number());
-      chance = run.map(one -> new LastChance(one.plan()));
-      differences =
-          run.map(one -> one.program().startPoint().scope().states())
-              .orElse(StateStart.FIRST)
-              .differencesAfter(period.tenure().from());
-    }
-
-    TupleHistory historyOf(byte[] tuple, List<Change> changes) {
-      return new TupleHistory(tuple, changes, differenceOf(period));
-    }
-
-    void admit(Entry entry, Change change, TupleHistory history) {
-      // An earlier difference's insertion of this tuple would have come before this change.
-      for (long date : differences) {
-        if (date < change.at() && deletionStamp(entry.output(), history, date) instanceof Long at) {
-          delete(entry.output(), history, date, Math.min(at, entry.tuple().stamp()));
-        }
-      }
-      if (history.isFlippedBy(change)) {
-        rows.add(entry);
-        history.add(change);
-      } else if (differences.contains(change.at()) && history.isConfirmedBy(change)) {
-        identities.add(new Out().natural(entry.output()).raw(change.row()).toBytes());
-        history.add(change);
-      }
-    }
-
-    void deleteIfDue(int position, List<Change> changes) {
-      TupleHistory history = historyOf(changes.getFirst().tuple(), changes);
-      for (long date : differences) {
-        if (deletionStamp(position, history, date) instanceof Long stamp) {
-          if (stamp <= passThrough) {
-            delete(position, history, date, stamp);
-          } else {
-            mayOweMore = true;
-            nextDue = Math.min(nextDue, stamp);
-          }
-        }
-      }
-    }
-
-    /** Null unless the tuple would end at that date. Else when it can no longer be inserted. */
-    private @Nullable Long deletionStamp(int position, TupleHistory history, long date) {
-      if (chance.isEmpty() || !history.isFlippedBy(history.changeAt(date, false))) {
-        return null;
-      }
-      long settled = chance.get().of(position, history.changeAt(date, true).row());
-      return Math.max(settled, Math.max(date, period.tenure().from() + 1));
-    }
-
-    private void delete(int position, TupleHistory history, long date, long stamp) {
-      Change deletion = history.changeAt(date, false);
-      var tuple = new Tuple(deletion.row(), stamp, Need.NOTHING);
-      rows.add(new Entry(position, tuple, period.version().number(), false));
-      history.add(deletion);
-    }
-
-    void write() {
-      log.appendAll(rows);
-      log.addTombstones(identities);
-    }
+  private void write(DifferenceStep step) {
+    log.appendAll(step.rows);
+    log.addTombstones(
+        step.confirmations.stream()
+            .map(one -> new Out().natural(one.output()).raw(one.tuple().values()).toBytes())
+            .toList());
   }
 }

@@ -6,6 +6,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.HeapSize;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,7 +134,8 @@ final class Previewer {
       long inquiry, Evaluation evaluation, Preview.Question question, Consumer<Preview> done) {
     Planned planned = evaluation.planned();
     Cut real = frontier.cuts().of(planned.id());
-    List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
+    List<Long> closes =
+        question.closes().isEmpty() ? leading(real, planned.genesis().schema()) : question.closes();
     if (question.stage() < 1 || question.stage() >= planned.plan().stages().size()) {
       throw new In.Malformed("a preview of another plan");
     }
@@ -302,15 +305,30 @@ final class Previewer {
 
   /**
    * A close ahead of the clock does not set the pace, nor does one for ever unless most have left.
+   * The office has no peer, so it is taken to catch up with the depots.
    */
-  private List<Long> leading(Cut cut) {
+  private List<Long> leading(Cut cut, Schema schema) {
     long limit = closesByClock.getAsBoolean() ? clock.wallMillis() : Time.FOR_EVER - 1;
-    return IntStream.range(0, cut.streams())
+    long[] own =
+        IntStream.range(0, cut.streams())
+            .mapToLong(
+                stream ->
+                    limit == Time.FOR_EVER - 1 && mostHaveLeft(cut, stream)
+                        ? Time.FOR_EVER
+                        : cut.leading(stream, limit))
+            .toArray();
+    IntPredicate isReference =
+        stream -> stream < schema.streams().size() && schema.isReference(stream);
+    long ofDepots =
+        IntStream.range(0, own.length)
+            .filter(isReference.negate())
+            .mapToLong(stream -> own[stream])
+            .filter(time -> time != Time.FOR_EVER)
+            .max()
+            .orElse(Time.NEVER);
+    return IntStream.range(0, own.length)
         .mapToObj(
-            stream ->
-                limit == Time.FOR_EVER - 1 && mostHaveLeft(cut, stream)
-                    ? Time.FOR_EVER
-                    : cut.leading(stream, limit))
+            stream -> isReference.test(stream) ? Math.max(own[stream], ofDepots) : own[stream])
         .toList();
   }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -47,10 +48,10 @@ public final class ExportCommand extends RemoteCommand {
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     var query = new AnswerQuery(Optional.ofNullable(relation), where, PAGE, Optional.empty());
     var export = new Export();
-    if (current) {
-      fleet.subscriber().current(segment(name), query, export::print);
-    }
-    boolean whole = current || fleet.subscriber().pages(segment(name), query, export::print);
+    boolean whole =
+        current
+            ? fleet.subscriber().current(segment(name), query, export::print)
+            : fleet.subscriber().pages(segment(name), query, export::print);
     Set<String> gaps = export.gaps;
     if (!export.lost.isEmpty()) {
       gaps.add(AnswerPrinter.withoutSites(List.copyOf(export.lost)));
@@ -60,6 +61,10 @@ public final class ExportCommand extends RemoteCommand {
           "Answers may be missing: each tally node that replied is cut off or behind. Run this again when the others are back.");
     }
     gaps.forEach(this::note);
+    // A script is told nothing of a reading that is whole.
+    if (current && (!gaps.isEmpty() || System.console() != null)) {
+      export.through.ifPresent(time -> note("These hold as of " + Times.show(time) + "."));
+    }
     warnOf(fleet.subscriber().caveats(segment(name)));
     return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
   }
@@ -70,6 +75,7 @@ public final class ExportCommand extends RemoteCommand {
 
     // If a node is lost, the next one may give some answers again.
     private final Set<UUID> seen = new HashSet<>();
+    private OptionalLong through = OptionalLong.empty();
     private @Nullable AnswerPrinter printer;
     private @Nullable JsonNode origin;
 
@@ -82,6 +88,7 @@ public final class ExportCommand extends RemoteCommand {
                 json ? AnswerPrinter.Format.JSON : AnswerPrinter.Format.CSV,
                 AnswerPrinter.chosen(page.json().path("outputs"), relation));
         origin = page.json().path("origin");
+        through = page.json().path("through").longValueOpt();
       }
       if (!page.json().path("origin").equals(origin)) {
         throw new Failure(

@@ -22,6 +22,10 @@ public final class HeldCommand extends RemoteCommand {
     if (reply.path("incomplete").asBoolean(false)) {
       note("There may be more than could be worked out.");
     }
+    reply
+        .path("suspended")
+        .stringValueOpt()
+        .ifPresent(why -> note(name + " is suspended, so none can be worked out: " + why));
     return show(reply, () -> print(reply.path("held")));
   }
 

@@ -88,6 +88,49 @@ class StateOutputIT {
       try (Connector sink = startSink()) {
         awaitTuples(sink, "D", "E");
       }
+      // As if its deletion had expired unread.
+      database.query("insert into tallymark.open_now values ('gone', now(), gen_random_uuid())");
+      database.query("drop table tallymark.open");
+      database.query("comment on table tallymark.open_now is 'Our own words'");
+      try (Connector sink = startSink()) {
+        awaitTuples(sink, "D", "E");
+      }
+      keepsItsSideTablesBesideOutputsOfTheirNames();
+    }
+  }
+
+  private void keepsItsSideTablesBesideOutputsOfTheirNames() throws Exception {
+    database.query("create publication everything for all tables");
+    try (Connector sink = startSink("--held", "--held-every", "100ms")) {
+      Site.eventually(
+          sink,
+          "a whole look at the held rows",
+          () ->
+              database
+                  .query("select row_to_json(p) ->> 'held_incomplete' from tallymark._progress p")
+                  .contains("false"));
+      String more =
+          OPEN.replace("arrive", "depart")
+              + ".decl held, now(parcel: symbol) .output held, now\n"
+              + "held(p) :- scan{parcel: p, status: \"hold\"}. now(p) :- held(p).\n";
+      run("deploy", Files.writeString(temp.resolve("open.dl"), more), "--replace").exits(0);
+      send("F", START + 22 * HOUR, "hold");
+      close(START + 23 * HOUR);
+      Site.eventually(
+          sink,
+          "the new outputs' rows",
+          () ->
+              database
+                      .query("select to_regclass('tallymark.open_now_rows') is not null")
+                      .contains("t")
+                  && database
+                      .query(
+                          "select parcel from tallymark.open_held natural join (select parcel from tallymark.open_now) n")
+                      .equals(List.of("F")));
+      assertThat(database.query("select parcel from tallymark.open_now_rows order by 1"))
+          .containsExactly("D", "E");
+      assertThat(database.query("select count(*) from tallymark.open_held_rows"))
+          .containsExactly("0");
     }
   }
 
@@ -182,18 +225,19 @@ class StateOutputIT {
         .is(200);
   }
 
-  private Connector startSink() throws Exception {
-    return new Connector(
-        temp,
-        "postgres",
-        "-c",
-        cluster.dir(),
-        "--program",
-        "open",
-        "--every",
-        "20ms",
-        "--to",
-        database.url());
+  private Connector startSink(String... more) throws Exception {
+    Stream<Object> usual =
+        Stream.of(
+            "postgres",
+            "-c",
+            cluster.dir(),
+            "--program",
+            "open",
+            "--every",
+            "20ms",
+            "--to",
+            database.url());
+    return new Connector(temp, Stream.concat(usual, Stream.of(more)).toArray());
   }
 
   private void awaitTuples(Connector sink, String... parcels) throws Exception {
