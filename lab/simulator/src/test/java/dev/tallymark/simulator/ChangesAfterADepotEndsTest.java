@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +40,18 @@ class ChangesAfterADepotEndsTest {
         .as("an edit after the retirement")
         .isInstanceOfSatisfying(
             ReplaceOutcome.Done.class, done -> assertThat(done.at()).isLessThan(now + DAY));
+  }
+
+  @Test
+  void norDoesItBarOneOfAProgramThatHidesItsFacts() {
+    long now = fleet.world.wallMillis();
+    fleet.dueScans(List.of("P"), "d001", now, "pickup", now + 365 * DAY);
+    fleet.close(now + 1, "d000", "d002");
+    fleet.close(Time.FOR_EVER, "d001");
+    Deployment again = ann.deploy("again", OVERDUE, StartPoint.hidingBefore(now + 1));
+    fleet.world.run(20_000);
+
+    assertThat(ann.replace(again, EDITED)).isInstanceOf(ReplaceOutcome.Done.class);
   }
 
   @Test

@@ -1,0 +1,44 @@
+# What is open in formats 11
+
+Independent, model-written tests found these on real processes. No fix was tried for any of them, since wrong answers and losses came first. [Known issues](../../docs/known-issues.md) tells users what to do.
+Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps or virtual time. Unless a module is named, it is the simulator's.
+
+| row | what happens | its test |
+| --- | --- | --- |
+| N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | none yet. With a cheap second stage, the simulator's returning node kept up |
+| N65 | An expiry that ends no row of a reference rewrites a tally node's store | `RoomForPurgesTest.anExpiryThatEndsNoRow…` |
+| N65 | Each broken-off purge leaves its copy at the office | `RoomForPurgesTest.aPurgeThatIsBrokenOff…` |
+| N65 | After a full disk, the old life's timers keep its state on the heap | the server's `SupervisorTest.andItsTimersKeepNothing…` |
+| N54 | Delays of 0 to 200 ms stop the normal lane. It was 30 s behind after 30 s, and kept up with a steady 200 ms | `UnevenLinesTest.andWithOneThatVaries` |
+| N54 | A twin on a thin line stalls the lower lanes at the healthy one | `UnevenLinesTest.aTwinOnAThinLine…` |
+| N54 | Disclosures for a background report stall the higher lanes | `UnevenLinesTest.theValuesThatADepotDiscloses…` |
+| N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
+| N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
+| N56 | A node that lacks no answer copies a whole lane's for one gap: 866 kB beside 30,000 answers | `ReturningNodeTest.aGapInOneProgramsLog…` |
+| N57 | A pause of the other tally nodes keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
+| N60 | Four times the scans and voids of one barcode take the complete alert 15 times the work | `WorkOfBusyKeysTest.theCompleteAlert…` |
+| N60 | Four times the facts take a `top` by `hop` 16 times the work | `WorkOfBusyKeysTest.aTopByHop` |
+| N60 | An edit of a large state occupies a node's first thread | none |
+| N61 | A reader of all history and of a reference bars a table for everybody | `OrdinaryWorkAfterExpiryTest.aReaderOfAllHistory…` |
+| N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
+| N61 | A count of a state whose tuples all end is refused | `OrdinaryWorkAfterExpiryTest.aCountOfAState…` |
+| N61 | A resume with quotas and a tag gets 412, and has made a version | none |
+| N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
+| N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
+| N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
+| N64 | `apply` gives up while an edit is planned | none. It depends on the machine's speed |
+| N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
+| M24 | An append that was stored gets 412 after a failover | the depot's `SourceAcrossFailoverTest` |
+| M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
+| M24 | `versions` names the wrong table, and Python's `current` gives no caveat | none |
+| M25 | A sum beside a second stream, and a word that lacks its quotes twice, get no warning | `LikelySlipsTest` |
+| new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
+| new | A written-off depot never reports its last deadlines, so they count as unending | `ChangesAfterADepotEndsTest.andLongAfterAWrittenOffOnes` |
+
+## For whoever fixes them
+
+- **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again.
+- **The paused tally node** must stay apart from `aTallyNodeThatHasStoodStillDoesNotSpeakForADeadOne`, in which the pause did lose messages. A late timer cannot tell the two apart.
+- **The simulator does find N54,** although its work takes no time. Jitter needs a real load on the line: at 1,100 scans a second the lane kept up with one shard, and stopped with two.
+- **A runaway needs spaced turns** (`BusyThreads.slowDown`), or it does an hour's work while the virtual clock stands still.
+- **Saving does not hold a program still.** The known issues said so, and a review showed that a program works as fast during a save as before it. It stands still in the pause before one.
