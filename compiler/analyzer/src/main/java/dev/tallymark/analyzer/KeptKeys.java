@@ -66,8 +66,14 @@ final class KeptKeys {
         && !name.startsWith("-")
         && table.arranged().filter(spec -> plan.schema().isReference(spec.stream())).isEmpty()
         && stage.compactions().stream()
-            .filter(one -> one instanceof Compaction.Superseded || one instanceof Compaction.Purged)
+            .filter(KeptKeys::endsKeys)
             .noneMatch(one -> one.relation().equals(name));
+  }
+
+  /** Where a table's rows only supersede each other, the best row of each key stays. */
+  private static boolean endsKeys(Compaction compaction) {
+    return compaction instanceof Compaction.Purged
+        || (compaction instanceof Compaction.Superseded rows && !rows.by().equals(rows.relation()));
   }
 
   private static Diagnostic refusal(Table table, Relation reference, Column key) {

@@ -461,6 +461,7 @@ class PurgeTest {
         ".decl o(c: symbol) .output o o(c) :- booked{parcel: p, customer: c, at: t}, scan{parcel: p, at: u}%s.";
     Diagnostic refusal = refusalsOf(join.formatted("")).getFirst();
     assertThat(refusal.code()).isEqualTo("keeps-erased");
+    assertThat(refusalsOf(join.formatted(", t < u"))).hasSize(1);
     String advised = refusal.help().orElseThrow().split("`", -1)[1];
 
     assertThat(
