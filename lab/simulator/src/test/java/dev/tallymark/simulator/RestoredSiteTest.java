@@ -59,6 +59,24 @@ class RestoredSiteTest {
   }
 
   @Test
+  void aBackupFromBeforeAnotherDepotJoinedServes() {
+    FakeDisk.Copy backup = backUp();
+    long length = fleet.member("d000-a").node().log().length();
+    fleet.catalog.apply(new Change.AddSite("d600", site("d600"), "a hash", false));
+    fleet.startDepot("d600");
+    fleet.world.run(10_000);
+    assertThat(fleet.member("d000-a").node().log().length()).isGreaterThan(length);
+
+    restore(backup, "d000-a");
+    fleet.world.run(10_000);
+
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+    fleet.close(30 * HOUR, "d000", "d600");
+    fleet.settle();
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));
+  }
+
+  @Test
   void theCatalogRefusesATailThatNoDepotWouldReport() {
     var forged = new LogTail(List.of(LogTail.Step.of(LogPoint.START, new byte[1 << 20])));
 

@@ -5,10 +5,15 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.DepotLogs;
 import java.util.ArrayList;
@@ -44,6 +49,56 @@ class SuccessorTest {
       assertThat(fleet.answers(node, program)).containsExactly(List.of("lost"));
     }
     assertThat(join("d002")).hasValue(26 * HOUR);
+  }
+
+  @Test
+  void aSalvagedFactIsKeptButDoesNotCountAgainThroughALateness() {
+    Deployment seen = loseASiteWithAScanAt(HOUR);
+
+    sendAsLate("salvaged", HOUR);
+    fleet.close(4 * HOUR, "d001");
+    sendAsLate("the successor's own", 3 * HOUR);
+    fleet.close(30 * HOUR, "d001");
+
+    assertThat(fleet.answers("t0", seen))
+        .containsExactlyInAnyOrder(
+            List.of("salvaged", "d000"), List.of("the successor's own", "d001"));
+    CommittedLog log = fleet.member("d001-a").node().log();
+    assertThat(Mark.of(log.prefix(log.length()).marks(), Streams.companionOf(0)).count())
+        .as("late facts")
+        .isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("some elements were not expected")
+  void norDoesOneThatTheLostSiteHadNotClosed() {
+    Deployment seen = loseASiteWithAScanAt(3 * HOUR);
+
+    sendAsLate("salvaged", 3 * HOUR);
+    fleet.close(30 * HOUR, "d001");
+
+    assertThat(fleet.answers("t0", seen)).containsExactly(List.of("salvaged", "d000"));
+  }
+
+  private Deployment loseASiteWithAScanAt(long time) {
+    Deployment seen =
+        fleet.deploy(
+            "seen",
+            ".late scan 6h .decl o(p: symbol, d: symbol) .output o o(p, d) :- scan{parcel: p, depot: d}.");
+    fleet.scan("salvaged", "d000", time, "arrive");
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    writeOff("d000");
+    assertThat(join("d001")).hasValue(2 * HOUR);
+    return seen;
+  }
+
+  private void sendAsLate(String parcel, long time) {
+    var rows = List.of(Values.encode(List.of(parcel, "d001", time, "r", "arrive", 0L, "s")));
+    var replies = new ArrayList<Depot.Reply>();
+    fleet.member("d001-a").call(node -> node.append(0, rows, true, replies::add));
+    fleet.settle();
+    assertThat(replies).singleElement().isInstanceOf(Depot.Acked.class);
   }
 
   @Test

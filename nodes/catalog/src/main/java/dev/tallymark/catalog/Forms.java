@@ -216,6 +216,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.LoseReferences c -> out.octet(29).signed(c.through());
       case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
       case Change.ReportEndedFacts c -> c.ended().write(out.octet(222).text(c.depot()));
       case Change.ReportDeadlines c -> c.deadlines().write(out.octet(229).text(c.depot()));
@@ -275,6 +276,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 29 -> new Change.LoseReferences(in.signed());
       case 221 -> new Change.ReportRestore(in.text(), in.natural());
       case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
       case 229 -> new Change.ReportDeadlines(in.text(), SiteDeadlines.read(in));

@@ -38,6 +38,8 @@ public final class Mandate {
       case Change.ChangePair pair -> isAt(fleet, node, pair.depot());
       case Change.ReportOldCopy report -> isAt(fleet, node, report.depot());
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
+      case Change.LoseReferences _ ->
+          fleet.office().filter(office -> office.nodes().contains(node)).isPresent();
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());
       case Change.ReportEndedFacts report -> isAt(fleet, node, report.depot());
       case Change.ReportDeadlines report -> isAt(fleet, node, report.depot());

@@ -84,6 +84,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportPause _,
           Change.ReportTail _,
           Change.ReportRestore _,
+          Change.LoseReferences _,
           Change.ReportEndedFacts _,
           Change.ReportDeadlines _,
           Change.OfferJoin _,

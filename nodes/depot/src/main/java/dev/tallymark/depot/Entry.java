@@ -209,6 +209,14 @@ public sealed interface Entry {
   record Kept(Facts facts) implements Entry {}
 
   /**
+   * Takes the place of an entry of a purge, in a log that was restored from before that purge. It
+   * does nothing but give the log the digest that the tally nodes have seen.
+   *
+   * @param before the digest of the log without it
+   */
+  record StandIn(long before, long digest) implements Entry {}
+
+  /**
    * Once this is committed, the log starts at {@code start}. {@code Base} says what the rest mean.
    *
    * @param carries whether the entries just before it are {@link Carried}

@@ -5,8 +5,11 @@ import dev.tallymark.depot.log.FactKeys;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Receipts;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +28,15 @@ import java.util.random.RandomGenerator;
 final class Intake {
   record Decision(List<Entry> entries, Depot.Reply reply) {}
 
+  /** Says how early a late fact with this clock may be recorded. */
+  interface LateStamps {
+    long earliest(int stream, long clock);
+  }
+
+  /** A late fact is recorded as of at most this much later, since its stamp holds up its expiry. */
+  private static final long LONGEST_DELAY_MILLIS = Duration.ofDays(31).toMillis();
+
+  private final LateStamps lateStamps;
   private final Log log;
   private final Streams streams;
   private final RandomGenerator secrets;
@@ -33,10 +46,15 @@ final class Intake {
   private final Optional<ReferenceIntake> references;
 
   Intake(Log log, RandomGenerator secrets) {
-    this(log, secrets, Optional.empty());
+    this(log, secrets, Optional.empty(), (_, _) -> Time.NEVER);
   }
 
-  Intake(Log log, RandomGenerator secrets, Optional<ReferenceIntake> references) {
+  Intake(
+      Log log,
+      RandomGenerator secrets,
+      Optional<ReferenceIntake> references,
+      LateStamps lateStamps) {
+    this.lateStamps = lateStamps;
     this.references = references;
     this.log = log;
     streams = log.streams();
@@ -127,8 +145,18 @@ final class Intake {
       add(stream, rows.select(fresh), entries);
     }
     long recorded = floor == Time.FOR_EVER ? floor : Math.max(now, floor + 1);
+    ToLongFunction<byte[]> stamp =
+        row -> Math.max(recorded, lateStamps.earliest(stream, streams.clock(stream, row)));
+    long lastStamp = freshLate.stream().mapToLong(stamp).max().orElse(recorded);
+    if (lastStamp > Saturating.add(recorded, LONGEST_DELAY_MILLIS)) {
+      return new Decision(
+          List.of(),
+          new Depot.Refused(
+              "these may be facts of a site that is written off, which a program with a long lateness would count twice. Give it a shorter one, or send them after "
+                  + Instant.ofEpochMilli(lastStamp - LONGEST_DELAY_MILLIS)));
+    }
     if (!freshLate.isEmpty()) {
-      freshLate.replaceAll(row -> streams.stamped(companion, row, recorded));
+      freshLate.replaceAll(row -> streams.stamped(companion, row, stamp.applyAsLong(row)));
       add(companion, FactBatch.of(freshLate), entries);
     }
     List<Integer> tooLate =
@@ -137,7 +165,11 @@ final class Intake {
                 line ->
                     told.isPresent() && unanswered.get(line)
                         ? told.get().tooLate().get(line)
-                        : isTooLate(stream, rows.get(line), recorded, unanswered.get(line)))
+                        : isTooLate(
+                            stream,
+                            rows.get(line),
+                            stamp.applyAsLong(rows.get(line)),
+                            unanswered.get(line)))
             .toList();
     var reply = new Depot.Acked(call.rows().size(), lateLines, tooLate);
     // A hidden line gets one even if it was held, or else a retry would show that it was.

@@ -93,7 +93,12 @@ final class Owner {
     recordedEarlier = log.recordedSchemaRevision();
     isOffice = site.isOffice();
     var references = new ReferenceIntake(log, () -> closer != null);
-    intake = new Intake(log, host.random(), Optional.of(references).filter(_ -> isOffice));
+    intake =
+        new Intake(
+            log,
+            host.random(),
+            Optional.of(references).filter(_ -> isOffice),
+            new SalvagedFacts(site.depot(), genesis, catalog));
     releases = new ReferenceReleases(log, lead, host.random());
     snapshots = new ReferenceSnapshots(host, log, lead, references, this::record);
     lateness = new LatenessMeter(host, streams);
@@ -117,7 +122,7 @@ final class Owner {
             releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
-    tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause);
+    tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause, () -> closer != null);
     this.catalog = catalog;
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
@@ -405,7 +406,10 @@ final class TwinSlot {
     lacks.lasting(host.clock().steadyMillis()).ifPresent(proveNeedless);
     Losses.cures(fleet, lacks.lost()).forEach(propose);
     Losses.withMissingFacts(fleet, lacks.lost()).stream()
-        .filter(run -> MissingFacts.ofRun(fleet, run).orElseThrow().areWrittenOff())
+        .filter(
+            run ->
+                MissingFacts.ofRun(fleet, run).orElseThrow().areWrittenOff()
+                    || PurgedRead.of(fleet, run.firstRead()).isPresent())
         .forEach(resume);
     repair.look(
         twin.isSettled() ? twin.suspendedAlone() : List.of(),

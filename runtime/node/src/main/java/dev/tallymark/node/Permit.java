@@ -15,10 +15,15 @@ public enum Permit {
   /** The operator knows that every disk was lost, and wants to go on. */
   LOSS_ACCEPTED,
   /** A site's node was moved here, perhaps before the site had begun. Only the catalog can tell. */
-  MOVED;
+  MOVED,
+  /** The same as {@link #LOSS_ACCEPTED}, for an office whose log the catalog still knows. */
+  REFERENCES_LOST;
 
   /** The command that gives {@link #LOSS_ACCEPTED}. A node that waits for it names it. */
   public static final String COMMAND = "accept-loss";
+
+  /** What a node says of that command, if it waits for {@link #REFERENCES_LOST}. */
+  public static final String GIVES_UP_REFERENCES = "to give up the references' rows";
 
   /** A machine that replaces a lost one is set up just as a founder is, so all must be founders. */
   public static boolean allowsBeginning(Permit own, Collection<Permit> others) {
@@ -45,6 +50,7 @@ public enum Permit {
           case FOUNDING -> 1;
           case LOSS_ACCEPTED -> 2;
           case MOVED -> 3;
+          case REFERENCES_LOST -> 4;
         });
   }
 
@@ -54,6 +60,7 @@ public enum Permit {
       case 1 -> FOUNDING;
       case 2 -> LOSS_ACCEPTED;
       case 3 -> MOVED;
+      case 4 -> REFERENCES_LOST;
       default -> throw new In.Malformed("not a permit");
     };
   }

@@ -30,6 +30,7 @@ public final class Entries {
   private static final int PURGE = 61;
   private static final int OPEN_CHANGES = 62;
   private static final int FREEZE = 63;
+  private static final int STAND_IN = 68;
   private static final int QUORUM = 70;
 
   private static final int WHOLE_FROM_TAG = 1;
@@ -68,7 +69,19 @@ public final class Entries {
       case Entry.Freeze(int stream, long before, long through) ->
           out.octet(FREEZE).natural(stream).signed(before).signed(through);
       case Entry.Expire expiry -> write(expiry, out);
+      case Entry.StandIn(long before, long digest) ->
+          out.octet(STAND_IN).fixed(before).fixed(digest);
     }
+  }
+
+  /** The digest of a log that has this entry after one with the digest {@code before}. */
+  static long digestWith(long before, byte[] encoded, Hasher hasher) {
+    return encoded.length == 1 + 2 * Long.BYTES
+            && encoded[0] == STAND_IN
+            && read(new In(encoded)) instanceof Entry.StandIn standIn
+            && standIn.before() == before
+        ? standIn.digest()
+        : hasher.chain(before, encoded);
   }
 
   private static void write(Entry.Expire expiry, Out out) {
@@ -121,6 +134,7 @@ public final class Entries {
       case FREEZE -> new Entry.Freeze(in.index(), in.signed(), in.signed());
       case EXPIRE -> expiry(in);
       case PURGE -> purge(in);
+      case STAND_IN -> new Entry.StandIn(in.fixed(), in.fixed());
       default -> throw new In.Malformed("not an entry");
     };
   }
@@ -195,7 +209,7 @@ public final class Entries {
                       + it.tooLate().size());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
-          case Entry.ClockSetting _, Entry.Quorum _, Entry.Freeze _ -> 0;
+          case Entry.ClockSetting _, Entry.StandIn _, Entry.Quorum _, Entry.Freeze _ -> 0;
           case Entry.OpenChanges it ->
               weight(it.withdrawn())
                   + weight(it.rows())

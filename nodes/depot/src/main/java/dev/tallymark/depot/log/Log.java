@@ -442,7 +442,7 @@ public final class Log {
       newest = Math.max(newest, horizon);
       recent.makeRoomFor(entry);
       byte[] encoded = encode(entry);
-      digest = hasher.chain(digest, encoded);
+      digest = Entries.digestWith(digest, encoded, hasher);
       var stored = new Stored(digest, closed, horizon, newest, entry);
       batch.put(key(length), stored.encode(length, encoded));
       recent.put(length++, stored);
@@ -534,7 +534,8 @@ public final class Log {
 
   private boolean holdsAt(long position, Entry entry) {
     return position < length
-        && stored(position).digest() == hasher.chain(point(position).digest(), encode(entry));
+        && stored(position).digest()
+            == Entries.digestWith(point(position).digest(), encode(entry), hasher);
   }
 
   private List<Mark> marks(long position) {

@@ -147,7 +147,7 @@ public final class LogRemnants {
         Stored stored = Stored.decode(point.position(), bytes);
         var encoded = new Out();
         Entries.write(stored.entry(), encoded);
-        if (stored.digest() == hasher.chain(point.digest(), encoded.toBytes())) {
+        if (stored.digest() == Entries.digestWith(point.digest(), encoded.toBytes(), hasher)) {
           byDigest.put(stored.digest(), stored);
         }
       }

@@ -35,7 +35,7 @@ record Stored(long digest, long closed, long horizon, long newest, Entry entry) 
       var _ = in.natural();
       var _ = in.signed();
       var _ = in.signed();
-      return digest == hasher.chain(earlier, in.rest());
+      return digest == Entries.digestWith(earlier, in.rest(), hasher);
     } catch (In.Malformed _) {
       return false;
     }

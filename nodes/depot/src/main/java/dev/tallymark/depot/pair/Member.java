@@ -3,6 +3,7 @@ package dev.tallymark.depot.pair;
 import static dev.tallymark.depot.pair.SiteTimes.TIMES;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
@@ -79,6 +80,7 @@ public final class Member {
   private final Mending mending;
   private final SlowMachines slowMachines;
   private final NewLogGuard newLog;
+  private final LostOffice lostOffice;
   private final Listener listener;
   private final Steps steps = new Steps();
   private final Map<String, SpareFeed> feeds = new HashMap<>();
@@ -109,6 +111,13 @@ public final class Member {
     mending = new Mending(self, peers, () -> enter(null));
     slowMachines = new SlowMachines(self, peers);
     newLog = new NewLogGuard(self, peers);
+    lostOffice =
+        new LostOffice(
+            self,
+            () -> {
+              lost = null;
+              enter(null);
+            });
     lostChanges = new LostPairChanges(self, peers);
     patience = new Patience(host.clock());
     watch = new PartnerWatch(host.clock(), patience, steps);
@@ -153,6 +162,7 @@ public final class Member {
 
   public void heardFromTally(String from, SeenPoints seen) {
     restoreCheck().ifPresent(check -> check.receive(from, seen));
+    lostOffice.receive(from, seen);
     LogPoint point = seen.of(self.depot);
     if (point.position() > 0 && self.oldCopies.isLacking(point)) {
       contradictedBy(point);
@@ -323,7 +333,9 @@ public final class Member {
                           .formatted(lead.peer));
     } else if (self.oldCopies.lacking().isPresent()) {
       return Optional.of(
-          OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
+          OldCopyGuard.REASON
+              + "; bring back a newer disk, or "
+              + (self.site().isOffice() ? lostOffice.remedy() : "write " + self.depot + " off"));
     } else if (restoreCheck().filter(RestoreCheck::needsEveryTwin).isPresent()) {
       String wait =
           session instanceof Reconcile opening && opening.choosesACopy()
@@ -340,7 +352,11 @@ public final class Member {
               + "; stop the member whose disk was put back, back it up, and start it on an empty disk");
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
-      return Optional.of(reason + "; every copy is lost unless a disk is brought back");
+      boolean mayGoOn = self.site().isOffice() && self.site().log().isPresent();
+      return Optional.of(
+          reason
+              + "; every copy is lost unless a disk is brought back"
+              + (mayGoOn ? "; restore a backup, or " + lostOffice.remedy() : ""));
     } else if (self.fencedOff()) {
       return Optional.of("waiting for the catalog to change the pair");
     } else if (peers.get(self.partner()).silence.lasted(TIMES.inStepMillis())) {
@@ -602,7 +618,7 @@ public final class Member {
   }
 
   /**
-   * A copy that may be old takes the entries that the catalog has of the depot's rest. Each was
+   * A copy that may be old takes the entries that the catalog has of the log's end. Each was
    * committed after just the history that this log has, as its digest shows.
    */
   private void takeTailFromCatalog() {
@@ -614,12 +630,20 @@ public final class Member {
         || self.standing().synced() == 0) {
       return;
     }
+    // In one write, since a part of a purge's stand-ins must never be taken alone.
+    var lacking = new ArrayList<Entry>();
+    Point end = self.log.end();
     for (LogTail.Step step : self.site().status().tail().steps()) {
-      if (self.log.end().equals(new Point(step.from().position(), step.from().digest()))) {
-        enter(null); // a session counts on the log standing still
-        self.log.append(List.of(Entries.read(new In(step.entryBytes()))));
-        self.note("takes an entry that its copy lacked from the catalog");
+      if (lacking.isEmpty()
+          ? end.equals(new Point(step.from().position(), step.from().digest()))
+          : step.from().position() == end.position() + lacking.size()) {
+        lacking.add(Entries.read(new In(step.entryBytes())));
       }
+    }
+    if (!lacking.isEmpty()) {
+      enter(null); // a session counts on the log standing still
+      self.log.append(lacking);
+      self.note("takes %d entries that its copy lacked from the catalog".formatted(lacking.size()));
     }
   }
 
@@ -700,6 +724,9 @@ public final class Member {
     }
     takeTailFromCatalog();
     newLog.tick(passedMillis);
+    if (hasNoCopyThatWillDo()) {
+      lostOffice.tick();
+    }
     orientation.tick();
     open();
     failover.tick();
@@ -794,6 +821,14 @@ public final class Member {
     return self.standing().registered() && self.site().log().orElse(name) != name;
   }
 
+  private boolean hasNoCopyThatWillDo() {
+    return self.isMember()
+        && !streaming()
+        && !isRetired()
+        && (self.oldCopies.lacking().isPresent()
+            || (lost != null ? !lost.equals(Reconcile.FORKED) : neitherHasTheLog()));
+  }
+
   /** What the owner finds by reconciling, the replica can tell from its beats. */
   private boolean neitherHasTheLog() {
     Peers.Peer partner = peers.get(self.partner());
@@ -878,6 +913,7 @@ public final class Member {
       ofAnotherHistory = false;
       self.reconciled();
       newLog.usePermitIfLogExists();
+      lostOffice.forget();
       mending.reconciled();
       failover.reconciled();
     }

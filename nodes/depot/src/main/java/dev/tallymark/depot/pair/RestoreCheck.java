@@ -218,7 +218,7 @@ final class RestoreCheck {
 
   /** A fresh catalog may have the entries that the log lacks. The twins are asked again. */
   private boolean mayYetTakeATail() {
-    return needsEveryTwin && !catalogIsFresh && self.site().status().closedAhead().isPresent();
+    return needsEveryTwin && !catalogIsFresh;
   }
 
   /** The furthest point that a twin or the catalog has seen committed. */

@@ -51,7 +51,7 @@ record WriteOffCall(Supervisor<Tally> supervisor, Bodies bodies, HealthProbe pro
     if (site.isOffice()) {
       throw new Problem(
           409,
-          "The office cannot be written off, since no reference could ever change again. Restore it from a backup.");
+          "The office cannot be written off, since no reference could ever change again. Restore it from a backup. If that is too old, run `tallymark accept-loss` for one of its members, and send each reference a snapshot.");
     }
     if (site.isWrittenOff()) {
       awaitTwins(session, change.depot(), LOOKS_FOR_THE_TWINS);

@@ -124,8 +124,10 @@ public final class Lacks {
               (depot, programs) ->
                   lose(
                       programs,
-                      "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `start`, or with a `since`"
-                          .formatted(depot)));
+                      frontier.sites().isOffice(depot)
+                          ? "the office has purged or lost rows that it was built from. It goes on by itself if it needs none of them after its last `progress`. Otherwise add the program again, with a later `start`"
+                          : "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `start`, or with a `since`"
+                              .formatted(depot)));
     }
   }
 

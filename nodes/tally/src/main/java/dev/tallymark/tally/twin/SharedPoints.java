@@ -105,7 +105,9 @@ public final class SharedPoints {
     Optional<Long> watched = reports.committedSince(site.depot(), unbrokenSince());
     send(
         node,
-        round == SeenPoints.UNASKED ? told : told.toSite(catalog.current().tallies(), watched));
+        round == SeenPoints.UNASKED
+            ? told
+            : told.toSite(catalog.current().tallies(), watched, closesOf(site.depot()).horizon()));
   }
 
   private void send(String node, SeenPoints message) {

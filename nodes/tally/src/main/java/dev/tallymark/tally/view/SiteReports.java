@@ -136,7 +136,10 @@ public final class SiteReports {
           new SiteTrouble(
               site.depot(),
               SiteTrouble.Cause.OLD_COPY,
-              "Its disks are an old copy, which lacks entries that the tally nodes have seen, so it has stopped. Bring back a newer disk, or write it off."));
+              "Its disks are an old copy, which lacks entries that the tally nodes have seen, so it has stopped. Bring back a newer disk, or "
+                  + (site.isOffice()
+                      ? "run `tallymark accept-loss` for one of its members."
+                      : "write it off.")));
     }
     List<String> keyless = site.nodes().stream().filter(this::lacksKey).toList();
     if (!keyless.isEmpty()) {

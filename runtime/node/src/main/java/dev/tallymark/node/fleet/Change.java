@@ -197,6 +197,9 @@ public sealed interface Change {
   /** A restored log is about to be used, and has forgotten terms of epochs up to this one. */
   record ReportRestore(String depot, long epoch) implements Change {}
 
+  /** The office begins its log anew, so no reference can be read as of this time or earlier. */
+  record LoseReferences(long through) implements Change {}
+
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
   record ReportDeadlines(String depot, SiteDeadlines deadlines) implements Change {}

@@ -6,8 +6,8 @@ import java.util.Base64;
 import java.util.List;
 
 /**
- * Entries that a depot has committed since it closed ahead, and that hold nothing of its facts. A
- * backup from before them is brought up to date with them.
+ * Entries that a site has committed since its last fact or close, and that hold nothing of its
+ * facts. A backup from before them is brought up to date with them.
  *
  * @param steps in the order of the log, perhaps with gaps
  */

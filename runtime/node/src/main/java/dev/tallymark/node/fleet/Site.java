@@ -104,7 +104,7 @@ public record Site(
     Stream<VersionGap> losses =
         fleet.membership().gaps().stream().filter(gap -> gap.after() >= status.history().addedIn());
     return switch (permit) {
-      case NONE -> false;
+      case NONE, REFERENCES_LOST -> false;
       case LOSS_ACCEPTED -> true;
       // Voters' disks are in doubt after every reboot, which must not stop a new site.
       case FOUNDING -> losses.noneMatch(VersionGap::followsALostLog);

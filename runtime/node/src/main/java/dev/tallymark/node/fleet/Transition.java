@@ -123,6 +123,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
+      case Change.LoseReferences(long through) ->
+          through <= fleet.retention().purgedThrough()
+              ? unchanged(fleet, true)
+              : changed(fleet.with(fleet.version() + 1, fleet.retention().purging(through)));
       case Change.ReportRestore(String depot, long epoch) ->
           SiteChanges.note(fleet, depot, history -> history.restoredIn(epoch));
       case Change.ReportEndedFacts(String depot, EndedFacts ended) ->

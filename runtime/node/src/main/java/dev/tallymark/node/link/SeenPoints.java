@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,24 +19,27 @@ import java.util.TreeMap;
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
  * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
  *     has run without a break since, so it was told what others saw later.
+ * @param horizon in such a reply, the greatest finite close of the site that a twin has heard
  */
 public record SeenPoints(
     boolean asks,
     long round,
     SortedMap<String, LogPoint> points,
     List<String> tallies,
-    Optional<Long> watchedFrom) {
+    Optional<Long> watchedFrom,
+    long horizon) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
   private static final int WATCHED_TAG = 0;
+  private static final int HORIZON_TAG = 1;
 
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of(), Optional.empty());
+    this(asks, round, points, List.of(), Optional.empty(), Time.NEVER);
   }
 
-  public SeenPoints toSite(List<String> nodes, Optional<Long> watched) {
-    return new SeenPoints(asks, round, points, nodes, watched);
+  public SeenPoints toSite(List<String> nodes, Optional<Long> watched, long closed) {
+    return new SeenPoints(asks, round, points, nodes, watched, closed);
   }
 
   public static SeenPoints question(long round) {
@@ -59,6 +63,7 @@ public record SeenPoints(
             .list(tallies, (node, out) -> out.text(node));
     new TaggedFields()
         .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
+        .put(HORIZON_TAG, horizon, (time, out) -> out.signed(time))
         .write(bytes);
     return bytes.toBytes();
   }
@@ -71,6 +76,9 @@ public record SeenPoints(
     }
     List<String> tallies = in.list(In::text);
     TaggedFields fields = TaggedFields.read(in);
-    return seen.toSite(tallies, fields.get(WATCHED_TAG, In::natural));
+    return seen.toSite(
+        tallies,
+        fields.get(WATCHED_TAG, In::natural),
+        fields.get(HORIZON_TAG, In::signed).orElse(Time.NEVER));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.cli.fleet;
 
 import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.Permit;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
@@ -11,7 +12,9 @@ import dev.tallymark.server.config.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,7 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = Permit.COMMAND,
     description =
-        "Lets the catalog, or a site whose log the catalog has lost too, go on after all its disks were lost.",
+        "Lets the catalog, the office, or a site whose log the catalog has lost too, go on after all its disks were lost.",
     footer =
         "%nRun it on the node's machine, and only if there is no backup to restore. Read docs/runbook.md first.%nExample: tallymark accept-loss --dir fleet t0")
 public final class AcceptLossCommand extends FleetCommand {
@@ -29,6 +32,7 @@ public final class AcceptLossCommand extends FleetCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final String SERVING = "serving";
 
   @Parameters(
       paramLabel = "NODE",
@@ -41,6 +45,7 @@ public final class AcceptLossCommand extends FleetCommand {
   void run(FleetDir dir) throws IOException, InterruptedException {
     FleetConfig config = dir.config();
     List<Endpoint> nodes = names.stream().map(config::process).toList();
+    var lostOffice = new HashSet<Endpoint>();
     for (Endpoint node : nodes) {
       if (!PermitFile.isHeededBy(config, node)) {
         throw new BadConfig(
@@ -48,7 +53,12 @@ public final class AcceptLossCommand extends FleetCommand {
                 .formatted(node.name(), String.join(", ", Catalogs.voters(config.founding()))));
       }
       if (new Presence(dir, node.name()).isRunning()) {
-        requireWaiting(dir, node);
+        if (requireWaiting(dir, node).contains(Permit.GIVES_UP_REFERENCES)) {
+          lostOffice.add(node);
+        }
+      } else if (node.depot().equals(Optional.of(Reference.OFFICE))) {
+        throw new BadConfig(
+            node.name() + " is not running here. Start it first, so that it can say what is lost.");
       } else if (!Files.exists(dir.log(node.name()))
           && !(Files.exists(Share.file(dir)) && Share.remembered(dir).has(node))) {
         throw new BadConfig(
@@ -57,6 +67,11 @@ public final class AcceptLossCommand extends FleetCommand {
       }
     }
     for (Endpoint node : nodes) {
+      if (lostOffice.contains(node)) {
+        PermitFile.of(dir, config, node.name()).write(Permit.REFERENCES_LOST);
+        awaitRestart(dir, node);
+        continue;
+      }
       PermitFile.of(dir, config, node.name()).write(Permit.LOSS_ACCEPTED);
       System.out.println(
           node.depot()
@@ -68,21 +83,40 @@ public final class AcceptLossCommand extends FleetCommand {
     }
   }
 
+  private static void awaitRestart(FleetDir dir, Endpoint node)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    String said = health(dir, node);
+    for (; !said.equals(SERVING) && System.nanoTime() - deadline < 0; said = health(dir, node)) {
+      Thread.sleep(POLL);
+    }
+    System.out.println(
+        "The office gives up the references' rows. It closes each again once you have sent it a snapshot, with `tallymark reference`.");
+    if (!said.equals(SERVING)) {
+      System.out.printf("It does not serve yet. The health of %s says: %s%n", node.name(), said);
+    }
+  }
+
+  private static String health(FleetDir dir, Endpoint node)
+      throws IOException, InterruptedException {
+    return Admin.health(dir, node)
+        .map(health -> health.path("detail").asString(SERVING))
+        .orElse("no reply");
+  }
+
   /**
-   * A permit that nothing waits for would lie there until the next loss, which nobody has accepted.
+   * Gives what its health says. A permit that nothing waits for would lie there until the next
+   * loss, which nobody has accepted.
    */
-  private static void requireWaiting(FleetDir dir, Endpoint node)
+  private static String requireWaiting(FleetDir dir, Endpoint node)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
-      String said =
-          Admin.health(dir, node)
-              .map(health -> health.path("detail").asString("serving"))
-              .orElse("no reply");
+      String said = health(dir, node);
       if (said.contains(Permit.COMMAND)) {
-        return;
+        return said;
       }
-      if (said.equals("serving") || System.nanoTime() - deadline > 0) {
+      if (said.equals(SERVING) || System.nanoTime() - deadline > 0) {
         throw new BadConfig(
             "%s is not waiting for this command. Its health says: %s".formatted(node.name(), said));
       }

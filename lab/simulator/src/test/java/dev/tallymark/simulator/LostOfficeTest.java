@@ -1,0 +1,227 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Permit;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Both members of the office lose their disks. */
+class LostOfficeTest {
+  private static final String OFFICE = Reference.OFFICE;
+  private static final String TIERS =
+      """
+      .decl o(p: symbol, k: symbol)
+      .output o
+      o(p, k) :- booked{parcel: p, customer: c, at: t}, account{customer: c, tier: k} @ t.
+      o(p, "unknown") :- booked{parcel: p, customer: c, at: t}, !account{customer: c} @ t.
+      """;
+  private static final String SEEN = ".decl o(p: symbol) .output o o(p) :- booked{parcel: p}.";
+
+  private final OfficeFleet fleet = new OfficeFleet(1, 2, 3, 2).withOffice();
+
+  LostOfficeTest() {
+    fleet.change("account", false, "ann", Reference.BEGINNING, "gold", 1L);
+  }
+
+  @Test
+  void aBackupFromBeforeAPurgeServes() {
+    fleet.retain(16_000);
+    Deployment tiers = deployAfter(0, "tiers", TIERS);
+    fleet.change("account", false, "ann", 5_000L, "a tier that ends", 1L);
+    fleet.change("account", false, "ann", 6_000L, "basic", 1L);
+    fleet.close(200_000, OFFICE);
+    FakeDisk.Copy backup = backUp();
+    fleet.close(100_000, "d000", "d001");
+    rest();
+    assertThat(fleet.nodesWith("a tier that ends")).isEmpty();
+
+    lose(backup);
+
+    assertThat(health("office-a")).isInstanceOf(Health.Serving.class);
+    fleet.send("booked", "p", "d000", 110_000L, "ann");
+    fleet.close(120_000, "d000", "d001");
+    rest();
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "basic"));
+    assertThat(fleet.nodesWith("a tier that ends")).isEmpty();
+    assertThat(fleet.rows(deployAfter(100_000, "later", TIERS)))
+        .containsExactly(List.of("p", "basic"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,office-a", "true,office-b", "false,office-a", "false,office-b", "false,both"})
+  void itsReadersGoOnFromAWholeSnapshotOnceTheLossIsAccepted(boolean hasBackup, String told) {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    FakeDisk.Copy backup = backUp();
+    fleet.change("account", false, "bob", 1_000L, "lost with the office", 1L);
+    fleet.send("booked", "before", "d000", 5_000L, "bob");
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(hasBackup ? backup : null);
+    fleet.send("booked", "of ann", "d000", 15_000L, "ann");
+    fleet.send("booked", "of bob", "d001", 15_000L, "bob");
+    fleet.close(20_000, "d000", "d001");
+    rest();
+    assertThat(health("office-a")).asString().contains("accept-loss office-a");
+    assertThat(health("office-b")).asString().contains("accept-loss office-b");
+
+    acceptLoss(told.equals("both") ? site(OFFICE) : List.of(told));
+
+    assertThat(health("office-a")).isInstanceOf(Health.Serving.class);
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(20_000, OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers))
+        .containsExactlyInAnyOrder(
+            List.of("before", "lost with the office"),
+            List.of("of ann", "new"),
+            List.of("of bob", "unknown"));
+    assertThat(fleet.rows(seen)).hasSize(3);
+  }
+
+  @Test
+  void itClosesNoReferenceBeforeItsSnapshot() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(null);
+    acceptLoss(List.of("office-a"));
+
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).isEmpty();
+    assertThat(fleet.offer("past", TIERS, StartPoint.BEGINNING, LocalWork.AT_DEPOTS))
+        .isEqualTo(Catalog.Outcome.REFUSED);
+  }
+
+  @Test
+  void aReaderThatStillNeedsTheLostRowsIsSuspended() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(5_000, "d000", "d001");
+    fleet.close(10_000, OFFICE);
+    rest();
+    lose(null);
+
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.send("booked", "p", "d000", 7_000L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.nodes.tally("t0").node().suspended(tiers))
+        .asString()
+        .contains("later `start`");
+    assertThat(fleet.rows(tiers)).isEmpty();
+  }
+
+  @Test
+  void aReferenceThatWasClosedForEverTakesASnapshotAgain() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.close(Time.FOR_EVER, OFFICE);
+    fleet.close(10_000, "d000", "d001");
+    rest();
+    lose(null);
+
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+    assertThat(fleet.rows(seen)).hasSize(1);
+  }
+
+  @Test
+  void itWaitsForATallyNodeThatMayHaveSeenMore() {
+    fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(null);
+    fleet.nodes.tally("t2").crash();
+
+    acceptLoss(List.of("office-a"));
+
+    assertThat(health("office-a")).asString().contains("loss is accepted", "[t2]");
+    assertThat(fleet.purgedThrough()).isEqualTo(Time.NEVER);
+  }
+
+  @Test
+  void anOldDiskThatComesBackTakesTheNewLog() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    FakeDisk.Copy old = fleet.nodes.member("office-b").disk().copy();
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+
+    fleet.nodes.member("office-b").restore(old);
+    fleet.nodes.member("office-b").start();
+    rest();
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+    assertThat(fleet.nodes.member("office-b").node().log().start()).isPositive();
+  }
+
+  private Deployment deployAfter(long start, String name, String source) {
+    Deployment program = fleet.deploy(name, source, StartPoint.at(start), LocalWork.AT_DEPOTS);
+    rest();
+    return program;
+  }
+
+  private FakeDisk.Copy backUp() {
+    fleet.nodes.settle();
+    var items = new TreeMap<>(fleet.nodes.member("office-b").disk().copy().items());
+    for (Batch.Edit edit : SiteBackup.restoring(items::get).edits()) {
+      items.put(((Batch.Put) edit).key(), ((Batch.Put) edit).value());
+    }
+    return new FakeDisk.Copy(items);
+  }
+
+  private void lose(FakeDisk.@Nullable Copy backup) {
+    site(OFFICE).forEach(member -> fleet.nodes.member(member).wipe());
+    if (backup != null) {
+      fleet.nodes.member("office-a").restore(backup);
+    }
+    site(OFFICE).forEach(member -> fleet.nodes.member(member).start());
+    rest();
+  }
+
+  private void acceptLoss(List<String> members) {
+    members.forEach(member -> fleet.nodes.member(member).disk().grant(Permit.REFERENCES_LOST));
+    rest();
+  }
+
+  private Health health(String node) {
+    return fleet.nodes.member(node).node().health();
+  }
+
+  private void rest() {
+    fleet.nodes.world.run(60_000);
+  }
+}

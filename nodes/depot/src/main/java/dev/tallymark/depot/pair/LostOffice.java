@@ -1,0 +1,121 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.OfficeRestart;
+import dev.tallymark.node.Permit;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.SeenPoints;
+import dev.tallymark.seal.Time;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lets an office whose log is lost go on, by the operator's word. A member asks every tally node
+ * how much of the log it has seen, has the catalog bar the reads of that past, and makes its own
+ * copy an {@link OfficeRestart}. From there on that is a restored log like any other. See
+ * journal/a-lost-office-is-a-purge-that-keeps-nothing.md.
+ */
+final class LostOffice {
+  private final Self self;
+  private final Runnable endSession;
+  private final Map<String, SeenPoints> replies = new HashMap<>();
+
+  /** Names the question to the tally nodes, while one is asked. */
+  private long round = SeenPoints.UNASKED;
+
+  private boolean catalogIsFresh;
+  private boolean awaitsCatalog;
+
+  LostOffice(Self self, Runnable endSession) {
+    this.self = self;
+    this.endSession = endSession;
+  }
+
+  /** What health says to do, after "or". */
+  String remedy() {
+    return round == SeenPoints.UNASKED
+        ? "run `tallymark %s %s` on this machine %s"
+            .formatted(Permit.COMMAND, self.name(), Permit.GIVES_UP_REFERENCES)
+        : "wait, since the loss is accepted: the office begins anew once the catalog and the tally nodes %s have replied"
+            .formatted(unheard());
+  }
+
+  void receive(String from, SeenPoints seen) {
+    if (round != SeenPoints.UNASKED && seen.round() == round) {
+      replies.put(from, seen);
+    }
+  }
+
+  /** The pair has a log again, so the operator's word must not lie there for the next loss. */
+  void forget() {
+    round = SeenPoints.UNASKED;
+    replies.clear();
+    catalogIsFresh = false;
+    if (self.site().isOffice() && self.host.disk().permit() == Permit.REFERENCES_LOST) {
+      self.host.disk().usePermit();
+    }
+  }
+
+  /** To be called often, while this is a member and neither member's copy will do. */
+  void tick() {
+    if (!self.site().isOffice()
+        || self.site().log().isEmpty()
+        || self.host.disk().permit() != Permit.REFERENCES_LOST
+        || awaitsCatalog) {
+      return;
+    }
+    if (round == SeenPoints.UNASKED) {
+      round = Self.freshName(self.host);
+    }
+    if (!catalogIsFresh) {
+      awaitsCatalog = true;
+      self.catalog.refresh(
+          fresh -> {
+            awaitsCatalog = false;
+            catalogIsFresh = fresh && round != SeenPoints.UNASKED;
+          });
+      return;
+    }
+    List<String> unheard = unheard();
+    byte[] question = SeenPoints.question(round).encode();
+    unheard.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
+    if (unheard.isEmpty()) {
+      goOn(self.catalog.current());
+    }
+  }
+
+  private List<String> unheard() {
+    return self.catalog.current().tallies().stream()
+        .filter(node -> !replies.containsKey(node))
+        .toList();
+  }
+
+  private void goOn(Fleet fleet) {
+    long seen = self.log.length();
+    long closed = Time.NEVER;
+    for (SeenPoints reply : replies.values()) {
+      seen = Math.max(seen, reply.of(self.depot).position());
+      closed = Math.max(closed, reply.horizon());
+    }
+    seen = Math.max(seen, self.oldCopies.required().map(LogPoint::position).orElse(0L));
+    var restart = new OfficeRestart(self.site().log().orElseThrow(), seen, closed);
+    if (fleet.retention().purgedThrough() < restart.lostThrough()) {
+      awaitsCatalog = true;
+      self.catalog.propose(
+          new Change.LoseReferences(restart.lostThrough()), _ -> awaitsCatalog = false);
+      return;
+    }
+    endSession.run();
+    self.belongTo(restart.name(), true);
+    // If it stops between the writes, what it has written does not pass for a whole log.
+    self.save(self.standing().unsynced());
+    restart.writeInto(self.log, self.site().status().clock());
+    self.markRestored(true);
+    self.save(self.standing().syncedIn(SiteBackup.WEAKEST_TERM, Ancestry.NONE));
+    self.warn("has given up the references' rows, and closes none before it has a snapshot");
+    forget();
+  }
+}
