@@ -9,11 +9,11 @@
 | on the shards, in a join of bookings with no bound | a later scan must still find the booking | Under a retention `KeptKeys` refuses the join, and a first retention is refused while it runs | `PurgeTest`, and a mutant |
 | on the shards, beside a reader whose successor was only scheduled | [the check looked at the newest run](w62-a-late-read-dropped-true-rows.md) | it looks at all | `PurgeTest`, `ErasureIT` |
 
-**Which columns hold a reference's keys.** No schema says so, and the join that leaked did not read the reference. We go by the column's name. That alone would refuse every unbounded join of parcels in a fleet with `cancelled(parcel key)`, so a stream's first symbol counts only where the program reads that reference. A state is left alone, since its own rules say how long it holds a tuple.
+**Which columns hold a reference's keys.** No schema says so, and the join that leaked did not read the reference. We go by the column's name. That alone would refuse every unbounded join of parcels in a fleet with `cancelled(parcel key)`, so a stream's first symbol does not count. We first let it count where the program reads that reference, and that refused an ordinary wait until `due` beside `cancelled`. A state is left alone, since its own rules say how long it holds a tuple.
 
 **Cost.** A tally node with no twin now compacts its whole store at each step, as the others do. That was not timed.
 
 **What is left.**
 - `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished. `ValuesThatNobodyNeedsTest` shows that, as a known bug.
 - The text of a question also reaches the depots' copies of the catalog, whose files no purge compacts. At the voters it stays in the log until the next snapshot.
-- A join that an earlier build accepted goes on, and so does one that keeps the keys under another name.
+- A join that an earlier build accepted goes on, and so does one that keeps the keys under another name or as its stream's first symbol.

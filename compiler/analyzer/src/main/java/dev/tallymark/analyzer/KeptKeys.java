@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
@@ -24,7 +26,7 @@ final class KeptKeys {
     for (Relation reference : plan.schema().references()) {
       List<Integer> key = Reference.of(reference).key();
       Column column = reference.columns().get(key.getFirst());
-      if (key.size() == 1 && column.type() == Type.SYMBOL && isInFacts(plan, reference, column)) {
+      if (key.size() == 1 && column.type() == Type.SYMBOL && isInFacts(plan, column)) {
         for (Stage stage : plan.stages()) {
           for (Table table : stage.tables()) {
             if (table.relation().columnNames().contains(column.name())
@@ -38,23 +40,16 @@ final class KeptKeys {
     return Optional.empty();
   }
 
-  /**
-   * Nearly every join goes by what its streams are about, such as parcels. Those count only where
-   * the program reads the reference.
-   */
-  private static boolean isInFacts(Plan plan, Relation reference, Column key) {
-    List<Relation> streams =
-        plan.schema().streams().stream()
-            .filter(one -> !one.isReference() && plan.streams().contains(one.name()))
-            .filter(one -> one.columnNames().contains(key.name()))
-            .toList();
-    return streams.stream()
+  /** Nearly every join goes by what its streams are about, such as parcels, so that is left out. */
+  private static boolean isInFacts(Plan plan, Column key) {
+    return plan.schema().streams().stream()
+        .filter(one -> !one.isReference() && plan.streams().contains(one.name()))
         .anyMatch(
             one -> {
               int column = one.columnNames().indexOf(key.name());
-              return column != one.indexOf(Column.Role.OWNER)
-                  && (column != Subjects.columnOf(one)
-                      || plan.streams().contains(reference.name()));
+              return column >= 0
+                  && column != one.indexOf(Column.Role.OWNER)
+                  && column != Subjects.columnOf(one);
             });
   }
 
@@ -62,6 +57,9 @@ final class KeptKeys {
   private static boolean isJoinedForEver(Plan plan, Stage stage, Table table) {
     String name = table.relation().name();
     return table.spent().stream().anyMatch(wait -> wait.through().isEmpty())
+        && (table.arranged().isEmpty()
+            || ArrangedReads.retention(plan.schema(), stage, table).stream()
+                .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED))
         && !name.startsWith("+")
         && !name.startsWith("-")
         && table.arranged().filter(spec -> plan.schema().isReference(spec.stream())).isEmpty()
