@@ -557,6 +557,26 @@ class WaitsOnExpiredFactsTest {
     assertThat(admin.rowsAt("t1", reader)).containsExactly("open v2");
   }
 
+  /** A second change would fail the tag that the caller has sent. */
+  @Test
+  void whichComeWithTheNewVersion() {
+    deploy(LATE, LocalWork.ALL_ON_SHARDS);
+    pickUp(1, 200, "open");
+    closeAndExpire(100);
+    var seen = new ArrayList<List<Integer>>();
+    fleet
+        .catalogOf("t0")
+        .watch(
+            now ->
+                now.programs()
+                    .values()
+                    .forEach(one -> seen.add(List.of(one.tenure().version(), one.quotas()))));
+
+    var _ = request(one -> one.resume(OptionalInt.of(4)));
+
+    assertThat(seen).contains(List.of(2, 4)).doesNotContain(List.of(2, 1));
+  }
+
   @Test
   void theyCatchUpIfAReaderWithALatenessIsGivenAFixedWait() {
     String late = "\n.late scan 2h";

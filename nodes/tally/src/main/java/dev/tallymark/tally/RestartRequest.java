@@ -43,20 +43,22 @@ public record RestartRequest(
    */
   public void resume(OptionalInt quotas) {
     int multiple = quotas.orElse(program.quotas());
-    orAsANewVersion(Optional.empty(), () -> resumeRuns(Set.of(), multiple, SwitchedOffSites.NONE))
+    orAsANewVersion(
+            Optional.empty(), multiple, () -> resumeRuns(Set.of(), multiple, SwitchedOffSites.NONE))
         .resume(multiple);
   }
 
   public void setPriority(Priority priority, boolean mayMoveCritical) {
     Runnable reply = () -> programNow().map(RestartOutcome.Done::new).ifPresent(done);
-    orAsANewVersion(Optional.of(priority), reply).moveRuns(priority, mayMoveCritical);
+    orAsANewVersion(Optional.of(priority), program.quotas(), reply)
+        .moveRuns(priority, mayMoveCritical);
   }
 
   /**
    * A wait for a fact's own deadline reads all facts from any start. Once some are gone, only a new
    * version can go on with it, since that takes the open waits over.
    */
-  private RestartRequest orAsANewVersion(Optional<Priority> priority, Runnable then) {
+  private RestartRequest orAsANewVersion(Optional<Priority> priority, int quotas, Runnable then) {
     Consumer<RestartOutcome> unlessFactsAreGone =
         outcome -> {
           if (!(outcome instanceof RestartOutcome.FactsMissing gone && gone.later().isEmpty())) {
@@ -72,7 +74,7 @@ public record RestartRequest(
                   default -> done.accept(new RestartOutcome.NoNewVersion(made));
                 }
               };
-          tally.restartAsANewVersion(catalog, program, priority, end);
+          tally.restartAsANewVersion(catalog, program.withQuotas(quotas), priority, end);
         };
     return new RestartRequest(tally, catalog, planner, program, unlessFactsAreGone);
   }
@@ -191,7 +193,7 @@ public record RestartRequest(
         .replacements()
         .restart(
             catalog,
-            program,
+            program.withQuotas(multiple),
             outcome -> {
               if (outcome instanceof ReplaceOutcome.Done) {
                 resumeRuns(Set.of(), multiple, SwitchedOffSites.NONE);

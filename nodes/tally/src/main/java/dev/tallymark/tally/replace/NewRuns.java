@@ -433,13 +433,22 @@ record NewRuns(
       }
       since = Deployment.STRANDED;
     }
+    // A stranded run reads no reference either. The catalog would refuse one that did.
+    LookBack reads = compiled.lookBack();
+    CompiledProgram stored =
+        since == Deployment.STRANDED
+            ? new CompiledProgram(
+                new LookBack(reads.startPoint(), reads.readsFrom()),
+                compiled.outline(),
+                compiled.plan())
+            : compiled;
     ProgramOptions options =
         ProgramOptions.DEFAULT
             .withPriority(program.priority())
             .withGeneration(fleet.generation())
             .withLocalWork(version.localWork())
             .withRequested(program.requestedStart())
-            .withCompiled(compiled);
+            .withCompiled(stored);
     return new Deployment(
         Deployment.NO_ID,
         program.name(),

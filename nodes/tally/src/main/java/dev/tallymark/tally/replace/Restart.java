@@ -19,7 +19,8 @@ import java.util.OptionalLong;
  * Makes the text that is in force a new version, since one of the program's runs {@linkplain
  * Deployment#canBePlannedAgain cannot be planned again}, or needs facts that are gone.
  *
- * @param asked the program as it was found
+ * @param asked the program as it was found, with the quotas that it is to have if it stays in its
+ *     lane
  * @param priority present if the new version is to be in another lane: that of this priority, on
  *     the current shards. The old runs then go on in their lane up to its time. Otherwise they all
  *     stop, and it catches up from their progress.
@@ -102,7 +103,8 @@ record Restart(
 
   private RunPlanner.Verdict plan(
       Subject subject, long at, Fleet fleet, RunPlanner planner, boolean goesOn) {
-    Deployment held = subject.program();
+    Deployment held =
+        priority.isPresent() ? subject.program() : subject.program().withQuotas(asked.quotas());
     Deployment program = held.with(held.options().withPriority(priority.orElse(held.priority())));
     long stop = goesOn ? Time.FOR_EVER : subject.progress();
     var timeline = new Timeline(program.history());
