@@ -92,10 +92,11 @@ record ClockCalls(
   static ObjectNode fleetSchemaJson(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
     Fleet fleet = knownFleet(exchange, genesis, supervisor);
     return SchemaJson.of(
-        genesis,
-        fleet.revisions(),
-        ClosingClock.allowanceOf(fleet, genesis),
-        exchange.reads().rights()::mayRead);
+            genesis,
+            fleet.revisions(),
+            ClosingClock.allowanceOf(fleet, genesis),
+            exchange.reads().rights()::mayRead)
+        .put(LIVE, genesis.followsTimeOfDay(fleet));
   }
 
   private static Fleet knownFleet(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
