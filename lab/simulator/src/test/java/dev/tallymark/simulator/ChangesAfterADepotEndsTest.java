@@ -1,9 +1,9 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.analyzer.lookback.StartPoint;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
