@@ -45,8 +45,9 @@ public record ClosingClock(long revision, OptionalLong allowanceMillis) {
   }
 
   private static OptionalLong allowanceAmong(Stream<Site> voters, Genesis genesis) {
-    List<Site> sites =
-        voters.filter(site -> !site.isWrittenOff() && !site.hasLeft() && !site.isOffice()).toList();
+    List<Site> depots = voters.filter(site -> !site.isWrittenOff() && !site.isOffice()).toList();
+    boolean isAnyOpen = depots.stream().anyMatch(site -> !site.hasLeft());
+    List<Site> sites = depots.stream().filter(site -> !isAnyOpen || !site.hasLeft()).toList();
     long[] byWall =
         sites.stream()
             .flatMapToLong(site -> allowanceAt(site, genesis).stream())
