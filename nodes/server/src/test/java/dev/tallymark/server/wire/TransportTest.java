@@ -11,6 +11,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Waits;
 import io.vertx.core.Vertx;
+import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
 import java.net.Socket;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -170,19 +172,17 @@ class TransportTest {
       sendPieces(lender, borrower);
       until(() -> calls.size() >= 4);
 
+      NetClient client = relay.createNetClient();
       var busy = ConcurrentHashMap.<NetSocket>newKeySet();
       for (NetSocket call : calls) {
-        NetSocket onward = relay.createNetClient().connect(real.port(), real.host()).await();
-        var passed = new AtomicLong();
-        var _ = onward.pipeTo(call);
-        call.handler(
-                bytes -> {
-                  var _ = onward.write(bytes);
-                  if (passed.addAndGet(bytes.length()) > 256 << 10) {
-                    busy.add(call);
-                  }
-                })
-            .resume();
+        // On the relay's own thread, so that no byte comes before its handler is set.
+        relay.runOnContext(
+            _ -> {
+              var _ =
+                  client
+                      .connect(real.port(), real.host())
+                      .onSuccess(onward -> pass(call, onward, busy));
+            });
       }
       until(
           () -> {
@@ -198,6 +198,19 @@ class TransportTest {
     }
     borrower.reach("lender", lender);
     assertThat(hungUp).isEmpty();
+  }
+
+  private static void pass(NetSocket call, NetSocket onward, Set<NetSocket> busy) {
+    var passed = new AtomicLong();
+    var _ = onward.pipeTo(call);
+    call.handler(
+            bytes -> {
+              var _ = onward.write(bytes);
+              if (passed.addAndGet(bytes.length()) > 256 << 10) {
+                busy.add(call);
+              }
+            })
+        .resume();
   }
 
   /** Returns once all have come. */
