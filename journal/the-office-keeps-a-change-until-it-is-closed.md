@@ -46,6 +46,9 @@ If a partition is rewritten within one epoch, nothing tells the records apart, a
 ## Wrong guesses
 
 - We listed a reference's changes from the index, by key. `StoredFleetsIT` showed that this reordered the listing of a stored fleet. It reads the log again, and then the open changes.
+- To see whether a key's last row has a date, we first read all its history, for each of a source's records. It is a binary search now.
+- A model-written attack found three more. A row that came again after its tombstone was taken for a repeat, and our model had the same mistake. The row that ends an older build's row undid a later dated change. And a snapshot that was being stored was told that it had been taken over.
+- We told a source that may have missed tombstones to empty the reference and read its topic again. Dated records are older than those deletions, so it stayed empty. The advice is now a snapshot of the table.
 - We answered "send the rows again" with 412. The clients take a 412 after a try with no reply for somebody else's change, which is just when a new owner says it. It is 410.
 
 ## What it costs

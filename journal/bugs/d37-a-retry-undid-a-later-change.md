@@ -6,7 +6,7 @@
 
 **Cause.** The mark of a line hashed its place in the request, and lasted only as long as its row. A deletion is blank in a new column, which changed its hash. The Kafka source went back to its last matching checksum, and sent what followed as new.
 
-**Fix.** [Receipts by what a line says](../the-office-keeps-a-change-until-it-is-closed.md#a-line-is-known-by-what-it-says), which purges carry, and which on a wall clock are dated by the time of day. A deletion is known by its key. The source [goes on at the end of the epoch](../the-office-keeps-a-change-until-it-is-closed.md#kafka).
+**Fix.** [Receipts by what a line says](../the-office-keeps-a-change-until-it-is-closed.md#a-line-is-known-by-what-it-says), which purges carry, and which are dated by the time of day. A deletion is known by its key. The source [goes on at the end of the epoch](../the-office-keeps-a-change-until-it-is-closed.md#kafka).
 
 **Tests.** `OfficeModelTest`, `OfficeChangesTest` and `UncleanElectionTest`, with their mutants.
 

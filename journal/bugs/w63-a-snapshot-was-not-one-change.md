@@ -8,6 +8,6 @@
 
 **Fix.** [The office works out the difference](../the-office-keeps-a-change-until-it-is-closed.md), and gives all of it one time, in the place of every open row. `Reference.rows()` raises if its listing breaks off.
 
-**Tests.** `OfficeModelTest` holds a reader to an independent model in each millisecond, while members fail. `OfficeChangesTest`, `OpenChangesTest` and `ReferencesIT` have the single rules.
+**Tests.** `OfficeModelTest` holds a reader to an independent model in each millisecond, while members fail. With the old office and its client's difference, all 24 seeds fail. `OfficeChangesTest`, `OpenChangesTest` and `ReferencesIT` have the single rules.
 
 **Cost.** Rows that are dated ahead must be sent after a snapshot. The entry above has the times.

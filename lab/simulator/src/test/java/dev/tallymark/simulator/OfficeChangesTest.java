@@ -166,6 +166,26 @@ class OfficeChangesTest {
   }
 
   @Test
+  void aSnapshotThatIsBeingStoredHasItsAnswerThoughAnotherBegins() {
+    beginToStore("monday");
+    office.upload("tuesday", List.of());
+    assertThat(office.end("monday", linesOf(many("monday"))))
+        .isEqualTo(new SnapshotOutcome.Stored(MANY, 0, 0, 0, 0));
+  }
+
+  @Test
+  void aRowThatComesAgainAfterItsTombstoneHoldsAgain() {
+    office.fromSource("one", List.of(dated("ann", 10, "gold")));
+    fleet.close(100, OFFICE);
+    office.fromSource(
+        "two",
+        List.of(
+            new Line("ann", Optional.empty(), Optional.empty(), 105), dated("ann", 10, "gold")));
+    fleet.close(200, OFFICE);
+    assertThat(office.current()).isEqualTo(Map.of("ann", "gold"));
+  }
+
+  @Test
   void aCloseOfManyChangesIsAPromiseAtOnceAndANewOwnerFinishesIt() {
     Deployment tiers = fleet.deploy("tiers", TIERS_AT_102);
     fleet.close(100, OFFICE);
@@ -196,6 +216,7 @@ class OfficeChangesTest {
       fleet.nodes.member(member).start();
       fleet.nodes.world.run(30_000);
     }
+    office.post("first", undated("ann", "a secret"));
     office.post("third", undated("bob", "gold"));
     fleet.close(200_000, OFFICE);
     assertThat(office.current()).isEqualTo(Map.of("ann", "gold", "cy", "gold"));

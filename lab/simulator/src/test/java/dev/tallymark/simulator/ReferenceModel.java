@@ -75,9 +75,8 @@ final class ReferenceModel {
       return;
     }
     long at = line.at.get();
-    Map.Entry<Long, Row> holding = rows.floorEntry(firstOpen);
-    boolean saysNothingNew =
-        holding != null && holding.getValue().equals(new Row(line.tier, at, true));
+    Map.Entry<Long, Row> last = rows.lastEntry();
+    boolean saysNothingNew = last != null && last.getValue().equals(new Row(line.tier, at, true));
     if (at < firstOpen
         && (saysNothingNew
             || rows.headMap(firstOpen, true).values().stream().anyMatch(row -> row.date > at))) {

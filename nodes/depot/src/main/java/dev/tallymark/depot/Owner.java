@@ -460,7 +460,8 @@ final class Owner {
 
   private Intake.Decision take(Request.Append append, boolean isFromSource) {
     if (closer == null) {
-      return intake.append(append, isFromSource, Time.NEVER, limits.latestFact());
+      return intake.append(
+          append, isFromSource, isOffice ? lead.now() : Time.NEVER, limits.latestFact());
     }
     Intake.Decision decision = intake.append(append, isFromSource, lead.now(), limits.latestFact());
     closer.answered(append.origin());

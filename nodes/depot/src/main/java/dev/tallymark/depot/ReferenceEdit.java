@@ -4,8 +4,10 @@ import dev.tallymark.depot.log.ChangeReceipt;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.engine.ReferenceRow;
+import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A reference as the log has it, with the rows that one entry is about to add and withdraw. */
 final class ReferenceEdit {
@@ -81,8 +84,51 @@ final class ReferenceEdit {
     return List.copyOf(all.values());
   }
 
+  /** A key's last change up to a time. */
+  Optional<ReferenceRow> last(byte[] key, long through) {
+    Optional<ReferenceRow> logged = Optional.empty();
+    for (long upTo = through; mayBeLogged; upTo = logged.orElseThrow().clock() - 1) {
+      logged = index.lastOf(stream, key, upTo).map(change -> reader.apply(change.row()));
+      if (logged.isEmpty() || !withdrawn.containsKey(Slot.of(logged.get()))) {
+        break;
+      }
+    }
+    Optional<ReferenceRow> own =
+        Optional.ofNullable(added.get(ByteBuffer.wrap(key)))
+            .map(rows -> rows.floorEntry(through))
+            .map(Map.Entry::getValue);
+    return Stream.concat(logged.stream(), own.stream())
+        .max(Comparator.comparingLong(ReferenceRow::clock));
+  }
+
   /** Its slot must be free. */
   void add(ReferenceRow row) {
+    put(row);
+    if (row.clock() <= log.index().newestClock(stream)) {
+      continuePastOldRows(row);
+    }
+  }
+
+  /** Only a log of formats 10 or earlier has given the readers rows that are not closed. */
+  private void continuePastOldRows(ReferenceRow row) {
+    long next = row.clock();
+    for (Held held : between(row.key(), row.clock() + 1, Time.FOR_EVER)) {
+      long clock = held.row.clock();
+      if (next > row.clock() && clock > next) {
+        return; // nothing has ended that old row
+      } else if (!held.isOpen) {
+        next = clock + 1;
+      } else if (held.row.request() == RowDates.CONTINUED) {
+        withdraw(held.row);
+        put(RowDates.dated(row, clock, RowDates.CONTINUED));
+        next = row.clock();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void put(ReferenceRow row) {
     added.computeIfAbsent(ByteBuffer.wrap(row.key()), _ -> new TreeMap<>()).put(row.clock(), row);
     bytes += row.encode().length;
   }
@@ -106,7 +152,11 @@ final class ReferenceEdit {
         clocks.add(held.row.clock() + 1);
       }
     }
-    clocks.forEach(clock -> add(RowDates.dated(row, clock, row.request())));
+    clocks.forEach(
+        clock ->
+            add(
+                RowDates.dated(
+                    row, clock, clock == row.clock() ? row.request() : RowDates.CONTINUED)));
   }
 
   private void withdraw(ReferenceRow row) {

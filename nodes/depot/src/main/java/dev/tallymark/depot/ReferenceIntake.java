@@ -1,6 +1,5 @@
 package dev.tallymark.depot;
 
-import dev.tallymark.depot.ReferenceEdit.Held;
 import dev.tallymark.depot.ReferenceEdit.Slot;
 import dev.tallymark.depot.log.ChangeReceipt;
 import dev.tallymark.depot.log.ChangeReceipts;
@@ -54,7 +53,8 @@ final class ReferenceIntake {
   }
 
   /**
-   * @param now the time of day, or {@link Time#NEVER} where closes do not follow it
+   * @param now the time of day. A receipt lasts from then, since a first load's rows are as old as
+   *     time.
    * @param latest bounds the clocks of new rows
    */
   Intake.Decision append(
@@ -179,14 +179,15 @@ final class ReferenceIntake {
      */
     private ReferenceRow stampedForSource(ReferenceRow row) {
       long written = row.request();
-      if (written > 0 && written <= Math.min(latest, LAST_CLOCK)) {
-        List<Held> open = edit.between(row.key(), firstOpen, Time.FOR_EVER);
-        List<Held> all = open.isEmpty() ? edit.between(row.key(), Time.NEVER, closed) : open;
-        if (!all.isEmpty() && !RowDates.isStamped(all.getLast().row())) {
-          return RowDates.dated(row, Math.max(written, firstOpen), RowDates.WRITTEN);
-        }
-      }
-      return RowDates.dated(row, firstOpen, RowDates.STAMPED_FOR_SOURCE);
+      boolean isDated =
+          written > 0
+              && written <= Math.min(latest, LAST_CLOCK)
+              && edit.last(row.key(), Time.FOR_EVER)
+                  .filter(last -> !RowDates.isStamped(last))
+                  .isPresent();
+      return isDated
+          ? RowDates.dated(row, Math.max(written, firstOpen), RowDates.WRITTEN)
+          : RowDates.dated(row, firstOpen, RowDates.STAMPED_FOR_SOURCE);
     }
 
     private void takeDated(int line, ReferenceRow row) {
@@ -195,7 +196,7 @@ final class ReferenceIntake {
       boolean isHeld = held.filter(row::saysTheSameAs).isPresent();
       if (clock <= closed) {
         if (takesLate && firstOpen <= LAST_CLOCK) {
-          takeLate(line, row, isHeld);
+          takeLate(line, row);
         } else if (!isHeld) {
           (held.isPresent() ? conflicts : late).add(line);
         }
@@ -214,15 +215,19 @@ final class ReferenceIntake {
       }
     }
 
-    private void takeLate(int line, ReferenceRow row, boolean isHeld) {
+    private void takeLate(int line, ReferenceRow row) {
       long clock = row.clock();
-      List<Held> since = edit.between(row.key(), clock + 1, firstOpen);
-      boolean holdsNow =
-          since.isEmpty()
-              ? isHeld
-              : since.getLast().row().saysTheSameAs(row)
-                  && since.getLast().row().request() == RowDates.late(clock);
-      if (!holdsNow && since.stream().noneMatch(held -> RowDates.isNewerThan(held.row(), clock))) {
+      byte[] key = row.key();
+      boolean isLastAlready =
+          edit.last(key, Time.FOR_EVER)
+              .filter(last -> last.saysTheSameAs(row) && RowDates.hasOwn(last, clock))
+              .isPresent();
+      // Mostly the key's row tells, with no walk through its history.
+      boolean hasNewer =
+          edit.last(key, firstOpen).filter(last -> RowDates.isNewerThan(last, clock)).isPresent()
+              || edit.between(key, clock + 1, firstOpen).stream()
+                  .anyMatch(held -> RowDates.isNewerThan(held.row(), clock));
+      if (!isLastAlready && !hasNewer) {
         takeInOrder(line, RowDates.dated(row, firstOpen, RowDates.late(clock)), clock);
       }
     }

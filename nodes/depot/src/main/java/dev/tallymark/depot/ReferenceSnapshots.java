@@ -49,6 +49,9 @@ final class ReferenceSnapshots {
   /** By stream, the snapshot that began last, once this owner has had a part of it or its end. */
   private final Map<Integer, Snapshot> latest = new HashMap<>();
 
+  /** By stream, the last whose storing has begun. It has its answer even if another has begun. */
+  private final Map<Integer, Snapshot> stored = new HashMap<>();
+
   ReferenceSnapshots(
       Host host, Log log, Lead lead, ReferenceIntake intake, Consumer<List<Entry>> append) {
     this.host = host;
@@ -67,7 +70,9 @@ final class ReferenceSnapshots {
       return;
     }
     SnapshotNote note = SnapshotNote.in(sources.state(), nameOf(stream));
-    if (!note.id().equals(call.id())) {
+    if (stored.get(stream) instanceof Snapshot own && own.id.equals(call.id())) {
+      own.await(done);
+    } else if (!note.id().equals(call.id())) {
       done.accept(
           call.step() instanceof SnapshotStep.Begin
               ? begin(stream, call.id())
@@ -150,17 +155,23 @@ final class ReferenceSnapshots {
 
     void end(long rows, Consumer<Depot.Reply> done) {
       hasBeenHeardOf = true;
+      if (phase == Phase.SENDING && !upload.isWhole(rows)) {
+        done.accept(reply(new SnapshotOutcome.Lacking()));
+        return;
+      }
+      if (phase == Phase.SENDING) {
+        phase = Phase.CHECKING;
+        check();
+      }
+      await(done);
+    }
+
+    void await(Consumer<Depot.Reply> done) {
       if (phase == Phase.ENDED) {
         done.accept(standing);
-      } else if (phase == Phase.SENDING && !upload.isWhole(rows)) {
-        done.accept(reply(new SnapshotOutcome.Lacking()));
       } else {
         waiting.add(done);
         lead.later(REPLY_MILLIS, this::answerWaiting);
-        if (phase == Phase.SENDING) {
-          phase = Phase.CHECKING;
-          check();
-        }
       }
     }
 
@@ -190,6 +201,7 @@ final class ReferenceSnapshots {
         finish(Intake.noRoomForSources().reply());
       } else {
         phase = Phase.STORING;
+        stored.put(stream, this);
         store(
             new SnapshotDifference(
                 log, stream, upload.staged(), time, intake.snapshotBegins(stream)));

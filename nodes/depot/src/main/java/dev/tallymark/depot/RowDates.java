@@ -14,6 +14,9 @@ final class RowDates {
   /** The office gave it. Any odd number says so. */
   static final long STAMPED = 1;
 
+  /** The row only ends one that could not be withdrawn, and says again what held before that. */
+  static final long CONTINUED = 3;
+
   /** The office gave it to a source's line, which each later line of a source follows. */
   static final long STAMPED_FOR_SOURCE = -2;
 
@@ -25,6 +28,11 @@ final class RowDates {
   /** The line had this clock, which was closed. */
   static long late(long clock) {
     return 2 * (clock - Reference.BEGINNING + 1);
+  }
+
+  /** Whether the row's line had this clock. */
+  static boolean hasOwn(ReferenceRow row, long clock) {
+    return row.request() == OWN ? row.clock() == clock : row.request() == late(clock);
   }
 
   static boolean isStamped(ReferenceRow row) {

@@ -13,6 +13,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The office's changes that are not closed, in one copy of its log. */
@@ -72,6 +73,24 @@ class OpenChangesTest {
     post("second", ReferenceRow.UNSTAMPED, "basic");
     assertThat(changes())
         .containsExactly("101 old", "102 old", "103 basic open", "500 old", "501 basic open");
+    post("third", 300, "silver");
+    assertThat(changes())
+        .endsWith("103 basic open", "300 silver open", "500 old", "501 silver open");
+  }
+
+  @Test
+  void aKeysLastChangeIsFoundInALongHistory() {
+    log.append(
+        List.of(
+            new Entry.Facts(
+                ACCOUNT, LongStream.range(0, 1_000).mapToObj(i -> row(i * i, "gold")).toList())));
+    byte[] key = Values.encode(List.of("ann"));
+    for (long through : new long[] {0, 1, 15, 16, 17, 250_000, 998_000, Time.FOR_EVER}) {
+      long root = Math.min(999, (long) Math.sqrt((double) through));
+      assertThat(log.index().references().lastOf(ACCOUNT, key, through).orElseThrow().row())
+          .isEqualTo(row(root * root, "gold"));
+    }
+    assertThat(log.index().references().lastOf(ACCOUNT, key, -1)).isEmpty();
   }
 
   private void post(String key, long clock, String tier) {

@@ -71,7 +71,7 @@ final class ChangeFeeds {
     if (!loading.contains(topic)
         && Duration.between(since, now).compareTo(tombstonesStay.apply(topic)) > 0) {
       throw new Stop(
-          "%s was compacted while it went unread for longer than its delete.retention.ms, so deletions may be lost. Give the reference a snapshot, if only a header, and reset the group's offsets to the earliest."
+          "%s was compacted while it went unread for longer than its delete.retention.ms, so deletions may be lost. To go on, reset the group's offsets. Then give the reference a snapshot of the whole table, which deletes those keys."
               .formatted(partition));
     }
   }

@@ -208,6 +208,11 @@ public final class FactIndex {
     return Arrays.stream(newest).max().orElse(Time.NEVER);
   }
 
+  /** The same of one stream. */
+  public long newestClock(int stream) {
+    return stream < newest.length ? newest[stream] : Time.NEVER;
+  }
+
   /** Counts the facts of an entry that is being written, and returns their latest clock. */
   long count(Entry.Facts facts, Batch batch) {
     FactKeys keys = keys(facts.stream(), facts.rows());

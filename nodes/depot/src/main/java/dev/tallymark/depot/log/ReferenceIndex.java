@@ -47,6 +47,7 @@ public final class ReferenceIndex {
 
   private static final int PAGE_ITEMS = 4_096;
   private static final int PAGE_BYTES = 1 << 20;
+  private static final int FEW_ITEMS = 4;
 
   private final Disk disk;
   private final Streams streams;
@@ -76,6 +77,30 @@ public final class ReferenceIndex {
   /** A key's changes from one time through another. */
   public Iterator<Indexed> ofKey(int stream, byte[] key, long from, long through) {
     return changes(rowKey(stream, key, from), PagedScan.following(rowKey(stream, key, through)));
+  }
+
+  /**
+   * A key's last change up to a time. The disk reads only forwards, so it halves a long history.
+   */
+  public Optional<Indexed> lastOf(int stream, byte[] key, long through) {
+    Optional<Indexed> last = Optional.empty();
+    long high = Math.min(through, -Reference.BEGINNING);
+    long low = Reference.BEGINNING;
+    for (long from = low; low <= high; from = low + (high - low) / 2) {
+      List<Disk.Item> some =
+          disk.scan(
+              rowKey(stream, key, from),
+              rowKey(stream, key, high + 1),
+              FEW_ITEMS,
+              Integer.MAX_VALUE);
+      if (some.isEmpty()) {
+        high = from - 1;
+        continue;
+      }
+      last = Optional.of(Indexed.of(some.getLast().value()));
+      low = some.size() < FEW_ITEMS ? high + 1 : streams.clock(stream, last.get().row) + 1;
+    }
+    return last;
   }
 
   /** The changes of all later keys, by key and then by time. */
