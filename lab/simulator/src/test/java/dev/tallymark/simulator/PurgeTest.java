@@ -198,7 +198,9 @@ class PurgeTest {
   @Test
   void aTwinWithAnOldDiskDoesNotKeepARowWhoseDeletionItHasMissed() {
     Deployment tiers = deploy("tiers", 200_000);
+    fleet.close(0, OFFICE);
     rest();
+    assertThat(fleet.nodesWith("a secret tier")).contains("t1");
     FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
     deleteTheLeaver();
     closeAll(100_000);
@@ -219,11 +221,14 @@ class PurgeTest {
   void aDeletionStaysWhileAnEarlierRowCanStillCome() {
     deleteTheLeaver();
     fleet.change("account", false, "ann", 1_000L, "basic", 1L);
+    fleet.change("account", false, "one who leaves", 1_000L, "basic", 1L);
     fleet.close(2_000, OFFICE);
     fleet.send("booked", "ages", "d000", 50_000L, "ann");
     fleet.close(100_000, "d000", "d001", "d002");
     rest();
     assertThat(fleet.nodesWith("gold and more")).isEmpty();
+
+    assertThat(fleet.currentRows("account")).hasSize(2);
 
     fleet.change("account", false, "one who leaves", 3_000L, "silver", 1L);
     fleet.close(100_000, OFFICE);
@@ -247,6 +252,9 @@ class PurgeTest {
     assertThat(fleet.audit("account"))
         .extracting(row -> row.get(2))
         .containsExactly("gold and more", "basic", "silver");
+    assertThat(fleet.currentRows("account"))
+        .extracting(row -> row.get(2))
+        .containsExactly("gold and more");
     assertThat(fleet.change("account", false, "ann", 200_000L, "other", 1L))
         .isInstanceOf(Depot.Conflict.class);
     Deployment tiers = deploy("tiers", 250_000);
