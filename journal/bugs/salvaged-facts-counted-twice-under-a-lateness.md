@@ -13,7 +13,7 @@
 | `salvage` holds such facts back until the lateness has passed | It reads only a backup, and knows neither the programs nor the successor's time |
 | A mark on each line | Exact, but `ingest`, the clients and the depot's parser would all have to carry it |
 
-**Cost.** A handheld's own scan from before the loss, which the lost site never got, does not count at the successor either. Nor does a salvaged fact that the shards never had.
+**Cost.** A handheld's own scan from before the loss, which the lost site never got, does not count at the successor either. Nor does a salvaged fact that the shards never had. `ingest` says so, and exits with 5.
 
 **What is left.** A salvaged fact that is later than the successor's join is taken as a punctual one, and counts twice if the shards had it. That needs a manual clock, or a fact dated far ahead. The depot cannot tell it from a fact of its own, so only the mark would mend it.
 
