@@ -25,6 +25,10 @@ We first closed the new log where the old one had been closed, at C. Every reade
 
 So the log is closed through C − 1. No twin minds that a close goes back, since all that compare places go by positions, and no reader survives.
 
+## What an independent, model-written test found in it
+- A writer that had been retrying got its 200 before the snapshot, which then superseded its change. A reference now takes no change until it has had its snapshot.
+- C was the furthest close of any reference, so a calendar that was closed a year ahead barred every reader for that year. The catalog has one purge time for all references. So a close that is over a day beyond the middle depot's no longer counts: C is the last of the others, or else the depots' close. Such a reference is opened again from C, and an answer that read it beyond C can get a second row if its snapshot differs. A time for each reference would be exact.
+
 ## What it does not do
 - It uses no backup by itself. The design had answers from an older backup carry `written_off` until a snapshot came. `salvage` prints that backup as a snapshot instead, so stale rows are the operator's choice, and no answer has a label.
 - A close that only a question had seen, and no twin, is not known.

@@ -6,7 +6,7 @@
 
 **Cause.** Formats 10 made every door refuse a bare number outside this century, and `salvage` went on printing those.
 
-**Fix.** It asks the doors' own `TimeRule`, and names the unit where that would doubt the number. A reference is printed as the snapshot that holds now. Changes that are dated ahead go to standard error, since a snapshot has one time.
+**Fix.** It asks the doors' own `TimeRule`, and names the unit where that would doubt the number. A reference is printed as the snapshot that holds now. Changes that are dated ahead go to standard error, since a snapshot has one time. An empty reference is printed as a header, and a backup with a part of a snapshot makes the command fail.
 
 **Cost.** None.
 

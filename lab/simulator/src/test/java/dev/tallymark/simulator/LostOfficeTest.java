@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Reference;
@@ -14,6 +15,7 @@ import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -110,6 +112,12 @@ class LostOfficeTest {
     rest();
 
     assertThat(fleet.rows(tiers)).isEmpty();
+    var replies = new ArrayList<Depot.Reply>();
+    int account = OfficeFleet.SCHEMA.streamNumber("account");
+    var change = List.of(OfficeFleet.row(true, "ann", 30_000L, "", 0L));
+    fleet.nodes.member("office-a").call(node -> node.append(account, change, false, replies::add));
+    rest();
+    assertThat(replies).singleElement().isInstanceOf(Depot.Unavailable.class);
     assertThat(fleet.offer("past", TIERS, StartPoint.BEGINNING, LocalWork.AT_DEPOTS))
         .isEqualTo(Catalog.Outcome.REFUSED);
   }
@@ -151,6 +159,26 @@ class LostOfficeTest {
 
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
     assertThat(fleet.rows(seen)).hasSize(1);
+  }
+
+  @Test
+  void aReferenceThatWasClosedFarAheadBarsNoReaderOfAnother() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    List<Integer> calendar = List.of(OfficeFleet.SCHEMA.streamNumber("person"));
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    fleet.call(OFFICE, (node, done) -> node.close(50 * 24 * ScriptedFleet.HOUR, calendar, done));
+    rest();
+    lose(null);
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(20_000, "d000", "d001");
+
+    acceptLoss(List.of("office-b"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(20_000, OFFICE);
+    rest();
+
+    assertThat(fleet.purgedThrough()).isEqualTo(10_000);
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
   }
 
   @Test

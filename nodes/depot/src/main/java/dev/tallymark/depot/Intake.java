@@ -73,6 +73,15 @@ final class Intake {
   Decision append(Request.Append call, boolean isFromSource, long now, long latest) {
     int stream = call.stream();
     if (references.isPresent()) {
+      String name = streams.known().newest().streams().get(stream).name();
+      if (sources.state().claims().containsKey(SnapshotClaims.ofLoss(name))) {
+        // That snapshot may have been made before this change, and would supersede it.
+        return new Decision(
+            List.of(),
+            new Depot.Unavailable(
+                "the office has lost its rows, and takes no change of `%s` before it has had a snapshot"
+                    .formatted(name)));
+      }
       return references.get().append(call, isFromSource, now, latest, secrets.nextLong());
     } else if (streams.isReference(stream)) {
       return new Decision(List.of(), new Depot.Refused("only the office takes references"));

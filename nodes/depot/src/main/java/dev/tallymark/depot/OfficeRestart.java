@@ -46,9 +46,7 @@ public record OfficeRestart(long name, long seen, long closed) {
     var claims = new TreeMap<String, SourceClaim>();
     for (int stream : references) {
       String reference = streams.known().newest().streams().get(stream).name();
-      claims.put(
-          ReferenceIntake.SNAPSHOT_CLAIM + reference + "/lost",
-          new SourceClaim(reference, Time.NEVER));
+      claims.put(SnapshotClaims.ofLoss(reference), new SourceClaim(reference, Time.NEVER));
     }
     List<Entry> entries =
         List.of(

@@ -1,16 +1,21 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.OfficeRestart;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.Time;
+import dev.tallymark.seal.flow.Reply;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
  * Lets an office whose log is lost go on, by the operator's word. A member asks every tally node
@@ -19,15 +24,25 @@ import java.util.Map;
  * journal/a-lost-office-is-a-purge-that-keeps-nothing.md.
  */
 final class LostOffice {
+  /** A reference that is closed further than this beyond the depots was closed ahead by hand. */
+  private static final long NEAR_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** How often it greets the twins, whose replies only refine what the tally nodes say. */
+  private static final int GREETINGS = 10;
+
   private final Self self;
   private final Runnable endSession;
   private final Map<String, SeenPoints> replies = new HashMap<>();
+
+  /** The closes of single references that the twins have, as they say when they are greeted. */
+  private final TreeSet<Long> twinsCloses = new TreeSet<>();
 
   /** Names the question to the tally nodes, while one is asked. */
   private long round = SeenPoints.UNASKED;
 
   private boolean catalogIsFresh;
   private boolean awaitsCatalog;
+  private int greetings;
 
   LostOffice(Self self, Runnable endSession) {
     this.self = self;
@@ -49,10 +64,21 @@ final class LostOffice {
     }
   }
 
+  void receive(Reply fromTwin) {
+    if (self.site().isOffice() && fromTwin instanceof Reply.Open open) {
+      Order.decode(open.have())
+          .have()
+          .reaches()
+          .forEach(reach -> reach.marks().forEach(mark -> twinsCloses.add(mark.through())));
+    }
+  }
+
   /** The pair has a log again, so the operator's word must not lie there for the next loss. */
   void forget() {
     round = SeenPoints.UNASKED;
     replies.clear();
+    twinsCloses.clear();
+    greetings = 0;
     catalogIsFresh = false;
     if (self.site().isOffice() && self.host.disk().permit() == Permit.REFERENCES_LOST) {
       self.host.disk().usePermit();
@@ -82,7 +108,8 @@ final class LostOffice {
     List<String> unheard = unheard();
     byte[] question = SeenPoints.question(round).encode();
     unheard.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
-    if (unheard.isEmpty()) {
+    RestoreCheck.greetTwins(self);
+    if (unheard.isEmpty() && ++greetings > GREETINGS) {
       goOn(self.catalog.current());
     }
   }
@@ -93,15 +120,30 @@ final class LostOffice {
         .toList();
   }
 
+  /**
+   * All references begin anew at one time. A calendar that was closed a year ahead must not bar the
+   * readers of the others for that year, so it is opened again from the present.
+   */
+  private long lastClose() {
+    long furthest = replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
+    long present = replies.values().stream().mapToLong(SeenPoints::present).max().orElseThrow();
+    long near = present == Time.NEVER ? present : Saturating.add(present, NEAR_MILLIS);
+    if (furthest <= near || (present == Time.NEVER && furthest != Time.FOR_EVER)) {
+      return furthest;
+    }
+    return twinsCloses.floor(near) instanceof Long others
+            && others >= Saturating.subtract(present, NEAR_MILLIS)
+        ? others
+        : present;
+  }
+
   private void goOn(Fleet fleet) {
     long seen = self.log.length();
-    long closed = Time.NEVER;
     for (SeenPoints reply : replies.values()) {
       seen = Math.max(seen, reply.of(self.depot).position());
-      closed = Math.max(closed, reply.horizon());
     }
     seen = Math.max(seen, self.oldCopies.required().map(LogPoint::position).orElse(0L));
-    var restart = new OfficeRestart(self.site().log().orElseThrow(), seen, closed);
+    var restart = new OfficeRestart(self.site().log().orElseThrow(), seen, lastClose());
     if (fleet.retention().purgedThrough() < restart.lostThrough()) {
       awaitsCatalog = true;
       self.catalog.propose(

@@ -158,6 +158,9 @@ public final class Member {
   /** A twin has said something about a flow, whether or not this node serves any. */
   public void heardFromTwin(String from, Route route, Reply reply) {
     restoreCheck().ifPresent(check -> check.receive(from, route, reply));
+    if (hasNoCopyThatWillDo()) {
+      lostOffice.receive(reply);
+    }
   }
 
   public void heardFromTally(String from, SeenPoints seen) {

@@ -166,7 +166,7 @@ final class RestoreCheck {
               ? self.catalog.current().tallies()
               : unheardNodes;
       asked.forEach(node -> self.host.network().send(node, Topic.SEEN, question));
-      unheard.forEach(twin -> say(twin, new Forward.Hello(self.site().epoch())));
+      unheard.forEach(twin -> say(self, twin, new Forward.Hello(self.site().epoch())));
       session.after(Session.RESEND_MILLIS, this::ask);
     }
   }
@@ -178,7 +178,7 @@ final class RestoreCheck {
       return;
     }
     if (reply instanceof Reply.Ack ack) {
-      say(twin, new Forward.Gone(ack.flow()));
+      say(self, twin, new Forward.Gone(ack.flow()));
     } else if (reply instanceof Reply.Open open && !mayYetTakeATail()) {
       weigh(Order.decode(open.have()).points().toList(), () -> agreed.add(twin));
       finishIfAllAgree();
@@ -247,11 +247,16 @@ final class RestoreCheck {
   }
 
   private List<Twin> unheard() {
-    Fleet fleet = self.catalog.current();
-    var twins = new ArrayList<Twin>();
     // No twin reads a depot that has not been admitted. Only a fresh catalog can tell that.
     boolean mayBeRead = !needsEveryTwin || self.site().joinedAt().isPresent();
-    for (Lane lane : mayBeRead ? fleet.lanes() : List.<Lane>of()) {
+    List<Twin> twins = mayBeRead ? twinsIn(self.catalog.current()) : new ArrayList<>();
+    twins.removeIf(agreed::contains);
+    return twins;
+  }
+
+  private static List<Twin> twinsIn(Fleet fleet) {
+    var twins = new ArrayList<Twin>();
+    for (Lane lane : fleet.lanes()) {
       if (lane.isAlwaysConnected() || fleet.runs().anyMatch(run -> run.lane().equals(lane))) {
         List<List<String>> shards = fleet.shardsOf(lane.generation());
         for (int shard = 0; shard < shards.size(); shard++) {
@@ -261,8 +266,13 @@ final class RestoreCheck {
         }
       }
     }
-    twins.removeIf(agreed::contains);
     return twins;
+  }
+
+  /** Has every twin open a flow to this node, and so say what it has of the log. */
+  static void greetTwins(Self self) {
+    twinsIn(self.catalog.current())
+        .forEach(twin -> say(self, twin, new Forward.Hello(self.site().epoch())));
   }
 
   private void finish(Optional<LogPoint> lacking) {
@@ -270,7 +280,7 @@ final class RestoreCheck {
     done.accept(lacking);
   }
 
-  private void say(Twin twin, Forward message) {
+  private static void say(Self self, Twin twin, Forward message) {
     Out out = twin.route.start();
     message.write(out);
     self.host.network().send(twin.node, Topic.FLOW, out.toBytes());

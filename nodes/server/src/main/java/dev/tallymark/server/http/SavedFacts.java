@@ -1,18 +1,20 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.SnapshotClaims;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.ReferenceIndex.Indexed;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.host.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +26,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
@@ -53,13 +57,26 @@ public record SavedFacts(Store store, Schema schema) {
   /**
    * Writes a reference as a snapshot, and says how many rows that has.
    *
-   * @param now changes that are dated later, and are not closed, go to {@code ahead} instead
+   * <p>Changes that are dated ahead go to {@code ahead} instead.
+   *
+   * @param now the time of day, which counts if the office closed by it
+   * @param foundedOnWallClock whether it did so before any setting of its own
    */
-  public long writeSnapshot(int stream, long now, Writer out, Writer ahead) throws IOException {
+  public long writeSnapshot(
+      int stream, long now, boolean foundedOnWallClock, Writer out, Writer ahead)
+      throws IOException {
     Log log = open();
     Relation relation = log.streams().known().newest().streams().get(stream);
     Function<byte[], ReferenceRow> reader = log.streams().referenceRows(stream);
-    long asOf = Math.max(now, Saturating.add(Mark.of(log.marks(), stream).through(), 1));
+    boolean isByWall =
+        log.clockSetting(log.length())
+            .map(setting -> setting.allowanceMillis().isPresent())
+            .orElse(foundedOnWallClock);
+    long closed =
+        Math.max(
+            Mark.of(log.marks(), stream).through(),
+            log.index().references().open().frozenThrough(stream));
+    long asOf = Math.max(isByWall ? now : Time.NEVER, ReferenceRow.firstOpen(closed));
     var text = new JsonText(out);
     var later = new JsonText(ahead);
     long rows = 0;
@@ -81,9 +98,24 @@ public record SavedFacts(Store store, Schema schema) {
       }
     }
     rows += writeIfAny(holding, relation, text);
+    if (rows == 0) {
+      // A file with nothing in it is refused, since a failed export looks the same.
+      text.raw(
+          IntStream.range(0, relation.columns().size())
+              .filter(
+                  i ->
+                      Reference.isDeclared(relation, i) && i != relation.indexOf(Column.Role.CLOCK))
+              .mapToObj(i -> relation.columns().get(i).name())
+              .collect(Collectors.joining(",", "", "\n")));
+    }
     text.json().flush();
     later.json().flush();
     return rows;
+  }
+
+  /** False if the backup was made while a snapshot was being stored, or awaited. */
+  public boolean isWhole(String reference) {
+    return !SnapshotClaims.anyIn(open(), reference);
   }
 
   private static int writeIfAny(byte @Nullable [] row, Relation reference, JsonText text) {

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.HeardPoints;
 import dev.tallymark.node.link.SeenPoints;
+import dev.tallymark.seal.Time;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -103,11 +104,24 @@ public final class SharedPoints {
     LogPoint point = known.of(site.depot()).point();
     var told = SeenPoints.telling(round, Map.of(site.depot(), point));
     Optional<Long> watched = reports.committedSince(site.depot(), unbrokenSince());
-    send(
-        node,
-        round == SeenPoints.UNASKED
-            ? told
-            : told.toSite(catalog.current().tallies(), watched, closesOf(site.depot()).horizon()));
+    if (round == SeenPoints.UNASKED) {
+      send(node, told);
+      return;
+    }
+    HeardCloses closes = closesOf(site.depot());
+    long horizon = closes.endedStreams().isEmpty() ? closes.horizon() : Time.FOR_EVER;
+    long present = site.isOffice() ? middleClose() : Time.NEVER;
+    send(node, told.toSite(catalog.current().tallies(), watched, horizon, present));
+  }
+
+  private long middleClose() {
+    long[] closes =
+        catalog.current().depots().stream()
+            .filter(Site::isOpen)
+            .mapToLong(site -> closesOf(site.depot()).horizon())
+            .sorted()
+            .toArray();
+    return closes.length == 0 ? Time.NEVER : closes[(closes.length - 1) / 2];
   }
 
   private void send(String node, SeenPoints message) {

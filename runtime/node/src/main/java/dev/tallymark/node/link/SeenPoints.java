@@ -19,7 +19,8 @@ import java.util.TreeMap;
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
  * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
  *     has run without a break since, so it was told what others saw later.
- * @param horizon in such a reply, the greatest finite close of the site that a twin has heard
+ * @param horizon in such a reply, the greatest close of the site that a twin has heard
+ * @param present in a reply to the office, how far half of the depots have been heard to close
  */
 public record SeenPoints(
     boolean asks,
@@ -27,19 +28,21 @@ public record SeenPoints(
     SortedMap<String, LogPoint> points,
     List<String> tallies,
     Optional<Long> watchedFrom,
-    long horizon) {
+    long horizon,
+    long present) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
   private static final int WATCHED_TAG = 0;
   private static final int HORIZON_TAG = 1;
+  private static final int PRESENT_TAG = 2;
 
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of(), Optional.empty(), Time.NEVER);
+    this(asks, round, points, List.of(), Optional.empty(), Time.NEVER, Time.NEVER);
   }
 
-  public SeenPoints toSite(List<String> nodes, Optional<Long> watched, long closed) {
-    return new SeenPoints(asks, round, points, nodes, watched, closed);
+  public SeenPoints toSite(List<String> nodes, Optional<Long> watched, long closed, long now) {
+    return new SeenPoints(asks, round, points, nodes, watched, closed, now);
   }
 
   public static SeenPoints question(long round) {
@@ -64,6 +67,7 @@ public record SeenPoints(
     new TaggedFields()
         .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
         .put(HORIZON_TAG, horizon, (time, out) -> out.signed(time))
+        .put(PRESENT_TAG, present, (time, out) -> out.signed(time))
         .write(bytes);
     return bytes.toBytes();
   }
@@ -79,6 +83,7 @@ public record SeenPoints(
     return seen.toSite(
         tallies,
         fields.get(WATCHED_TAG, In::natural),
-        fields.get(HORIZON_TAG, In::signed).orElse(Time.NEVER));
+        fields.get(HORIZON_TAG, In::signed).orElse(Time.NEVER),
+        fields.get(PRESENT_TAG, In::signed).orElse(Time.NEVER));
   }
 }

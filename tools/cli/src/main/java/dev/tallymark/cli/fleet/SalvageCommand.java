@@ -73,7 +73,13 @@ public final class SalvageCommand extends FleetCommand {
       if (setAside) {
         facts = saved.writeSetAside(number, successor, out);
       } else if (isReference) {
-        facts = saved.writeSnapshot(number, System.currentTimeMillis(), out, ahead);
+        facts =
+            saved.writeSnapshot(
+                number,
+                System.currentTimeMillis(),
+                dir.config().closeAllowanceMillis().isPresent(),
+                out,
+                ahead);
       } else {
         facts = saved.write(number, successor, out);
       }
@@ -86,6 +92,10 @@ public final class SalvageCommand extends FleetCommand {
         System.err.printf(
             "These changes are dated ahead, so the snapshot lacks them. Post them to /v1/facts/%s afterwards:%n%s",
             stream, ahead);
+      }
+      if (isReference && !setAside && !saved.isWhole(stream)) {
+        throw new IOException(
+            "the backup has only a part of a snapshot, so these rows are a mix of two. Send that snapshot again, or take another backup");
       }
     } catch (Disk.Failure failure) {
       throw new BadConfig("The backup could not be read to its end: " + failure.getMessage());
