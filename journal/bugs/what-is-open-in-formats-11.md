@@ -5,7 +5,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 
 | row | what happens | its test |
 | --- | --- | --- |
-| N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | none yet. With a cheap second stage, the simulator's returning node kept up |
+| N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | `ReturningNodeTest.theRowsThatItMissed…`, where the queue has a sound program stopped at that node alone. No test has the stand-ins |
 | N65 | An expiry that ends no row of a reference rewrites a tally node's store | `RoomForPurgesTest.anExpiryThatEndsNoRow…` |
 | N65 | Each broken-off purge leaves its copy at the office | `RoomForPurgesTest.aPurgeThatIsBrokenOff…` |
 | N65 | After a full disk, the old life's timers keep its state on the heap | the server's `SupervisorTest.andItsTimersKeepNothing…` |
@@ -30,7 +30,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
 | M24 | An append that was stored gets 412 after a failover | the depot's `SourceAcrossFailoverTest` |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
-| M24 | `versions` names the wrong table, and Python's `current` gives no caveat | none |
+| M24 | `versions` names the wrong table | none |
 | M25 | A sum beside a second stream, and a word that lacks its quotes twice, get no warning | `LikelySlipsTest` |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 | new | A written-off depot never reports its last deadlines, so they count as unending | `ChangesAfterADepotEndsTest.andLongAfterAWrittenOffOnes` |
@@ -40,5 +40,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 - **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again.
 - **The paused tally node** must stay apart from `aTallyNodeThatHasStoodStillDoesNotSpeakForADeadOne`, in which the pause did lose messages. A late timer cannot tell the two apart.
 - **The simulator does find N54,** although its work takes no time. Jitter needs a real load on the line: at 1,100 scans a second the lane kept up with one shard, and stopped with two.
+- **N53 needs costly rows** in the simulator, where mail waits for the same turns as work does. With 1,200 steps a row and 8 MiB the returning node kept up, and with 4,000 and 4 MiB it did not.
 - **A runaway needs spaced turns** (`BusyThreads.slowDown`), or it does an hour's work while the virtual clock stands still.
 - **Saving does not hold a program still.** The known issues said so, and a review showed that a program works as fast during a save as before it. It stands still in the pause before one.
