@@ -20,6 +20,6 @@
 **A scheduled version hid its predecessor** from the check of a first retention, which looked at each program's newest run. The catalog knows no progress, so the call now checks the other runs before it proposes. One that ends within a retention of the progress is let through.
 
 **Tests.** Five scripts in `PurgeTest`, with mutants, and `ErasureIT` for the replies.
-`PurgeCampaignTest` held late readers against a text that spelled the lost rows out. It now wants the whole model or a suspension of them, and the whole model of four bounded readers.
+`PurgeCampaignTest` held late readers against a text that spelled the lost rows out. It now wants their whole model, unless the model has a late read and they are suspended and whole up to their progress. It also wants the whole model of four bounded readers.
 
 **Cost.** Under a retention, a rule that joins two streams with no bound and reads a reference as of one of them must be given a bound, also at its next edit.

@@ -13,11 +13,15 @@ import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.Oracle;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,19 +172,43 @@ class PurgeCampaignTest {
       readers.forEach(this::judgeUnlessSuspended);
     }
 
-    /** A late reader gives its whole model, or a part of it and then says why it has stopped. */
+    /** Only a reader that has met a late read may stop, and it is whole up to its progress. */
     private void judgeUnlessSuspended(Reader reader) {
       fleet.nodes.settle();
-      if (LATE.contains(reader.source())
-          && fleet.nodes.tally("t0").node().suspended(reader.program()).isPresent()) {
-        assertThat(fleet.nodes.tally("t0").node().suspended(reader.program()))
-            .get()
-            .asString()
-            .contains("late-read");
-        assertThat(fleet.rows(reader.program())).as(reader.source()).isSubsetOf(modelOf(reader));
-      } else {
+      Optional<String> reason = fleet.nodes.tally("t0").node().suspended(reader.program());
+      if (reason.isEmpty() || !LATE.contains(reader.source())) {
         judge(reader);
+        return;
       }
+      assertThat(reason.get()).contains("late-read");
+      assertThat(
+              modelOf(new Reader(reader.program(), lateReadsOf(reader.source()), reader.since())))
+          .as("the late reads of %s", reader.source())
+          .isNotEmpty();
+      assertThat(fleet.rows(reader.program()))
+          .as(reader.source())
+          .isSubsetOf(modelOf(reader))
+          .containsAll(owedBy(reader, fleet.nodes.progressOf("t0", reader.program())));
+    }
+
+    /** The parcels with a fact that is over the retention later than the time of their read. */
+    private static String lateReadsOf(String source) {
+      String read = source.contains("@ b") ? "booked{parcel: p, at: t}" : "missing(p, t)";
+      String asker = source.contains("@ b") || source.equals(SHAPES.get(34)) ? "scan" : "booked";
+      return late("%s, %s{parcel: p, at: b}, b > t + %d, k = p".formatted(read, asker, RETENTION));
+    }
+
+    /** What follows from the facts up to a progress, and from the waits that have ended by then. */
+    private Set<List<Object>> owedBy(Reader reader, long progress) {
+      if (progress == Time.NEVER) {
+        return Set.of();
+      }
+      String ended = reader.source().replace("s != ", "t + 2s <= " + progress + ", s != ");
+      List<Fact> facts = fleet.facts.stream().filter(fact -> fact.clock() <= progress).toList();
+      return requireNonNull(
+          new Oracle(OfficeFleet.SCHEMA_TEXT, Map.of(), ended, reader.since())
+              .model(facts, progress)
+              .get("o"));
     }
 
     private void deployOrBeRefused() {

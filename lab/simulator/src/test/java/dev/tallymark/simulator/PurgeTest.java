@@ -498,10 +498,10 @@ class PurgeTest {
   void soIsAJoinThatKeepsEachCustomerForEver() {
     String join =
         ".decl o(c: symbol) .output o o(c) :- booked{parcel: p, customer: c, at: t}, scan{parcel: p, at: u}%s.";
-    Diagnostic refusal = refusalsOf(join.formatted("")).getFirst();
-    assertThat(refusal.code()).isEqualTo("keeps-erased");
+    List<Diagnostic> refusals = refusalsOf(join.formatted(""));
+    assertThat(refusals).extracting(Diagnostic::code).containsExactly("keeps-erased");
     assertThat(refusalsOf(join.formatted(", t < u"))).hasSize(1);
-    String advised = refusal.help().orElseThrow().split("`", -1)[1];
+    String advised = refusals.getFirst().help().orElseThrow().split("`", -1)[1];
 
     assertThat(
             List.of(

@@ -1,15 +1,16 @@
 package dev.tallymark.tally.replace;
 
 import dev.tallymark.language.Language;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.QuestionName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
  * Under the schema that it was deployed with, it takes rows that differ only there for one.
  */
 final class OutgrownCounts {
+  private record Outgrown(Deployment program, Optional<String> obstacle) {}
+
   /** The caller hears of the rest as unfinished, and the work goes on. */
   private static final long REPLY_MILLIS = 15_000;
 
@@ -53,7 +56,10 @@ final class OutgrownCounts {
         .workers()
         .map(
             older,
-            program -> Optional.of(program).filter(this::countsMoreNow),
+            program ->
+                Optional.of(program)
+                    .filter(this::countsMoreNow)
+                    .map(one -> new Outgrown(one, obstacle(one))),
             found -> {
               found.stream().flatMap(Optional::stream).forEach(this::add);
               context.host().clock().after(REPLY_MILLIS, this::reply);
@@ -66,17 +72,22 @@ final class OutgrownCounts {
         > Language.countedColumns(schemaAt(program.schemaRevision()), sourceOf(program));
   }
 
-  private void add(Deployment program) {
+  /** What else its own text would change under the new revision. */
+  private Optional<String> obstacle(Deployment program) {
     Schema before = schemaAt(program.schemaRevision());
-    List<Relation> outputs = Language.outputs(schemaAt(revision), sourceOf(program));
-    if (!before.lateness().equals(schemaAt(revision).lateness())) {
-      behind.put(program.name(), "The schema's lateness has changed too. Replace it to take both");
-    } else if (NewSource.objection(Language.outputs(before, sourceOf(program)), outputs)
-        .isPresent()) {
-      behind.put(program.name(), "Its outputs would change. Deploy it again under a new name");
-    } else {
-      behind.put(program.name(), UNFINISHED);
-      waiting.add(program);
+    Schema now = schemaAt(revision);
+    if (!latenessOf(program, before).equals(latenessOf(program, now))) {
+      return Optional.of("The schema's lateness has changed too. Replace it to take both");
+    }
+    Source source = sourceOf(program);
+    return NewSource.objection(Language.outputs(before, source), Language.outputs(now, source))
+        .map(_ -> "Its outputs would change. Deploy it again under a new name");
+  }
+
+  private void add(Outgrown one) {
+    behind.put(one.program.name(), one.obstacle.orElse(UNFINISHED));
+    if (one.obstacle.isEmpty()) {
+      waiting.add(one.program);
     }
   }
 
@@ -108,6 +119,17 @@ final class OutgrownCounts {
                         .formatted(one.getKey(), one.getValue()))
             .toList());
     done = _ -> {};
+  }
+
+  /** Of the streams whose late facts it counts. */
+  private static Map<String, Long> latenessOf(Deployment program, Schema schema) {
+    var lateness = new TreeMap<String, Long>();
+    Language.check(schema, sourceOf(program))
+        .value()
+        .map(LateUnions::latenessIn)
+        .ifPresent(lateness::putAll);
+    lateness.values().removeIf(millis -> millis == 0);
+    return lateness;
   }
 
   private Schema schemaAt(int number) {

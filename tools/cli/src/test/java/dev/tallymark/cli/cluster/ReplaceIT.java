@@ -117,6 +117,7 @@ class ReplaceIT {
     try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual")) {
       Node tally = cluster.node("t0").as(cluster.adminToken());
       tally.insist("PUT", path, count.formatted("2h")).is(201);
+      // It counts whole scans, so the added column gives it its second version.
       tally.insist("PUT", "/v1/schema", grown).is(200);
       tally.insist("PUT", path + "?replace=true&start=" + 24 * HOUR, count.formatted("1d")).is(200);
       tally.insist("PUT", path + "?replace=true&start=" + 30 * HOUR, count.formatted("2h")).is(200);
@@ -126,7 +127,7 @@ class ReplaceIT {
       try (Subscriber scans = tally.subscribe("scans")) {
         assertThat(scans.through(50 * HOUR).answers())
             .map(one -> one.at("/row/n").intValue() + " from version " + one.get("version"))
-            .containsExactly("1 from version 3");
+            .containsExactly("1 from version 4");
       }
 
       tally.insist("PUT", path + "?handover=false", count.formatted("1h")).is(400);
@@ -151,12 +152,15 @@ class ReplaceIT {
         scans(r, n) :- region{depot: "d000", name: r}, scan{at: t}, w = bucket(t, 1h), n = count : { scan{at: u}, bucket(u, 1h) = w }.""";
     String grown =
         Files.readString(Cluster.SCHEMA)
-            .replace("signer: symbol private)", "signer: symbol private, grams: number = 0)")
+            .replace(
+                "signer: symbol private)", "signer: symbol private, grams: number = 0) late 1m")
             .replace("name: symbol)", "name: symbol, rank: number = 0)");
     try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
       Node tally = cluster.node("t0").as(cluster.adminToken());
       tally.insist("PUT", "/v1/programs/scans", count).is(201);
-      tally.insist("PUT", "/v1/schema", grown).is(200);
+      assertThat(tally.insist("PUT", "/v1/schema", grown).is(200).json().get("warnings").toString())
+          .as("a new version would have another lateness too, so it keeps its schema")
+          .contains("`scans` counts rows once");
       Path table = Files.writeString(temp.resolve("region.facts"), "d000\tsouth\t7\n");
       command(cluster, "static", "region", table, "--from", "2h");
       for (long at : List.of(1L, 3 * HOUR)) {
@@ -177,7 +181,7 @@ class ReplaceIT {
       for (int again = 0; again < 2; again++) {
         assertThat(
                 tally
-                    .insist("PUT", "/v1/programs/scans?replace=true", count)
+                    .insist("PUT", "/v1/programs/scans?replace=true&handover=false", count)
                     .is(200)
                     .json()
                     .get("version")
