@@ -21,6 +21,15 @@ A section is a program's if it has an `.output`. That needs no new field either,
 | **Run the real call's code over a catalog that only computes outcomes** | chosen. `Rehearsal` is that catalog, with the folder's changed imports supposed. Quotas, guesses, names and readers are all checked by the `Transition` that would check them |
 
 A changed file is now planned twice, and an unchanged one is not compiled at all, where its description used to be.
+With 100 small alerts on four cores of an overloaded machine, two runs each, with the command's start:
+
+| | formats 10 | now |
+| --- | ---: | ---: |
+| all are new | 6.5 s, 5.0 s | 7.3 s, 7.6 s |
+| none has changed | 2.3 s, 2.3 s | 2.0 s, 1.5 s |
+| `--plan` for 20 edits | 2.5 s, 2.6 s | 2.6 s, 2.6 s |
+| 20 edits | 4.0 s, 4.2 s | 4.0 s, 3.6 s |
+
 A refusal still holds back only that file and its importers. Stopping everything was considered, but the manual promises that the others go on.
 A rehearsal reserves nothing, so it cannot see that two new programs fit only one at a time. The real call refuses the second, as before.
 
