@@ -13,7 +13,7 @@
 
 **Fix.** [Finality is the only ruler](../finality-is-a-states-only-ruler.md). A change now waits through its own millisecond, unless it rests on a fact of that very time, and `current` passes over a change that is dated after its progress.
 
-The same work ended three faults that a review had read in this code. An edit of a state made its log give up its Bloom filters for ever. Its first insertions each cost a write of the log on the node's first thread, and now go 512 to a step. And expiry read all of a tuple's changes for each of its deletions.
+The same work ended three faults that a review had read in this code. An edit of a state made its log give up its Bloom filters for ever. Its first insertions each cost a write of the log on the node's first thread, and now go 512 to a step: an edit of 500,000 tuples took 28 s in place of 36, in one run each on four shared cores. Neither build kept a reader waiting for over 0.3 s there. And expiry read all of a tuple's changes for each of its deletions.
 
 **Tests.** `StateCampaignTest` now judges every time through edits that keep the model, in any weather, with latenesses, starts and expiring answers. Without the fix, 8 of its 12 seeds failed. `StateLagTest` has a script for each rule, and the mutants named `state:` break them.
 

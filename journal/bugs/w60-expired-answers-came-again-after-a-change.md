@@ -13,7 +13,7 @@
 | Drop a row that catches up if its true stamp has expired | It loses an alert that a shorter window owes. And a key's second value may have a later stamp |
 | Keep only a digest of the row | A later version's key is some of the columns, and is not known yet. It would also be one more thing to copy and to expire |
 
-The bound by the facts is what keeps a purge honest: with one retention for both, as by default, an erased customer's answers leave the disk when its facts do. The changes of a state are erased as before, since no catch-up reaches them.
+The bound by the facts is what keeps a purge honest: with one retention for both, as by default, an erased customer's answers leave the disk when its facts do. For a reader of references the purge counts in their place. The changes of a state are erased as before, since no catch-up reaches them.
 
 **Test.** `ExpiredAnswersAcrossChangesTest` had both rows again without the fix, through a restart and an emptied disk. It also shows that the row leaves the disk by either bound. There are two mutants.
 

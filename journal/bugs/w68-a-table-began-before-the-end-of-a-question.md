@@ -14,6 +14,7 @@ The note comes before the question's last look for a fence, and a table reads it
 
 A note could let any analyst put everybody's tables off for years, by a depot that has closed far ahead. So it goes no further than the time of day, or the closes of all depots in reach, and a question that ends later is refused.
 For the same reason, a question of references with a table or a tick ends by default where the depots have closed.
+Our first fix overdid that: an independent, model-written test cut all depots off, and such a question was done with no row. With a table alone it now asks no depot on a wall clock, and goes without them if none has a close to show.
 
 We did not take the closes that tally nodes remember of a silent depot. They would count a holiday's close that no question has read, and a node that has restarted may lack them.
 

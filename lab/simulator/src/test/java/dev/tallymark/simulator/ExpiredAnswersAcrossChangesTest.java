@@ -68,6 +68,32 @@ class ExpiredAnswersAcrossChangesTest {
     assertThat(isInTheLog("secret")).isFalse();
   }
 
+  @Test
+  void orOnceTheRowsOfAReferenceThatItReadsArePurged() {
+    fleet.withOffice();
+    fleet.change("account", false, "secret", 500L, "gold", 1L);
+    fleet.close(50_000, OfficeFleet.OFFICE);
+    Deployment named =
+        fleet.deploy(
+            "named",
+            NEXT.replace("next(p,", "next(c,")
+                .replace("m = min", "account{customer: c} @ t, m = min"));
+    scan("p", 1_000, "arrive");
+    scan("p", 2_000, "depart");
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.empty(), OptionalLong.of(20_000)));
+    scan("ages", 50_000, "other");
+    close(50_000);
+    assertThat(fleet.rows(named)).isEmpty();
+    assertThat(isInTheLog("secret")).isTrue();
+
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(900_000), OptionalLong.of(20_000)));
+    fleet.nodes.catalog.apply(new Change.Expire(3_000, 900_000, true));
+    fleet.nodes.world.run(60_000);
+
+    assertThat(fleet.nodes.catalog.fleet().retention().expiredThrough()).isLessThan(0);
+    assertThat(isInTheLog("secret")).isFalse();
+  }
+
   private void expireAnAnswer() {
     scan("secret", 1_000, "arrive");
     scan("secret", 2_000, "weighed");

@@ -74,7 +74,17 @@ class QuestionAheadOfTheDepotsTest {
   }
 
   @Test
-  void soDoesOneOfReferencesAndTicks() {
+  void butItNeedsNoneOfThem() {
+    openOfficeThrough(100 * HOUR);
+    for (String depot : List.of("d000", "d001", "d002")) {
+      var _ = fleet.world.network().isolate(ScriptedFleet.site(depot));
+    }
+
+    assertThat(ask(OF_ACCOUNTS, OptionalLong.empty()).through()).isEqualTo(100 * HOUR);
+  }
+
+  @Test
+  void oneOfReferencesAndTicksEndsWhereTheDepotsHaveClosed() {
     openOfficeThrough(100 * HOUR);
 
     Ask ticking =

@@ -18,7 +18,6 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,9 +68,6 @@ class StateCampaignTest {
               """)
           .toList();
 
-  /** No rule above waits longer after the time of its change, but for a lateness. */
-  private static final long LONGEST_WAIT = 2_000;
-
   private static final List<Long> LATENESSES = List.of(0L, 0L, 1_000L, 3_500L);
 
   /** Longer than any wait, so that no change is refused for the answers that have expired. */
@@ -79,6 +75,11 @@ class StateCampaignTest {
 
   /** No fact here is late, so versions of one shape have one model. They differ in their waits. */
   private record Version(String shape, long lateness, int edit) {
+    /** How long after its date a change is final. One shape has an insertion that waits. */
+    long lag() {
+      return lateness + (shape.contains("u <= t + 2s") ? 2_000 : 0);
+    }
+
     String source() {
       return """
       .state o(p: symbol)
@@ -291,13 +292,18 @@ class StateCampaignTest {
         return;
       }
       long first = from == Time.NEVER ? from : from + 2 - (from == start ? version.lateness : 0);
-      long longest = LONGEST_WAIT + Collections.max(LATENESSES);
-      long last =
-          versions.tailMap(from).entrySet().stream()
-              .filter(later -> !later.getValue().shape.equals(version.shape))
-              .mapToLong(later -> later.getKey() - longest)
-              .findFirst()
-              .orElse(Time.FOR_EVER);
+      long last = Time.FOR_EVER;
+      Version earlier = version;
+      for (Map.Entry<Long, Version> later : versions.tailMap(from, false).entrySet()) {
+        if (!later.getValue().shape.equals(version.shape)) {
+          last = Math.min(last, later.getKey() - Math.max(earlier.lag(), later.getValue().lag()));
+        }
+        earlier = later.getValue();
+      }
+      judgeTimes(first, last, version, changes);
+    }
+
+    private void judgeTimes(long first, long last, Version version, Set<List<Object>> changes) {
       Set<List<Object>> model = modelOf(version);
       LongStream.concat(
               LongStream.of(first),
@@ -333,7 +339,7 @@ class StateCampaignTest {
       if (start + 2 <= through && start != Time.NEVER && versions.headMap(through).size() == 1) {
         // Each tuple that has held throughout the longest wait is there, right after the start.
         Set<List<Object>> model = modelOf(first);
-        long settled = through - LONGEST_WAIT - first.lateness;
+        long settled = through - first.lag();
         Set<Object> steady = holdingAt(settled, model);
         model.stream()
             .filter(row -> at(row) > settled)

@@ -246,6 +246,48 @@ class StateLagTest {
             List.of("waiting", 95_000L, 105_000L, 98_000L, "delete"));
   }
 
+  @Test
+  void butNotWhileItWaitsOnOneOfThem() {
+    Deployment program = fleet.deploy("p", OVERDUE);
+    fleet.send("scan", "waiting", "d000", 1_000L, "hold", 105_000L);
+    expire(OptionalLong.of(16_000));
+
+    ReplaceOutcome outcome =
+        new Reviser(fleet.nodes, "t0").replace(program, OVERDUE.replace("3s", "4s"));
+    close(110_000);
+
+    assertThat(outcome).isInstanceOf(ReplaceOutcome.CannotStart.class);
+    assertThat(fleet.rows(program))
+        .containsExactlyInAnyOrder(
+            List.of("waiting", 1_000L, 105_000L, 1_000L, "insert"),
+            List.of("waiting", 1_000L, 105_000L, 4_000L, "delete"));
+  }
+
+  @Test
+  void whatBecameFinalWhileTheProgramWasSuspendedCatchesUp() {
+    Deployment program = fleet.deploy("p", held("2s"));
+    scan("stays", 1_000, "hold");
+    close(10_000);
+    fleet.nodes.catalog.apply(new Change.ResumeProgram(program.id(), 0));
+    scan("brief", 11_000, "hold");
+    scan("brief", 12_000, "release");
+    close(20_000);
+    var ann = new Reviser(fleet.nodes, "t0");
+    assertThat(fleet.nodes.progressOf("t0", program)).isEqualTo(10_000);
+
+    assertThat(ann.replace(program, held("3s"), 20_000)).isInstanceOf(ReplaceOutcome.Done.class);
+    ann.now("p")
+        .runs()
+        .forEach(run -> fleet.nodes.catalog.apply(new Change.ResumeProgram(run.id(), 1)));
+    close(30_000);
+
+    assertThat(fleet.rows(program))
+        .containsExactly(
+            List.of("stays", 1_000L, "insert"),
+            List.of("brief", 11_000L, "insert"),
+            List.of("brief", 12_000L, "delete"));
+  }
+
   private Deployment deployAt(long start, String source) {
     return fleet.deploy("p", source, StartPoint.at(start), LocalWork.AT_DEPOTS);
   }

@@ -388,6 +388,10 @@ final class AnswerLog {
     return changes.filter(all -> all.stillHolds(all.of(change.values()))).isPresent();
   }
 
+  boolean readsAReference() {
+    return planned().program().firstRead() != Time.FOR_EVER;
+  }
+
   List<Relation> outputs() {
     return planned().plan().outputs();
   }

@@ -126,7 +126,7 @@ public final class DifferenceForecast {
           List<Disk.Item> items = log.differences().backdated().itemsAfter(last[0]);
           for (Disk.Item item : items) {
             Entry entry = ParkedAnswers.entryOf(item);
-            if (entry.tuple().stamp() <= through) {
+            if (log.differences().isOwedBy(through, entry)) {
               backdatedOf(entry.version()).add(entry);
             }
             last[0] = item.key();

@@ -47,7 +47,7 @@ final class ErasureSweeps {
 
   /** Whether the last sweep spared answers, and more facts have expired since. */
   boolean isDueAgain(AnswerLog log) {
-    return sparedAt.get(log.program()) instanceof Long then && then < factsExpiredThrough();
+    return sparedAt.get(log.program()) instanceof Long then && then < goneThrough(log);
   }
 
   /** Each call does a little, and says whether there is more. */
@@ -96,14 +96,14 @@ final class ErasureSweeps {
   private boolean isSpared(Entry answer, AnswerLog log, ChangeReach reach) {
     long stamp = answer.tuple().stamp();
     boolean isSpared =
-        stamp > factsExpiredThrough() && reach.covers(answer.version(), stamp, log.progress());
+        stamp > goneThrough(log) && reach.covers(answer.version(), stamp, log.progress());
     if (isSpared) {
-      sparedAt.putIfAbsent(log.program(), factsExpiredThrough());
+      sparedAt.putIfAbsent(log.program(), goneThrough(log));
     }
     return isSpared;
   }
 
-  private long factsExpiredThrough() {
-    return fleet.get().retention().expiredThrough();
+  private long goneThrough(AnswerLog log) {
+    return fleet.get().retention().goneThrough(log.readsAReference());
   }
 }

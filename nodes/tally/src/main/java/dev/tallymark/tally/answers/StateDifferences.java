@@ -111,6 +111,13 @@ final class StateDifferences {
         : OptionalLong.empty();
   }
 
+  /** For a change that waits: whether it is still its version's to give, and by that progress. */
+  boolean isOwedBy(long through, Entry change) {
+    return periodOf(change)
+        .filter(period -> change.tuple().stamp() <= Math.min(through, period.tenure().until()))
+        .isPresent();
+  }
+
   boolean mayOweDeletions(Timeline.Period period, long through) {
     return period.version().number() > done && period.tenure().from() < through;
   }

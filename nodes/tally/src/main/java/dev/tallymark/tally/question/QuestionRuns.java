@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
@@ -81,13 +82,29 @@ final class QuestionRuns {
       List<Integer> streams, boolean readsATable, boolean hasTicks, Optional<Fetched> ahead) {
     long closed = closedThrough(streams, ahead);
     if (areReferences(streams) && (readsATable || hasTicks)) {
-      return Math.min(closed, closedByAllInReach(streams));
+      return Math.min(closed, usualEndForReferences(hasTicks));
     }
     if (!readsATable || sites.depots().equals(Depots.ALL)) {
       return closed;
     }
     long now = timeOfDay();
     return closed <= now ? closed : Math.clamp(closedByAllInReach(streams), now, closed);
+  }
+
+  /** One with no tick needs no depot. It goes by their closes only to put no table off. */
+  private long usualEndForReferences(boolean hasTicks) {
+    if (!hasTicks && ClosingClock.allowanceOf(caller.fleet(), caller.genesis()).isPresent()) {
+      return timeOfDay();
+    }
+    DepotLogs logs = caller.pollSites(Depots.ALL, false);
+    if (hasTicks && logs.ends().isEmpty() && !logs.silent().isEmpty()) {
+      throw noReplyFrom(logs.silent());
+    }
+    return hasTicks || leastHorizon(logs) != Time.NEVER ? leastHorizon(logs) : timeOfDay();
+  }
+
+  private static long leastHorizon(DepotLogs logs) {
+    return logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER);
   }
 
   /**
@@ -135,7 +152,7 @@ final class QuestionRuns {
     boolean areReferences = areReferences(streams);
     DepotLogs logs = caller.pollSites(Depots.ALL, !areReferences);
     return areReferences
-        ? logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER)
+        ? leastHorizon(logs)
         : new AwaitedSites(Depots.ALL, true)
             .closedThrough(logs, streams, caller.genesis().schema());
   }
