@@ -11,6 +11,6 @@
 
 **Fixes.** A stranded run reads no reference. The new version has the new quotas, so there is no second change.
 
-**Tests.** `PurgeTest.aReaderOfAllHistoryAndAReferenceBarsNoTable` and `WaitsOnExpiredFactsTest.whichComeWithTheNewVersion`. Both fail without the fixes.
+**Tests.** `OrdinaryWorkAfterExpiryTest.aReaderOfAllHistoryAndOfAReferenceBarsNoTable` and `WaitsOnExpiredFactsTest.whichComeWithTheNewVersion`. Both fail without the fixes.
 
 **Not reached.** A count of a state's tuples still reads all history. A wait whose deadline comes from a reference, or that joins one, still bars changes while an expired fact may name a later deadline.

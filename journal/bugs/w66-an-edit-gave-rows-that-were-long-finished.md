@@ -16,6 +16,8 @@
 2. Only the rows that rest on a fact of the unbounded rule go back to the start.
 3. Where one row can have several stamps, the test of the row takes only derivations that are final after the start.
 
+**Mistakes on the way,** both found by an independent, model-written reading. `Respellings` first took any renamed constant, so `watched("P2")` passed for a spelling of `watched("P1")`, and lost an alert. It now takes only the heads of an output's own rules. And the rows of a shared relation were the only test even where the new rules picked other ones of them, which could lose an alert too.
+
 **Not chosen.** The log could withhold a row in exchange for a like one that the new version no longer derives. A model of that lost an alert in 2 of 1,020 chains, where a change disowned one alert and hastened another.
 
 **Tests.** `FinishedRowsTest` and `RespeltAlertsTest`, with two mutants.

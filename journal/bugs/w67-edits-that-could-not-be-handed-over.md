@@ -11,6 +11,8 @@
 
 **Why the first is not refused.** By its rules alone, it looks like any edit that swaps one status for another, and most of those lose nothing. A refusal would have barred them all. The catch-up costs at most one true row for each parcel with an open wait. It is left out where any later scan ends the new wait, as in `missing`, since a scan after that wait begins another story.
 
+**A mistake on the way.** The first version joined the two facts by the shown parcel alone. For a wait at one depot, that sent parcels to the shards which gave no answer. `RowsOpenAtAChangeTest` caught it, and the join is now by all that both waits search by.
+
 **Tests.** `MovedWaitsTest` and `EditsOfReportsTest`, with four mutants. The oracle now allows the first two kinds of row, and the simulator the two refusals, where its own reading of the rules finds a report.
 
 **Cost.** An edit of the first kind reads all facts that are kept, and the progress waits for that.

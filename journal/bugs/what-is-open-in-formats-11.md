@@ -19,10 +19,8 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N60 | Four times the scans and voids of one barcode take the complete alert 15 times the work | `WorkOfBusyKeysTest.theCompleteAlert…` |
 | N60 | Four times the facts take a `top` by `hop` 16 times the work | `WorkOfBusyKeysTest.aTopByHop` |
 | N60 | An edit of a large state occupies a node's first thread | none |
-| N61 | A reader of all history and of a reference bars a table for everybody | `OrdinaryWorkAfterExpiryTest.aReaderOfAllHistory…` |
 | N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
 | N61 | A count of a state whose tuples all end is refused | `OrdinaryWorkAfterExpiryTest.aCountOfAState…` |
-| N61 | A resume with quotas and a tag gets 412, and has made a version | none |
 | N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
 | N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |

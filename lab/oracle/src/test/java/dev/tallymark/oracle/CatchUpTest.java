@@ -146,7 +146,8 @@ class CatchUpTest {
         inForce.get("patience"),
         IntStream.range(0, 600).mapToObj(i -> row("d" + i, 1L + i % 30)).toList());
     stop(rules);
-    // Any scan ends this wait, so that only the row is tested.
+    assertThat(catchUp(missing("t", 12).replace("new", "mid"))).containsOnly("q 71");
+    // That edit also looks up each old pickup's depot. Any scan ends this wait, so it does not.
     String next =
         ROW
             + "o(p, t) :- scan{parcel: p, at: t, status: \"mid\"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 12 }.";

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A depot's days, from the third to the sixth of January 1970, while a change moves their ends. */
+/** A depot's days, from the first to the tenth of January 1970, while a change moves their ends. */
 class LocalDaysTest {
   private static final String DAILY =
       """
       .decl o(d: symbol, day: %s, n: number) .output o
-      o(d, %s, n) :- zone(d, z), tick(15m, w), w = start_of(w, "day", z), 36h < w, w < 132h,
+      o(d, %s, n) :- zone(d, z), tick(15m, w), w = start_of(w, "day", z),
           n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }.
       """;
   private static final String BY_START = DAILY.formatted("time", "w");
@@ -32,14 +32,27 @@ class LocalDaysTest {
   private static void assertOneRowForEachDay(String from, String to, long hour) {
     assertThat(rows(version(BY_START, from), hour, version(BY_START, to)))
         .map(row -> ((Long) row.get(1) + 12 * HOUR) / (24 * HOUR))
+        .filteredOn(day -> 2 <= day && day <= 5)
         .containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void anEditGivesNoFinishedDayAgainThoughItsRowHasNoKey() {
+    String weekdays = DAILY.formatted("symbol", "format_time(w, \"%a\", z)");
+    String more = weekdays.replace(", n) :-", ", n + 1) :-");
+
+    assertThat(rows(version(weekdays, "UTC"), 108, version(more, "UTC")))
+        .filteredOn(row -> row.getLast().equals(1L))
+        .map(row -> row.get(1))
+        .containsExactlyInAnyOrder("Mon", "Tue", "Wed", "Thu", "Fri", "Sat");
   }
 
   @Test
   void allTheDaysThatALongLatenessHeldCatchUp() {
     assertThat(rows(version(BY_DATE + ".late scan 60h", "UTC"), 140, version(BY_DATE, "UTC")))
         .map(row -> row.get(1))
-        .containsExactlyInAnyOrder("1970-01-03", "1970-01-04", "1970-01-05", "1970-01-06");
+        .doesNotHaveDuplicates()
+        .hasSize(10);
   }
 
   @Test
@@ -64,8 +77,8 @@ class LocalDaysTest {
         text,
         0,
         List.of(
-            new Event.Close("scan", "d0", 240 * HOUR),
-            new Event.Close("scan_late", "d0", 240 * HOUR)));
+            new Event.Close("scan", "d0", 239 * HOUR),
+            new Event.Close("scan_late", "d0", 239 * HOUR)));
   }
 
   private static List<List<Object>> rows(Case first, long hour, Case second) {

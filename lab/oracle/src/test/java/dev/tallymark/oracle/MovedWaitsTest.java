@@ -8,6 +8,7 @@ import dev.tallymark.oracle.change.ChangeJudge.Reading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Rows that no one row or fact ties to an open wait. A millisecond stands for an hour. */
@@ -16,6 +17,7 @@ class MovedWaitsTest {
       """
       .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, status: symbol)
       .static order(parcel: symbol, due: time)
+      .static level(name: symbol)
       """;
   private static final String STUCK =
       """
@@ -44,6 +46,23 @@ class MovedWaitsTest {
   }
 
   @Test
+  void alsoAboveAViewThatWaits() {
+    String rules =
+        """
+        .decl valid(parcel: symbol, at: time, status: symbol) .decl o(parcel: symbol, since: time) .output o
+        valid(p, t, s) :- scan{parcel: p, at: t, status: s}, !{ scan{parcel: p, at: u, status: "void"}, t < u, u <= t + 1 }.
+        o(p, t) :- valid(p, t, "%s"), !{ valid(p, u, "delivered"), t < u, u <= t + %d }.
+        """;
+    scan("A", 1, "pickup");
+    scan("A", 40, "arrive");
+    ChangeChain chain =
+        chain(version(rules.formatted("arrive", 24), "none", 0))
+            .then(version(rules.formatted("pickup", 48), "none", 0), Beginning.at(60));
+
+    assertThat(rowsOf(chain)).containsExactly(List.of("A", 1L));
+  }
+
+  @Test
   void anOrderThatIsListedAfterItsDeadlineGetsItsAlert() {
     ChangeChain chain =
         chain(version(LATE, "P1", 20))
@@ -51,6 +70,25 @@ class MovedWaitsTest {
             .then(version(LATE, "P1", 20), Beginning.at(30));
 
     assertThat(rowsOf(chain)).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void aTableThatPicksTheEarlierOfTwoWaitsGivesItsAlert() {
+    String rules =
+        """
+        .decl quiet(parcel: symbol, due: time, level: symbol) .decl o(parcel: symbol, due: time) .output o
+        quiet(p, t + 6, "soon") :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 6 }.
+        quiet(p, t + 48, "late") :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 48 }.
+        o(p, x) :- quiet(p, x, l), level(l).
+        """;
+    scan("A", 1, "arrive");
+    Function<String, Case> at =
+        level ->
+            version(rules, "none", 0)
+                .withStatics(Map.of("order", List.of(), "level", List.of(List.of(level))));
+
+    assertThat(rowsOf(chain(at.apply("late")).then(at.apply("soon"), Beginning.at(20))))
+        .containsExactly(List.of("A", 7L));
   }
 
   private void scan(String parcel, long at, String status) {
@@ -61,7 +99,12 @@ class MovedWaitsTest {
     var events = new ArrayList<>(history);
     List.of("scan", "scan_late").forEach(stream -> events.add(new Event.Close(stream, "d0", 900)));
     return new Case(
-        SCHEMA, Map.of("order", List.of(List.of(ordered, due))), List.of("d0"), text, 0, events);
+        SCHEMA,
+        Map.of("order", List.of(List.of(ordered, due)), "level", List.of()),
+        List.of("d0"),
+        text,
+        0,
+        events);
   }
 
   private static ChangeChain chain(Case first) {

@@ -134,6 +134,8 @@ class ReportKeysTest {
         "to_string(end_of(w, \"day\", z))",
         "to_string(to_number(format_time(w, \"%Y%j\", z)))",
         "cat(to_string(part_of(w, \"year\", z)), \"-\", format_time(w, \"%m-%d\", z))",
+        "substr(format_time(w, \"%F %T\", z), 0, 10)",
+        "to_string(part_of(w, \"year\", z) * 10000 + part_of(w, \"month\", z) * 100 + part_of(w, \"day\", z))",
         "format_time(w, \"%F\")"
       })
   void aLocalDayMayHaveAnyLabelThatTellsItFromOthers(String label) {
@@ -147,6 +149,29 @@ class ReportKeysTest {
   void theLabelMayBeThatOfAnyTimeInTheWindow(String label) {
     assertThat(keyOf("symbol symbol number", "o(d, %s, n) :- %s%s.".formatted(label, DAY, COUNT)))
         .contains(List.of(0, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "substr(format_time(w, \"%F\", z), 0, 9)",
+        "to_string(part_of(w, \"month\", z) * 10 + part_of(w, \"day\", z))"
+      })
+  void butNotOneThatRunsDaysTogether(String label) {
+    assertThat(
+            found(
+                "symbol symbol number", "o(d, %s, n) :- %s.".formatted(label, LOCAL_DAY), JANUARY))
+        .isEmpty();
+  }
+
+  @Test
+  void aLabelWithNoYearRecursYearly() {
+    String days = "o(d, format_time(w, \"%a %d %b\", z), n) :- " + LOCAL_DAY + ".";
+    String weeks = "o(d, part_of(w, \"week\", z), n) :- " + LOCAL_DAY.replace("day", "week") + ".";
+    var yearly = new ReportKeys.Key(List.of(0, 1), true);
+
+    assertThat(found("symbol symbol number", days, JANUARY)).contains(yearly);
+    assertThat(found("symbol number number", weeks, JANUARY)).contains(yearly);
   }
 
   @Test
@@ -236,6 +261,10 @@ class ReportKeysTest {
   }
 
   private static Optional<List<Integer>> keyOf(String types, String rules, long at) {
+    return found(types, rules, at).filter(key -> !key.recursYearly()).map(ReportKeys.Key::columns);
+  }
+
+  private static Optional<ReportKeys.Key> found(String types, String rules, long at) {
     var columns = new ArrayList<String>();
     for (String type : types.split(" ", -1)) {
       columns.add("c" + columns.size() + ": " + type);
@@ -244,6 +273,6 @@ class ReportKeysTest {
     Schema schema = Language.schema(new Source("schema", SCHEMA)).orElseThrow();
     Program program = Language.check(schema, new Source("program", text)).orElseThrow();
     var tables = new Case(SCHEMA, TABLES, List.of("a", "b"), "", 0, List.of());
-    return new ReportKeys(program, probe -> VersionChain.answers(probe, tables), at).of("o");
+    return new ReportKeys(program, probe -> VersionChain.answers(probe, tables), at).keyOf("o");
   }
 }

@@ -10,6 +10,7 @@ import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -96,7 +97,7 @@ final class VersionChain {
   private final Schema schema;
   private final List<Version> versions = new ArrayList<>();
   private final Map<List<Object>, Compiler.Compiled> plans = new HashMap<>();
-  private final Map<List<Integer>, Map<String, List<Integer>>> reportKeys = new HashMap<>();
+  private final Map<List<Integer>, Map<String, ReportKeys.Key>> reportKeys = new HashMap<>();
   private final List<Refusal> refused = new ArrayList<>();
 
   private int handedOver;
@@ -338,17 +339,17 @@ final class VersionChain {
     int caughtUp = 0;
     for (int place = 0; place < versions.size(); place++) {
       Version version = versions.get(place);
-      Map<String, List<Integer>> own = keysOf(place, place);
+      Map<String, ReportKeys.Key> own = keysOf(place, place);
       UnaryOperator<Row> keyOf =
           row ->
-              own.get(row.relation()) instanceof List<Integer> key
-                  ? new Row(row.relation(), key.stream().map(row.values()::get).toList())
+              own.get(row.relation()) instanceof ReportKeys.Key key
+                  ? new Row(row.relation(), key.columns().stream().map(row.values()::get).toList())
                   : row;
       var keys = new HashSet<Row>();
       // Only the versions since the last that had another key keep their totals.
       var kept = new HashSet<>(own.keySet());
       for (int old = place - 1; old >= 0; old--) {
-        Map<String, List<Integer>> theirs = keysOf(old, place);
+        Map<String, ReportKeys.Key> theirs = keysOf(old, place);
         kept.removeIf(output -> !Objects.equals(own.get(output), theirs.get(output)));
         given
             .get(old)
@@ -373,7 +374,7 @@ final class VersionChain {
         precededScans);
   }
 
-  private Map<String, List<Integer>> keysOf(int place, int change) {
+  private Map<String, ReportKeys.Key> keysOf(int place, int change) {
     return change == 0
         ? Map.of()
         : reportKeys.computeIfAbsent(

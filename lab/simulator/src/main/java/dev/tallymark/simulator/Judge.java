@@ -392,8 +392,8 @@ final class Judge {
             });
   }
 
-  boolean mayHaveAReport(String output) {
-    return models.mayHaveAReport(output);
+  boolean mayPutOffATotal(String source, String output) {
+    return models.mayPutOffATotal(source, output);
   }
 
   private boolean waitsForItsVersion(Tally.Answer answer) {

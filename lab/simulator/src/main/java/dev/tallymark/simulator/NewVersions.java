@@ -22,6 +22,7 @@ import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -104,6 +105,7 @@ final class NewVersions {
           delay,
           "tables",
           relation + " " + rows,
+          Optional.empty(),
           request.at(),
           (node, done) -> node.tally().replacements().replace(node.catalog(), request, done));
     }
@@ -134,6 +136,7 @@ final class NewVersions {
           delay,
           "replacements",
           program.name() + " " + request.source(),
+          Optional.of(request.source()),
           request.at(),
           (node, done) -> node.tally().replacements().replace(node.catalog(), request, done));
     }
@@ -158,6 +161,7 @@ final class NewVersions {
       long delay,
       String kind,
       String what,
+      Optional<String> source,
       OptionalLong at,
       BiConsumer<Node.AtTally, Consumer<ReplaceOutcome>> call) {
     var askedUnder = new AtomicLong();
@@ -201,7 +205,12 @@ final class NewVersions {
                   reasons.entrySet().stream()
                       .allMatch(
                           one ->
-                              mayKeepFromStarting(one.getKey(), one.getValue(), askedUnder.get())),
+                              mayKeepFromStarting(one.getKey(), one.getValue(), askedUnder.get())
+                                  || source
+                                      .filter(
+                                          text ->
+                                              putsOffATotal(one.getKey(), one.getValue(), text, at))
+                                      .isPresent()),
                   "a good version is not refused",
                   reasons);
               counts.merge(kind + " that cannot start", 1L, Long::sum);
@@ -221,10 +230,6 @@ final class NewVersions {
       return cluster.fleets().values().stream()
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
           .anyMatch(program -> program.source().contains(".output added"));
-    }
-    Matcher totals = TOTALS.matcher(reason);
-    if (totals.find()) {
-      return judgesOf(name).anyMatch(judge -> judge.mayHaveAReport(totals.group(1)));
     }
     Matcher forgotten = FORGOTTEN.matcher(reason);
     if (forgotten.find()
@@ -248,6 +253,14 @@ final class NewVersions {
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+  }
+
+  /** Longer windows bar only a time that the caller has named, unless they never begin together. */
+  private boolean putsOffATotal(String name, String reason, String source, OptionalLong at) {
+    Matcher totals = TOTALS.matcher(reason);
+    return totals.find()
+        && (at.isPresent() || !reason.contains("Give the `start`"))
+        && judgesOf(name).anyMatch(judge -> judge.mayPutOffATotal(source, totals.group(1)));
   }
 
   private Stream<Judge> judgesOf(String name) {

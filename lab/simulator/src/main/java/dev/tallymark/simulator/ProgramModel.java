@@ -22,9 +22,11 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.oracle.Derivation;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.oracle.naive.Derivations;
+import dev.tallymark.oracle.naive.WaitBounds;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
@@ -49,6 +51,9 @@ final class ProgramModel {
 
   /** What only a negation, an aggregate, a state or a tick has. */
   private static final Pattern WAITS = Pattern.compile("![^=]|@|: *\\{| : \\w+[({]|tick");
+
+  /** A longer window ends later for most facts, but not for each. */
+  private static final int ENOUGH_FACTS = 12;
 
   private final Cluster cluster;
   private final ProgramVersion version;
@@ -143,6 +148,24 @@ final class ProgramModel {
   private List<Fact> knownTo(Heard heard) {
     Schema schema = Revisions.schema(version.schemaRevision());
     return heard.facts().stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList();
+  }
+
+  /** False if the oracle can tell, of enough facts, that none waits longer than it does there. */
+  boolean mayWaitLongerThan(ProgramModel old, String output) {
+    Derivations before = old.derivationsFrom(Heard.of(cluster, _ -> Time.FOR_EVER));
+    WaitBounds own = oracle.derivations(List.of(), Time.NEVER).waitsOf(output);
+    int compared = 0;
+    for (Derivation.Ground fact : before.facts()) {
+      OptionalLong was = before.waitsOf(output).endOfItsOnlyWait(fact);
+      OptionalLong is = own.endOfItsOnlyWait(fact);
+      if (was.isPresent() && is.isPresent()) {
+        if (is.getAsLong() > was.getAsLong()) {
+          return true;
+        }
+        compared++;
+      }
+    }
+    return compared < ENOUGH_FACTS;
   }
 
   /** Whether the output may show an aggregate of facts. */

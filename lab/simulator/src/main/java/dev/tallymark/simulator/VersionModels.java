@@ -121,11 +121,17 @@ final class VersionModels {
         .anyMatch(one -> one.version().number() == number && one.mayGive(row, asCatchUp));
   }
 
-  /** Whether the oracle finds that the output shows an aggregate, in some version. */
-  boolean mayHaveAReport(String output) {
+  /** Whether some version shows a total there, for which that text may wait longer. */
+  boolean mayPutOffATotal(String source, String output) {
     return history().stream()
-        .map(one -> of(one.number()))
-        .anyMatch(model -> model.outputs().contains(output) && model.mayBeAReport(output));
+        .anyMatch(
+            one -> {
+              ProgramModel old = of(one.number());
+              return old.outputs().contains(output)
+                  && old.mayBeAReport(output)
+                  && model(one.withSource(source), one.from(), lastFleet())
+                      .mayWaitLongerThan(old, output);
+            });
   }
 
   /** The part of a row that its version takes for a report's key, or else the whole row. */

@@ -62,10 +62,31 @@ class KeysOfReportsTest {
   }
 
   @Test
+  void aDateWithNoYearKeepsItsTotalOnlyForThatYear() {
+    String daily =
+        """
+        .decl o(day: symbol, n: number) .output o
+        o(format_time(w, "%%d %%b"), n) :- scan{at: t}, w = bucket(t, 1d),
+            n = count : { scan{at: u}, w <= u, u < w + %dh }.
+        """;
+    Deployment program = ann.deploy("p", daily.formatted(24));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    close(25);
+    ann.replace(program, daily.formatted(30));
+    fleet.scan("B", "d000", 26 * HOUR, "arrive");
+    fleet.scans(List.of("C", "D", "E"), "d000", 365 * 24 * HOUR, "arrive");
+    close(367 * 24);
+
+    assertThat(fleet.answers("t1", program))
+        .containsExactlyInAnyOrder(
+            List.of("01 Jan", 1L), List.of("02 Jan", 1L), List.of("01 Jan", 3L));
+  }
+
+  @Test
   void aKeyThatFormats10StoredCountsOnlyIfItIsRight() {
     assertThat(storedWithKey(WITH_ORIGIN, List.of(0))).isEmpty();
     assertThat(storedWithKey(DECLARED + COUNT.formatted(10), List.of(0, 1)))
-        .containsEntry("o", new ReportKey(List.of(0, 1), 1));
+        .containsEntry("o", new ReportKey(List.of(0, 1), new Handover.KeyScope(1, false)));
   }
 
   private Map<String, ReportKey> storedWithKey(String source, List<Integer> key) {

@@ -35,7 +35,6 @@ class OrdinaryWorkAfterExpiryTest {
   private final Reviser ann = new Reviser(fleet.nodes, "t0");
 
   @Test
-  @KnownBug("a table beside that reader")
   void aReaderOfAllHistoryAndOfAReferenceBarsNoTable() {
     fleet.deploy(
         "moved",
@@ -49,8 +48,13 @@ class OrdinaryWorkAfterExpiryTest {
     expire();
 
     assertThat(ann.putTable("zone", List.of(List.of("d000", "Europe/Paris"))))
-        .as("a table beside that reader")
-        .isInstanceOf(ReplaceOutcome.Done.class);
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class,
+            done ->
+                assertThat(done.warnings())
+                    .singleElement()
+                    .asString()
+                    .startsWith("`moved` is suspended"));
   }
 
   @Test

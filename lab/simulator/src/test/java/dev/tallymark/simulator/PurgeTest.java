@@ -265,37 +265,6 @@ class PurgeTest {
   }
 
   @Test
-  void aReaderOfAllHistoryAndAReferenceBarsNoTable() {
-    String schema = OfficeFleet.SCHEMA_TEXT + ".static region(depot: symbol, name: symbol)";
-    var own =
-        new OfficeFleet(Language.schema(new Source("schema.dl", schema)).orElseThrow(), 1, 1, 2, 1)
-            .withOffice();
-    own.retain(RETENTION);
-    own.change("account", false, "ann", Reference.BEGINNING, "gold", 1L);
-    own.deploy(
-        "held",
-        """
-        .state held(p: symbol)
-        +held(p) @ t :- booked{parcel: p, customer: c, at: t}, account{customer: c} @ t.
-        .decl o(p: symbol, r: symbol) .output o
-        o(p, r) :- scan{parcel: p, depot: d, at: t}, held(p) @ t, region(d, r).
-        """);
-    own.send("booked", "p", "d000", 2_000L, "ann");
-    own.send("booked", "ages", "d000", 50_000L, "nobody");
-    own.close(100_000, "d000", OFFICE);
-    own.nodes.world.run(90_000);
-
-    assertThat(new Reviser(own.nodes, "t0").putRegion("south"))
-        .isInstanceOfSatisfying(
-            ReplaceOutcome.Done.class,
-            done ->
-                assertThat(done.warnings())
-                    .singleElement()
-                    .asString()
-                    .startsWith("`held` is suspended"));
-  }
-
-  @Test
   void aChangeDoesNotDropAWaitWhoseDeadlineAnExpiredRowGave() {
     String late =
         """

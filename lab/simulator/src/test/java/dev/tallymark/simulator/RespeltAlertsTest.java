@@ -46,6 +46,24 @@ class RespeltAlertsTest {
         .containsExactly(List.of("A", 3 * HOUR, "warning"), List.of("A", 3 * HOUR, "alarm"));
   }
 
+  @Test
+  void anotherParcelOnAListIsNoNewSpelling() {
+    String watching =
+        """
+        .decl watched, o(parcel: symbol) .output o
+        watched("%s").
+        o(p) :- watched(p), scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+        """;
+    Deployment program = warnedAtHour10(watching.formatted("A", 8));
+    ann.replace(program, watching.formatted("B", 8));
+    fleet.scan("B", "d000", 15 * HOUR, "arrive");
+    close(20);
+    ann.replace(program, watching.formatted("B", 2));
+    close(200);
+
+    assertThat(fleet.answers("t1", program)).containsExactly(List.of("A"), List.of("B"));
+  }
+
   private Deployment warnedAtHour10(String source) {
     ann.putRegion("north", 0);
     Deployment program = ann.deploy("p", source);

@@ -33,8 +33,13 @@ final class FixedTerms {
    * What the ways of one version share.
    *
    * @param coined the names that are no arithmetic, by what they are made of
+   * @param withinAYear whether only bindings within one year of each other count
    */
-  record Context(Derivations version, FixedTables tables, Map<List<Object>, Integer> coined) {}
+  record Context(
+      Derivations version,
+      FixedTables tables,
+      Map<List<Object>, Integer> coined,
+      boolean withinAYear) {}
 
   private final Context context;
   private final Way way;
@@ -45,7 +50,8 @@ final class FixedTerms {
   FixedTerms(Context context, Way way, Collection<Integer> columns) {
     this.context = context;
     this.way = way;
-    windows = new Windows(this, call -> context.tables.isSteady(call, way.body()));
+    windows =
+        new Windows(this, call -> context.tables.isSteady(call, way.body()), context.withinAYear);
     for (Literal literal : way.body()) {
       if (literal instanceof Literal.Comparison(var operator, var left, var right, _)
           && operator == Literal.Operator.EQUAL) {
@@ -149,6 +155,8 @@ final class FixedTerms {
     if (!(term instanceof Term.Call call)) {
       return;
     }
+    List<Term> told = DateParts.toldBy(call, this::calendarCallOf);
+    IntStream.range(0, told.size()).forEach(i -> add(told.get(i), coin(call.functor(), name, i)));
     Functor functor = call.functor();
     List<Term> parts = call.arguments();
     List<Optional<Term>> known = parts.stream().map(this::nameOf).toList();
@@ -182,9 +190,11 @@ final class FixedTerms {
   }
 
   private boolean isADate(Term text) {
-    return spellingsOf(text).stream()
-        .flatMap(one -> CalendarCall.of(one).stream())
-        .anyMatch(call -> call.functor() == Functor.FORMAT_TIME);
+    return calendarCallOf(text).filter(call -> call.functor() == Functor.FORMAT_TIME).isPresent();
+  }
+
+  private Optional<CalendarCall> calendarCallOf(Term term) {
+    return spellingsOf(term).stream().flatMap(one -> CalendarCall.of(one).stream()).findFirst();
   }
 
   private void learnFrom(Literal literal) {

@@ -104,6 +104,14 @@ final class OpenWaits {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
+  /** What the ways ask of each row of this relation that they rest on, with their tables. */
+  List<Set<Literal>> conditionsOnRowsOf(String relation) {
+    return ways.stream()
+        .flatMap(way -> way.atomsOf(relation).map(atom -> conditionsOn(way, atom)))
+        .map(test -> test.conditions().stream().map(RuleTexts::plain).collect(Collectors.toSet()))
+        .toList();
+  }
+
   private RowTest conditionsOn(Way way, Literal.Atom atom) {
     var forEver = new Way(way.row(), way.body(), List.of(List.of()));
     return testsOf(forEver, atom.arguments(), _ -> true).getFirst();

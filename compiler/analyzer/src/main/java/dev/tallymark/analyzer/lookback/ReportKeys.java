@@ -36,6 +36,12 @@ import java.util.stream.IntStream;
  * the winners of one contest, or come from rules with the same deadline.
  */
 public final class ReportKeys {
+  /**
+   * @param columns in rising order. There may be none, as for a grand total.
+   * @param recursYearly whether they tell rows apart only within a year, as a week's number does
+   */
+  public record Key(List<Integer> columns, boolean recursYearly) {}
+
   /** Relations are written out only so far, and what lies beneath is taken as facts are. */
   private static final int MOST_WAYS = 32;
 
@@ -49,6 +55,7 @@ public final class ReportKeys {
   private final Derivations version;
   private final Needs needs;
   private final FixedTerms.Context context;
+  private final Optional<ReportKeys> withinAYear;
   private final StampTests names = new StampTests("key");
 
   /**
@@ -60,21 +67,45 @@ public final class ReportKeys {
   }
 
   ReportKeys(Derivations version, TableReader tables, long at) {
-    this.version = version;
-    needs = version.needs();
-    context =
-        new FixedTerms.Context(version, new FixedTables(version, tables, at), new HashMap<>());
+    this(
+        new FixedTerms.Context(
+            version, new FixedTables(version, tables, at), new HashMap<>(), false));
   }
 
-  /** For each output that is a report, the columns of its key. */
-  public SortedMap<String, List<Integer>> all() {
-    var keys = new TreeMap<String, List<Integer>>();
-    version.program().outputs().forEach(one -> of(one).ifPresent(key -> keys.put(one, key)));
+  private ReportKeys(FixedTerms.Context context) {
+    this.context = context;
+    version = context.version();
+    needs = version.needs();
+    withinAYear =
+        context.withinAYear()
+            ? Optional.empty()
+            : Optional.of(
+                new ReportKeys(
+                    new FixedTerms.Context(version, context.tables(), new HashMap<>(), true)));
+  }
+
+  /** For each output that is a report, its key. */
+  public SortedMap<String, Key> all() {
+    var keys = new TreeMap<String, Key>();
+    version.program().outputs().forEach(one -> keyOf(one).ifPresent(key -> keys.put(one, key)));
     return keys;
   }
 
-  /** The columns of the output's key, in rising order. It may have none, as a grand total has. */
-  public Optional<List<Integer>> of(String output) {
+  public Optional<Key> keyOf(String output) {
+    return columnsOfKey(output)
+        .map(columns -> new Key(columns, false))
+        .or(
+            () ->
+                withinAYear
+                    .flatMap(near -> near.columnsOfKey(output))
+                    .map(columns -> new Key(columns, true)));
+  }
+
+  Optional<List<Integer>> of(String output) {
+    return keyOf(output).map(Key::columns);
+  }
+
+  private Optional<List<Integer>> columnsOfKey(String output) {
     List<Way> ways = waysOf(output);
     List<Set<Integer>> ofEach = ways.stream().map(this::totalsOf).toList();
     var totals = new TreeSet<Integer>();
@@ -126,7 +157,13 @@ public final class ReportKeys {
   Optional<LongerWindow.Starts> startsOf(String output, List<Integer> key) {
     List<Optional<LongerWindow.Starts>> ofEach =
         waysOf(output).stream()
-            .map(way -> fixedBy(way, new TreeSet<>(key)).windows().startsIn(way, version))
+            .map(
+                way ->
+                    withinAYear
+                        .orElse(this)
+                        .fixedBy(way, new TreeSet<>(key))
+                        .windows()
+                        .startsIn(way, version))
             .toList();
     return ofEach.stream().map(one -> one.map(LongerWindow.Starts::length)).distinct().count() == 1
         ? ofEach.getFirst()

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Rule;
@@ -17,9 +18,15 @@ import java.util.Set;
 final class SharedWaits {
   private SharedWaits() {}
 
-  /** The highest such relation that waits for anything, and whose rows all rest on facts. */
+  /**
+   * The highest such relation that waits for anything, and whose rows all rest on facts. The new
+   * rules must pick none of its rows that the old ones passed over, since one of those could stand
+   * in for another that is still open.
+   */
   static Optional<String> beneath(
-      String output, Derivations old, Derivations next, Set<String> shared) {
+      String output, CatchUpRules.Earlier version, Derivations old, CatchUpDraft catchUp) {
+    Derivations next = catchUp.next();
+    Set<String> shared = version.shared();
     Dependencies dependencies = next.needs().dependencies();
     Set<String> read = dependencies.beneath(List.of(output), next.needs()::timeless);
     return dependencies.components().reversed().stream()
@@ -28,7 +35,25 @@ final class SharedWaits {
         .filter(name -> old.program().relations().containsKey(name))
         .filter(name -> isBeneathEachWay(name, output, old) && isBeneathEachWay(name, output, next))
         .findFirst()
-        .filter(name -> !next.mayLackFacts(List.of(atomOf(name, next))) && waits(name, next));
+        .filter(name -> !next.mayLackFacts(List.of(atomOf(name, next))) && waits(name, next))
+        .filter(
+            name ->
+                conditionsOn(name, output, version.analysis()).orElse(null)
+                        instanceof List<Set<Literal>> before
+                    && conditionsOn(name, output, catchUp.analysis()).orElse(null)
+                        instanceof List<Set<Literal>> after
+                    && after.stream().allMatch(own -> before.stream().anyMatch(own::containsAll)));
+  }
+
+  /** What each way asks of the relation's rows. Empty if even those above it are too many. */
+  private static Optional<List<Set<Literal>>> conditionsOn(
+      String relation, String output, Analysis analysis) {
+    var version = new Derivations(analysis, Optional.of(relation));
+    return version.hasTooManyWays(output)
+        ? Optional.empty()
+        : version
+            .waysOf(output)
+            .map(ways -> new OpenWaits(version, ways).conditionsOnRowsOf(relation));
   }
 
   private static boolean isBeneathEachWay(String relation, String output, Derivations version) {

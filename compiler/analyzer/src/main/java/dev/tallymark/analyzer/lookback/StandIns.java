@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.lookback.OpenWaits.Ground;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
@@ -14,7 +15,8 @@ import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -28,10 +30,16 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
   /**
    * A fact that the old version waits on, and one that a new way rests on in its place.
    *
-   * @param subject the columns of the row that both facts have, and that both waits search by
+   * @param subject the new fact's columns that both waits search by, each with the old fact's
    * @param filter what the new way asks of its fact
    */
-  record Pair(Ground awaited, Ground fact, List<Integer> subject, Set<Literal> filter) {
+  record Pair(
+      Ground awaited, Ground fact, SortedMap<Integer, Integer> subject, Set<Literal> filter) {
+    /** As the new way has it. */
+    List<Term> subjectTerms() {
+      return subject.keySet().stream().map(fact.atom().arguments()::get).toList();
+    }
+
     /** The rule for the subjects of the old facts that pass a test over their columns. */
     Rule awaitedSubjects(String head, Derivations next, List<Literal> test, long at) {
       Relation stream = next.program().relation(awaited.stream().name());
@@ -43,7 +51,7 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
               new Literal.Atom(read, row, Span.NOWHERE),
               ImpliedBounds.atMost(row.get(LookBackAnalysis.clockOf(stream)), at));
       return new Rule(
-          new Literal.Atom(head, subjectIn(awaited, row), Span.NOWHERE),
+          new Literal.Atom(head, subject.values().stream().map(row::get).toList(), Span.NOWHERE),
           Literals.concat(isStored, test),
           Span.NOWHERE);
     }
@@ -57,19 +65,11 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
       body.add(new Literal.Atom(fact.atom().relation(), row, Span.NOWHERE));
       body.add(Literals.compare(Literal.Operator.GREATER, row.get(clock), own));
       body.add(ImpliedBounds.atMost(row.get(clock), through));
-      var columns = new ArrayList<>(subjectIn(fact, row));
-      var values = new ArrayList<>(subjectIn(fact, fact.atom().arguments()));
+      var columns = new ArrayList<>(subject.keySet().stream().map(row::get).toList());
+      var values = new ArrayList<>(subjectTerms());
       columns.add(own);
       values.add(fact.atom().arguments().get(clock));
       return names.instance(columns, body, values);
-    }
-
-    private List<Term> subjectIn(Ground ground, List<Term> values) {
-      return subject.stream()
-          .map(
-              column ->
-                  values.get(ground.atom().arguments().indexOf(ground.way().row().get(column))))
-          .toList();
     }
   }
 
@@ -82,12 +82,11 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
         continue;
       }
       for (Ground fact : waiting) {
-        List<Integer> subject = subjectOf(fact, next);
-        subject.retainAll(subjectOf(before, old));
+        SortedMap<Integer, Integer> subject = subjectOf(fact, before);
         if (!subject.isEmpty()
             && next.program().relations().containsKey(before.stream().name())
-            && !endsAtAny(before.stream(), fact.way())
-            && awaited.stream().noneMatch(other -> waitedAlike(other, fact))) {
+            && !endsAtAny(before.stream(), fact.way(), next)
+            && awaited.stream().noneMatch(other -> hasJudged(other, fact))) {
           pairs.add(new Pair(before, fact, subject, newWaits.filterOf(fact.way(), fact.atom())));
         }
       }
@@ -109,18 +108,14 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
             .containsAll(own.filterOf(wide.way(), wide.atom()));
   }
 
-  /** The old version has then decided that fact's row itself. */
-  private boolean waitedAlike(Ground before, Ground fact) {
+  /** Whether the old version has decided that fact too, and not just passed on to the next one. */
+  private boolean hasJudged(Ground before, Ground fact) {
     return covers(oldWaits, before, newWaits, fact)
-        && endsOf(oldWaits, before).equals(endsOf(newWaits, fact));
-  }
-
-  private static Set<List<Term>> endsOf(OpenWaits waits, Ground fact) {
-    return waits.waitsAfter(fact).stream().map(RowTest::ends).collect(Collectors.toSet());
+        && !endsAtAny(before.stream(), before.way(), old);
   }
 
   /** If any fact ends the new wait, one after it begins another story, with a row of its own. */
-  private boolean endsAtAny(Relation stream, Way way) {
+  private static boolean endsAtAny(Relation stream, Way way, Derivations version) {
     return way.body().stream()
         .filter(Literal.Negation.class::isInstance)
         .map(one -> ((Literal.Negation) one).body())
@@ -129,7 +124,8 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
                 body.stream()
                     .filter(
                         one ->
-                            next.streamOf(one)
+                            version
+                                .streamOf(one)
                                 .filter(it -> it.name().equals(stream.name()))
                                 .isPresent())
                     .anyMatch(atom -> isUnfiltered((Literal.Atom) atom, body)));
@@ -142,17 +138,45 @@ record StandIns(Derivations old, OpenWaits oldWaits, Derivations next, OpenWaits
             .allMatch(one -> Variables.of(one).stream().noneMatch(it -> it.type() == Type.SYMBOL));
   }
 
-  private static List<Integer> subjectOf(Ground fact, Derivations version) {
-    List<Term> row = fact.way().row();
+  /**
+   * Empty unless the row shows a part of it. The hidden parts count too, so that a wait at one
+   * depot is not joined with the facts of others.
+   */
+  private SortedMap<Integer, Integer> subjectOf(Ground fact, Ground before) {
+    var subject = new TreeMap<Integer, Integer>();
+    boolean isShown = false;
+    for (int own : soughtIn(fact, next)) {
+      for (int other : soughtIn(before, old)) {
+        int shown = fact.way().row().indexOf(fact.atom().arguments().get(own));
+        boolean showsBoth =
+            shown >= 0
+                && before.way().row().get(shown).equals(before.atom().arguments().get(other));
+        Column column = fact.stream().columns().get(own);
+        Column otherColumn = before.stream().columns().get(other);
+        if (showsBoth
+            || column.name().equals(otherColumn.name())
+            || (column.role() == Column.Role.OWNER && otherColumn.role() == Column.Role.OWNER)) {
+          subject.put(own, other);
+          isShown |= showsBoth;
+        }
+      }
+    }
+    return isShown ? subject : new TreeMap<>();
+  }
+
+  /** The fact's columns of symbols that a wait of its way searches by. */
+  private static List<Integer> soughtIn(Ground fact, Derivations version) {
+    List<Term> values = fact.atom().arguments();
     Set<Variable> sought =
         Variables.of(
             fact.way().body().stream()
                 .filter(one -> one instanceof Literal.Point && !version.needs().timeless(one))
                 .toList());
-    return IntStream.range(0, row.size())
-        .filter(column -> row.get(column).type() == Type.SYMBOL && sought.contains(row.get(column)))
-        .filter(column -> fact.atom().arguments().contains(row.get(column)))
+    return IntStream.range(0, values.size())
+        .filter(
+            column ->
+                values.get(column).type() == Type.SYMBOL && sought.contains(values.get(column)))
         .boxed()
-        .collect(Collectors.toCollection(ArrayList::new));
+        .toList();
   }
 }

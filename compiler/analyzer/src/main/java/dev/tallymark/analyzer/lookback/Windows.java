@@ -100,11 +100,13 @@ final class Windows {
 
   private final FixedTerms fixed;
   private final Predicate<CalendarCall> isSteady;
+  private final boolean withinAYear;
   private final Map<List<Term>, SortedMap<Integer, Term>> unitsShown = new HashMap<>();
   private final Set<Told> told = new LinkedHashSet<>();
 
   /** {@code isSteady} says whether a zone's clocks stay as they are around the change. */
-  Windows(FixedTerms fixed, Predicate<CalendarCall> isSteady) {
+  Windows(FixedTerms fixed, Predicate<CalendarCall> isSteady, boolean withinAYear) {
+    this.withinAYear = withinAYear;
     this.fixed = fixed;
     this.isSteady = isSteady;
   }
@@ -122,8 +124,13 @@ final class Windows {
       IntStream.range(0, UNITS.size())
           .filter(unit -> shows(label, unit))
           .forEach(unit -> shown.putIfAbsent(unit, fixed.coin(label.what(), name)));
-      int units = (int) IntStream.iterate(0, shown::containsKey, unit -> unit + 1).count();
-      if (units > 0) {
+      if (withinAYear && label.functor() == Functor.PART_OF && label.what().equals("week")) {
+        told.add(new Told(label.time(), Periods.of("week", zone), name, Optional.of(label)));
+      }
+      int first = withinAYear ? 1 : 0;
+      int units =
+          first + (int) IntStream.iterate(first, shown::containsKey, unit -> unit + 1).count();
+      if (units > first) {
         Term names = fixed.coin(List.copyOf(shown.headMap(units).values()));
         told.add(
             new Told(

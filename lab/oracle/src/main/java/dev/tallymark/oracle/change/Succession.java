@@ -4,6 +4,7 @@ import dev.tallymark.oracle.Derivation;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.FinalTime;
 import dev.tallymark.oracle.naive.WaitBounds;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record Succession(List<Version> versions, String output) {
   private static final int MOST_VERSIONS_BACK = 5;
+  private static final long LONGEST_DAY = Duration.ofHours(49).toMillis();
 
   public long from(int place) {
     return beginning(place).from();
@@ -119,17 +121,25 @@ public record Succession(List<Version> versions, String output) {
 
   /**
    * A row may show its time by any label. So one on a tick may come if it was final within the old
-   * version's wait after a tick, and a total with no time if it was within the old windows.
+   * version's wait after a tick, unless the old ticks had decided it. A total that shows no time
+   * may if it was final within the old look-back.
    */
   private boolean isRecent(int old, int place, List<Object> row) {
     long at = from(place);
     WaitBounds own = waitsOf(place);
+    WaitBounds waits = waitsOf(old);
     for (Derivation way : ways(place, row)) {
-      FinalTime time = way.finalTime();
-      boolean isOnATick = way.facts().isEmpty() && own.hasTicks();
-      if (time.mayBeWithin(from(0), at)
-          && ((isOnATick && at - Math.min(at, time.latest()) < waitsOf(old).longestWaitAfterATick())
-              || (!own.totals().isEmpty() && mayShowNoTime(own)))) {
+      if ((old != place - 1 && from(old + 1) < at) || !way.finalTime().mayBeWithin(from(0), at)) {
+        continue;
+      }
+      long age = at - Math.min(at, way.finalTime().latest());
+      if (way.facts().isEmpty() && own.hasTicks() && !waits.hasDecidedOnTicks(row, at)) {
+        long wait = waits.longestWaitAfterATick();
+        if (wait == Event.FOR_EVER ? isWithinTheLookBack(old, age) : age < wait) {
+          return true;
+        }
+      }
+      if (!own.totals().isEmpty() && mayShowNoTime(own) && isWithinTheLookBack(old, age)) {
         return true;
       }
     }
@@ -137,26 +147,64 @@ public record Succession(List<Version> versions, String output) {
   }
 
   /**
-   * Whether an edit has dropped the wait on a fact with one of the row's names, or a table is the
-   * first to list them.
+   * Whether some row of that version may read a fact from so long before it is final. Rules with a
+   * zone from a table must allow, at each end, for a day of over two in some zone.
+   */
+  private boolean isWithinTheLookBack(int place, long age) {
+    long reach = age - (versions.get(place).text().contains("_of(") ? 2 * LONGEST_DAY : 0);
+    return rows(place).isEmpty()
+        || rows(place).stream()
+            .anyMatch(
+                row ->
+                    times(place, row)
+                        .anyMatch(
+                            time ->
+                                time.latest() == Event.FOR_EVER
+                                    || time.latest() == Event.NEVER
+                                    || needsAFactBefore(place, row, time.latest() - reach + 2)));
+  }
+
+  /**
+   * Whether a table with times is the first to list the row's names. Or an edit has dropped the
+   * wait on a fact with one of them, and the row rests on the last fact of its own kind with that
+   * name.
    */
   private boolean mayStandInByItsName(int old, int place, List<Object> row) {
     long at = from(place);
     WaitBounds waits = waitsOf(old);
-    if (old != place - 1 || times(place, row).noneMatch(time -> time.mayBeWithin(from(0), at))) {
+    WaitBounds own = waitsOf(place);
+    if ((old != place - 1 && from(old + 1) < at)
+        || times(place, row).noneMatch(time -> time.mayBeWithin(from(0), at))) {
       return false;
     }
     if (!isEdit(old, place)) {
-      return !waits.lists(row) && waitsOf(place).lists(row);
+      return own.readsTimesFromATable() && !waits.lists(row) && own.lists(row);
     }
-    return versions.get(old).model().facts().stream()
-        .filter(fact -> fact.clock() <= at)
-        .filter(
-            fact -> row.stream().anyMatch(it -> it instanceof String && fact.values().contains(it)))
-        .anyMatch(
-            fact ->
-                waits.mayWaitForFact(fact, at)
-                    && !waitsOf(place).mayWaitForFact(fact, Event.NEVER));
+    List<Derivation.Ground> facts =
+        versions.get(place).model().facts().stream().filter(fact -> fact.clock() <= at).toList();
+    List<Derivation.Ground> dropped =
+        versions.get(old).model().facts().stream()
+            .filter(fact -> fact.clock() <= at && waits.mayWaitForFact(fact, at))
+            .filter(fact -> !own.mayWaitForFact(fact, Event.NEVER))
+            .toList();
+    BiPredicate<Derivation.Ground, Derivation.Ground> shareAShownName =
+        (one, other) ->
+            symbolsOf(row).stream()
+                .anyMatch(name -> one.values().contains(name) && other.values().contains(name));
+    BiPredicate<Derivation.Ground, Derivation.Ground> supersedes =
+        (later, fact) ->
+            later.clock() > fact.clock()
+                && later.stream().equals(fact.stream())
+                && symbolsOf(later.values()).equals(symbolsOf(fact.values()))
+                && own.mayWaitForFact(later, Event.NEVER);
+    return ways(place, row).stream()
+        .flatMap(way -> way.possibleFacts().stream())
+        .filter(fact -> dropped.stream().anyMatch(other -> shareAShownName.test(fact, other)))
+        .anyMatch(fact -> facts.stream().noneMatch(later -> supersedes.test(later, fact)));
+  }
+
+  private static List<Object> symbolsOf(List<Object> values) {
+    return values.stream().filter(String.class::isInstance).toList();
   }
 
   /** Whether the old version may wait for ever on the fact whose clock the row shows. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -107,6 +108,47 @@ public final class WaitBounds {
   /** Whether the tables leave the row's symbols any way. */
   public boolean lists(List<Object> row) {
     return !endsOf(part(row, column -> row.get(column) instanceof String), false).isEmpty();
+  }
+
+  public boolean readsTimesFromATable() {
+    return ways.stream()
+        .flatMap(way -> way.body().stream())
+        .anyMatch(
+            one ->
+                one instanceof Subgoal.Match table
+                    && !relations.isTimed(table)
+                    && IntStream.range(0, table.arguments().size())
+                        .anyMatch(column -> relations.isTime(table.relation(), column)));
+  }
+
+  /**
+   * Whether its one rule of ticks alone had a deadline for this row, but for its totals, and has no
+   * more.
+   */
+  public boolean hasDecidedOnTicks(List<Object> row, long time) {
+    if (ways.size() != 1 || longestWaitAfterATick() == Event.FOR_EVER) {
+      return false;
+    }
+    Set<Integer> totals = totals();
+    List<Ends> deadlines = endsOf(part(row, column -> !totals.contains(column)), true);
+    return !deadlines.isEmpty()
+        && deadlines.stream().allMatch(one -> one.all.isExact() && one.all.latest() <= time);
+  }
+
+  /**
+   * When its wait for the fact ends. Empty unless it has just one wait, and no tick, and can tell.
+   */
+  public OptionalLong endOfItsOnlyWait(Derivation.Ground fact) {
+    boolean isPlain =
+        ways.size() == 1
+            && !hasTicks()
+            && ways.getFirst().body().stream().filter(relations::isTimed).count() == 2;
+    List<Ends> found = isPlain ? findEnds(ways, fact) : List.of();
+    return found.size() == 1
+            && found.getFirst().all.isExact()
+            && found.getFirst().all.latest() < Event.FOR_EVER
+        ? OptionalLong.of(found.getFirst().all.latest())
+        : OptionalLong.empty();
   }
 
   /** Whether some way rests on a tick. */

@@ -134,10 +134,10 @@ final class Trial {
         && !(period.isCatchUp && tuple.stamp() == Time.NEVER)) {
       Relation output = outputs.get(answer.output());
       int version = period.tenure.version();
-      if (!given.isNew(output.name(), tuple.values(), version, tuple.stamp() != Time.NEVER)) {
+      if (!given.isNew(output.name(), tuple.values(), version, tuple.stamp())) {
         return;
       }
-      given.add(output.name(), tuple.values(), version);
+      given.add(output.name(), tuple.values(), version, tuple.stamp());
       answerBytes += tuple.values().length + tuple.need().nameBytes() + JsonText.nameBytes(output);
       if (answers.size() == MAX_ANSWERS || answerBytes > MAX_ANSWER_BYTES) {
         throw new Runaway(

@@ -4,6 +4,8 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReportKey.Given;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,21 +61,22 @@ final class FirstTotals {
     log.save();
     Mark before = marks.getOrDefault(report, Mark.NONE);
     List<AnswerLog.Entry> entries = log.entries(before.position, log.length(), ANSWERS_A_STEP);
-    var firsts = new LinkedHashMap<ByteBuffer, Integer>();
+    var firsts = new LinkedHashMap<ByteBuffer, Given>();
     entries.stream()
         .filter(entry -> entry.output() == report.output)
         .forEach(
             entry ->
                 firsts.merge(
                     ByteBuffer.wrap(keyOf(report, entry.tuple().values())),
-                    entry.version(),
-                    Math::min));
+                    new Given(entry.version(), entry.tuple().stamp()),
+                    Given::and));
     var batch = new Batch();
     firsts.forEach(
-        (key, first) -> {
-          if (first < firstVersion(key.array())) {
-            batch.put(key.array(), new Out().natural(first).toBytes());
-          }
+        (key, found) -> {
+          Given all = givenFor(key.array()).and(found);
+          batch.put(
+              key.array(),
+              new Out().natural(all.first()).natural(all.last()).signed(all.stamp()).toBytes());
         });
     long position = entries.isEmpty() ? log.length() : entries.getLast().position() + 1;
     marks.put(report, new Mark(position, position == log.length() ? version : before.version));
@@ -92,9 +95,9 @@ final class FirstTotals {
     return marks.getOrDefault(report, Mark.NONE).position == log.length();
   }
 
-  /** The first that gave the row's key, among the answers that it has indexed. */
-  int firstVersion(Report report, byte[] row) {
-    return firstVersion(keyOf(report, row));
+  /** With the row's key, among the answers that it has indexed. */
+  Given givenFor(Report report, byte[] row) {
+    return givenFor(keyOf(report, row));
   }
 
   /** For an answer that has expired, and that no version can derive again. */
@@ -104,8 +107,13 @@ final class FirstTotals {
         .forEach(report -> batch.delete(keyOf(report, entry.tuple().values())));
   }
 
-  private int firstVersion(byte[] key) {
-    return disk.get(key) instanceof byte[] stored ? new In(stored).index() : Integer.MAX_VALUE;
+  private Given givenFor(byte[] key) {
+    if (!(disk.get(key) instanceof byte[] stored)) {
+      return Given.NONE;
+    }
+    var in = new In(stored);
+    int first = in.index();
+    return in.hasMore() ? new Given(first, in.index(), in.signed()) : new Given(first, Time.NEVER);
   }
 
   private byte[] keyOf(Report report, byte[] row) {

@@ -2,7 +2,9 @@ package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReportKey;
+import dev.tallymark.tally.replace.ReportKey.Given;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,46 +21,49 @@ public final class GivenRows {
   private record Identity(String relation, ByteBuffer values) {}
 
   private final IntFunction<Map<String, ReportKey>> keys;
-  private final Map<Identity, Integer> rows = new LinkedHashMap<>();
+  private final Map<Identity, Given> rows = new LinkedHashMap<>();
 
   /** By output and key. Each is made when a later version first has a total to give. */
-  private final Map<String, Map<List<Integer>, Map<ByteBuffer, Integer>>> firstVersions =
-      new HashMap<>();
+  private final Map<String, Map<List<Integer>, Map<ByteBuffer, Given>>> byKey = new HashMap<>();
 
   /** {@code keys} has those of each version's reports. */
   public GivenRows(IntFunction<Map<String, ReportKey>> keys) {
     this.keys = keys;
   }
 
-  /** {@code isDated} is false for a row from tables alone, which each version gives. */
-  public boolean isNew(String relation, byte[] row, int version, boolean isDated) {
+  /** A row from tables alone has no stamp, and each version gives it. */
+  public boolean isNew(String relation, byte[] row, int version, long stamp) {
     return !rows.containsKey(new Identity(relation, ByteBuffer.wrap(row)))
-        && !(isDated
+        && !(stamp != Time.NEVER
             && keys.apply(version).get(relation) instanceof ReportKey key
             && key.givesWay(
                 version,
-                firstVersionsOf(relation, key.columns())
-                    .getOrDefault(ByteBuffer.wrap(keyOf(row, key.columns())), version)));
+                stamp,
+                givenFor(relation, key.columns())
+                    .getOrDefault(ByteBuffer.wrap(keyOf(row, key.columns())), Given.NONE)));
   }
 
-  public void add(String relation, byte[] row, int version) {
-    rows.putIfAbsent(new Identity(relation, ByteBuffer.wrap(row)), version);
-    firstVersions
+  public void add(String relation, byte[] row, int version, long stamp) {
+    var given = new Given(version, stamp);
+    rows.putIfAbsent(new Identity(relation, ByteBuffer.wrap(row)), given);
+    byKey
         .getOrDefault(relation, Map.of())
-        .forEach((key, firsts) -> firsts.putIfAbsent(ByteBuffer.wrap(keyOf(row, key)), version));
+        .forEach(
+            (key, firsts) -> firsts.merge(ByteBuffer.wrap(keyOf(row, key)), given, Given::and));
   }
 
-  private Map<ByteBuffer, Integer> firstVersionsOf(String relation, List<Integer> key) {
-    return firstVersions
+  private Map<ByteBuffer, Given> givenFor(String relation, List<Integer> key) {
+    return byKey
         .computeIfAbsent(relation, _ -> new HashMap<>())
         .computeIfAbsent(
             key,
             _ -> {
-              var firsts = new HashMap<ByteBuffer, Integer>();
+              var firsts = new HashMap<ByteBuffer, Given>();
               rows.forEach(
-                  (row, version) -> {
+                  (row, given) -> {
                     if (row.relation.equals(relation)) {
-                      firsts.putIfAbsent(ByteBuffer.wrap(keyOf(row.values.array(), key)), version);
+                      firsts.merge(
+                          ByteBuffer.wrap(keyOf(row.values.array(), key)), given, Given::and);
                     }
                   });
               return firsts;

@@ -3,12 +3,14 @@ package dev.tallymark.tally.answers;
 import dev.tallymark.node.Clock;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.FirstTotals.Report;
+import dev.tallymark.tally.replace.ReportKey.Given;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Foretells which of some rows a log's {@link VersionGate} will drop, in short steps. */
 final class SecondTotalSearch {
@@ -38,9 +40,14 @@ final class SecondTotalSearch {
         if (!totals.follow(report, row.version(), log)) {
           break;
         }
-        int first =
-            Math.min(totals.firstVersion(report, row.values()), firstAmongRows(report, row));
-        found.set(next, log.gate().givesWay(row.version(), report, first));
+        // A row that is held becomes final soon after the progress.
+        long stamp = log.progress();
+        found.set(
+            next,
+            Stream.of(
+                    totals.givenFor(report, row.values()),
+                    new Given(firstAmongRows(report, row), stamp))
+                .anyMatch(given -> log.gate().givesWay(row.version(), stamp, report, given)));
       }
     }
     if (next == rows.size() || log.isRemoved()) {

@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.lookback.Respellings;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
@@ -12,6 +13,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.FirstTotals.Report;
 import dev.tallymark.tally.replace.ReportKey;
+import dev.tallymark.tally.replace.ReportKey.Given;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionAnalyses;
 import java.util.ArrayList;
@@ -46,7 +48,7 @@ final class VersionGate {
   private final Map<Integer, Map<String, ReportKey>> keys = new HashMap<>();
 
   /** By version, as {@link VersionAnalyses#formerSpellings} gives them. */
-  private final Map<Integer, Map<String, Set<String>>> spellings = new HashMap<>();
+  private final Map<Integer, Map<Respellings.Label, Set<String>>> spellings = new HashMap<>();
 
   private @Nullable Supplier<VersionAnalyses> analyses;
   private List<ProgramVersion> history = List.of();
@@ -167,11 +169,11 @@ final class VersionGate {
         : null;
   }
 
-  /** Whether a version's total gives way, if that other version was the first to give its key. */
-  boolean givesWay(int version, Report report, int first) {
+  /** See {@link ReportKey#givesWay}. */
+  boolean givesWay(int version, long stamp, Report report, Given given) {
     return successors.get(version) instanceof Timeline.Period period
         && keyOf(period, report.output()) instanceof ReportKey key
-        && key.givesWay(version, first);
+        && key.givesWay(version, stamp, given);
   }
 
   private boolean hasCome(Entry answer, Timeline.Period period) {
@@ -179,7 +181,7 @@ final class VersionGate {
   }
 
   private boolean cameWithAnotherSpelling(Entry answer) {
-    Map<String, Set<String>> former =
+    Map<Respellings.Label, Set<String>> former =
         spellings.computeIfAbsent(
             answer.version(),
             version ->
@@ -188,19 +190,22 @@ final class VersionGate {
                     .formerSpellings(
                         history.stream().filter(one -> one.number() <= version).toList()));
     return !former.isEmpty()
-        && spellingsOf(answer.tuple().values(), former).stream()
+        && spellingsOf(log.outputs().get(answer.output()).name(), answer.tuple().values(), former)
+            .stream()
             .skip(1)
             .anyMatch(row -> log.hasHad(answer.output(), row));
   }
 
   /** The row itself comes first. */
-  private static List<byte[]> spellingsOf(byte[] row, Map<String, Set<String>> former) {
+  private static List<byte[]> spellingsOf(
+      String output, byte[] row, Map<Respellings.Label, Set<String>> former) {
     List<Object> values = Values.decode(row);
     var rows = new ArrayList<List<Object>>(List.of(values));
     for (int column = 0; column < values.size(); column++) {
       if (values.get(column) instanceof String symbol) {
         for (List<Object> one : List.copyOf(rows)) {
-          for (String spelling : former.getOrDefault(symbol, Set.of())) {
+          for (String spelling :
+              former.getOrDefault(new Respellings.Label(output, column, symbol), Set.of())) {
             var other = new ArrayList<>(one);
             other.set(column, spelling);
             rows.add(other);
@@ -213,7 +218,11 @@ final class VersionGate {
 
   private boolean isSecondTotal(Entry answer, Timeline.Period period) {
     return reportOf(period, answer.output()) instanceof Report report
-        && givesWay(answer.version(), report, totals.firstVersion(report, answer.tuple().values()));
+        && givesWay(
+            answer.version(),
+            answer.tuple().stamp(),
+            report,
+            totals.givenFor(report, answer.tuple().values()));
   }
 
   private @Nullable Report reportOf(Timeline.Period period, int output) {

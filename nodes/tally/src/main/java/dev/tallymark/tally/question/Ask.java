@@ -588,7 +588,7 @@ public final class Ask {
   private boolean isNew(Tally.Answer answer) {
     String relation = answer.relation().name();
     int number = version.version().number();
-    boolean isNew = given.isNew(relation, answer.values(), number, answer.stamp() != Time.NEVER);
+    boolean isNew = given.isNew(relation, answer.values(), number, answer.stamp());
     if (!isNew || (later.isEmpty() && !isCatchingUp)) {
       return isNew;
     }
@@ -599,7 +599,7 @@ public final class Ask {
           "A static relation got a new table at %d, and there are too many answers before that. Ask about the times before and after it separately."
               .formatted(isCatchingUp ? version.tenure().from() : version.replacedAt()));
     }
-    given.add(relation, answer.values(), number);
+    given.add(relation, answer.values(), number, answer.stamp());
     return true;
   }
 

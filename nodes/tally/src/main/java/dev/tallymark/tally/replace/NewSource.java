@@ -144,11 +144,6 @@ public record NewSource(
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
-    if (handover
-        && planner.reports(program, next, time, fleet).flatMap(it -> harmTo(it, time)).orElse(null)
-            instanceof String harm) {
-      return new RunPlanner.Failure(harm);
-    }
     boolean mayStop = subject.isProgressKnown() || !handover;
     boolean isSuspended = mayStop && subject.isSuspendedBefore(time);
     RunPlanner.Verdict verdict = planWith(next, isSuspended, subject, fleet, planner);
@@ -162,6 +157,12 @@ public record NewSource(
           planWith(next, true, subject, fleet, planner) instanceof RunPlanner.Draft draft
               ? draft
               : verdict;
+    }
+    if (handover
+        && verdict instanceof RunPlanner.Draft
+        && planner.reports(program, next, time, fleet).flatMap(it -> harmTo(it, time)).orElse(null)
+            instanceof String harm) {
+      return new RunPlanner.Failure(harm);
     }
     if (!handover && verdict instanceof RunPlanner.Draft draft) {
       long stop = new Timeline(draft.program().history()).inForceAfter(time).stoppedAt();

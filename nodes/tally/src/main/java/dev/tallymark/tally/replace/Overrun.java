@@ -71,7 +71,7 @@ public record Overrun(
 
   /** Whether the successor gives that output's keys their totals. */
   public boolean isReport(String output) {
-    return successor.handover().keyedSince().containsKey(output);
+    return successor.handover().scopes().containsKey(output);
   }
 
   boolean isGivenBy(Deployment run) {

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
+import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.Respellings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
@@ -18,6 +19,7 @@ import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
@@ -46,7 +48,7 @@ public final class VersionAnalyses {
   private final Revisions revisions;
   private final TableProbe tables;
   private final Map<Text, Result<Program>> checked = new HashMap<>();
-  private final Map<List<Object>, Map<String, List<Integer>>> keyColumns = new HashMap<>();
+  private final Map<List<Object>, Map<String, ReportKeys.Key>> provedKeys = new HashMap<>();
 
   public VersionAnalyses(Genesis genesis, Revisions revisions) {
     this.genesis = genesis;
@@ -98,21 +100,23 @@ public final class VersionAnalyses {
   /** For each output that is a report, the key of a version that comes after these others. */
   SortedMap<String, ReportKey> keys(ProgramVersion version, List<ProgramVersion> earlier) {
     var keys = new TreeMap<String, ReportKey>();
-    columnsOfKeys(version, version.from())
+    foundKeys(version, version.from())
         .forEach(
-            (output, columns) -> {
+            (output, key) -> {
+              List<Integer> columns = key.columns();
               int since = version.number();
               for (ProgramVersion old : earlier.reversed()) {
-                if (old.handover().keyedSince().get(output) instanceof Integer first) {
-                  since = columns.equals(old.handover().keys().get(output)) ? first : since;
+                if (old.handover().scopes().get(output) instanceof Handover.KeyScope scope) {
+                  since = columns.equals(old.handover().keys().get(output)) ? scope.since() : since;
                   break;
                 }
-                if (!columns.equals(columnsOfKeys(old, version.from()).get(output))) {
+                if (!key.equals(foundKeys(old, version.from()).get(output))) {
                   break;
                 }
                 since = old.number();
               }
-              keys.put(output, new ReportKey(columns, since));
+              keys.put(
+                  output, new ReportKey(columns, new Handover.KeyScope(since, key.recursYearly())));
             });
     return keys;
   }
@@ -128,10 +132,11 @@ public final class VersionAnalyses {
         .keys()
         .forEach(
             (output, columns) -> {
-              if (version.handover().keyedSince().get(output) instanceof Integer since) {
-                keys.put(output, new ReportKey(columns, since));
-              } else if (columns.equals(columnsOfKeys(version, version.from()).get(output))) {
-                keys.put(output, new ReportKey(columns, 1));
+              if (version.handover().scopes().get(output) instanceof Handover.KeyScope scope) {
+                keys.put(output, new ReportKey(columns, scope));
+              } else if (new ReportKeys.Key(columns, false)
+                  .equals(foundKeys(version, version.from()).get(output))) {
+                keys.put(output, new ReportKey(columns, new Handover.KeyScope(1, false)));
               }
             });
     return keys;
@@ -151,7 +156,7 @@ public final class VersionAnalyses {
   }
 
   /** See {@link Respellings}. The last of the versions is the one that is asked about. */
-  public Map<String, Set<String>> formerSpellings(List<ProgramVersion> versions) {
+  public Map<Respellings.Label, Set<String>> formerSpellings(List<ProgramVersion> versions) {
     var edits = new ArrayList<ProgramVersion>();
     for (ProgramVersion version : versions.reversed()) {
       if (edits.size() < MOST_TEXTS
@@ -173,8 +178,8 @@ public final class VersionAnalyses {
                 ask(next, rules -> new EditedReports(before, Changes.keys(rules, at, tables))));
   }
 
-  private Map<String, List<Integer>> columnsOfKeys(ProgramVersion version, long at) {
-    return keyColumns.computeIfAbsent(
+  private Map<String, ReportKeys.Key> foundKeys(ProgramVersion version, long at) {
+    return provedKeys.computeIfAbsent(
         List.of(version.source(), version.schemaRevision(), version.tables(), at),
         _ -> ask(version, rules -> Changes.keys(rules, at, tables).all()).orElseGet(TreeMap::new));
   }

@@ -251,8 +251,11 @@ public final class Why {
       Explanation found, Timeline.Period period, Relation output, Map<Integer, Term> row) {
     return period.tenure().from() > deployment.requestedStart().start()
             && analyses.keysOf(period.version()).get(output.name()) instanceof ReportKey key
+            && !key.scope().recursYearly()
         ? new SecondTotals(
-                output, key.columns(), given -> firstTotal(output, given, period, key.since()))
+                output,
+                key.columns(),
+                given -> firstTotal(output, given, period, key.scope().since()))
             .removeFrom(found, row)
         : found;
   }

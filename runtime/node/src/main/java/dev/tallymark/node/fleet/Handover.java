@@ -20,8 +20,8 @@ import java.util.function.Function;
  * @param hasCatchUpRun whether any such row is possible, so that a run must look for them
  * @param dividedAt for people: the time of the change, by output
  * @param keys for each output that is a report, the columns that say which total a row is
- * @param keyedSince for each of those, the first version whose totals stand, since all from it on
- *     have had that key. Formats 10 has none, and its keys may be wrong.
+ * @param scopes for each of those, which totals stand. Formats 10 has none, and its keys may be
+ *     wrong.
  * @param followsLongerWaits whether an earlier version had a plan that {@linkplain
  *     Deployment#mayWaitLonger may wait longer}
  * @param reached present if they were stopped before the time of the change
@@ -34,11 +34,18 @@ public record Handover(
     boolean hasCatchUpRun,
     SortedMap<String, Long> dividedAt,
     SortedMap<String, List<Integer>> keys,
-    SortedMap<String, Integer> keyedSince,
+    SortedMap<String, KeyScope> scopes,
     boolean followsLongerWaits,
     Overlap overlap,
     Optional<Reached> reached,
     SortedMap<String, Long> added) {
+  /**
+   * @param since the first version whose totals stand. One before it had another key or none, so
+   *     its rows with the same values may answer other questions.
+   * @param recursYearly whether a total stands only for its own year
+   */
+  public record KeyScope(int since, boolean recursYearly) {}
+
   /**
    * How far a program had come when it was stopped.
    *
@@ -67,7 +74,7 @@ public record Handover(
   private static final int LONGER_WAITS_TAG = 5;
   private static final int REACHED_TAG = 8;
   private static final int ADDED_TAG = 11;
-  private static final int KEYED_SINCE_TAG = 12;
+  private static final int SCOPES_TAG = 12;
 
   /** One that is yet to be planned. */
   public static Handover asked(long stoppedAt, boolean catchesUp) {
@@ -96,7 +103,7 @@ public record Handover(
         has,
         dividedAt,
         keys,
-        keyedSince,
+        scopes,
         followsLongerWaits,
         overlap,
         reached,
@@ -104,14 +111,14 @@ public record Handover(
   }
 
   public Handover withKeys(
-      SortedMap<String, List<Integer>> columns, SortedMap<String, Integer> since) {
+      SortedMap<String, List<Integer>> columns, SortedMap<String, KeyScope> theirScopes) {
     return new Handover(
         stoppedAt,
         catchesUp,
         hasCatchUpRun,
         dividedAt,
         columns,
-        since,
+        theirScopes,
         followsLongerWaits,
         overlap,
         reached,
@@ -125,7 +132,7 @@ public record Handover(
         hasCatchUpRun,
         dividedAt,
         keys,
-        keyedSince,
+        scopes,
         followsLongerWaits,
         overlap,
         found,
@@ -139,7 +146,7 @@ public record Handover(
         hasCatchUpRun,
         dividedAt,
         keys,
-        keyedSince,
+        scopes,
         followsLongerWaits,
         overlap,
         reached,
@@ -165,9 +172,15 @@ public record Handover(
         .putIfPresent(
             ADDED_TAG, Optional.of(added).filter(all -> !all.isEmpty()), Handover::writeTimes)
         .putIfPresent(
-            KEYED_SINCE_TAG,
-            Optional.of(keyedSince.entrySet()).filter(all -> !all.isEmpty()),
-            (all, o) -> o.list(all, (one, to) -> to.text(one.getKey()).natural(one.getValue())))
+            SCOPES_TAG,
+            Optional.of(scopes.entrySet()).filter(all -> !all.isEmpty()),
+            (all, o) ->
+                o.list(
+                    all,
+                    (one, to) ->
+                        to.text(one.getKey())
+                            .natural(one.getValue().since)
+                            .flag(one.getValue().recursYearly)))
         .write(out);
   }
 
@@ -189,7 +202,9 @@ public record Handover(
         fields
             .get(KEYS_TAG, all -> byOutput(all, one -> List.copyOf(one.list(In::index))))
             .orElse(NONE.keys),
-        fields.get(KEYED_SINCE_TAG, all -> byOutput(all, In::index)).orElse(NONE.keyedSince),
+        fields
+            .get(SCOPES_TAG, all -> byOutput(all, one -> new KeyScope(one.index(), one.flag())))
+            .orElse(NONE.scopes),
         fields.get(LONGER_WAITS_TAG, In::flag).orElse(false),
         fields
             .get(OVERLAP_TAG, one -> new Overlap(one.signed(), one.signed()))
@@ -209,7 +224,7 @@ public record Handover(
         false,
         clocks,
         NONE.keys,
-        NONE.keyedSince,
+        NONE.scopes,
         false,
         overlap,
         Optional.empty(),
