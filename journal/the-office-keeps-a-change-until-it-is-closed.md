@@ -67,4 +67,6 @@ In brackets: until the reference was closed past that moment, which includes the
 | 1,000,000 | 1% | 8.6 (16) | 8.0 (14) | 16.1 (22) | 8.4 (16) |
 | 1,000,000 | all | 62.4 (69) | 14.5 (24) | 70.2 (77) | 13.7 (48) |
 
+Lines through Python, one run each at a load of 28: 200,000 undated ones took 4.7 s before and 5.5 s after, and as many dated ones 4.5 s and 5.0 s. The median of single lines was 7 and 11 ms undated, and 9 and 8 ms dated.
+
 The whole file now crosses the line to the office, where the whole listing used to cross it the other way.

@@ -11,6 +11,7 @@
 | A record with `_deleted` was refused | The source did not know the member | It does |
 | After a topic had gained a partition, 89 of 200 deleted keys stayed | Partitions were delivered as they were fetched | They are merged by timestamp (`PartitionMerge`) |
 | Of two sources, the quicker one ended the first load | Neither made a claim | Each holds the first close back |
+| Once a lost office could begin anew, its source read the topic from the start over the fresh snapshot | It found no offsets | It stops until it is reset, if Kafka's group shows that it had read the topic |
 
 **Tests.** `ChangeFeedTest`, `OfficeChangesTest`, `OfficeModelTest`, `OfficeTest` and `KafkaReferenceIT`. The last had asserted the backdated tombstone, and now asks on both sides of its timestamp.
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -52,6 +53,19 @@ final class ConsumerGroup {
       throw new TimeoutException("it does not say whether the group " + name + " was reset", e);
     }
     return resets;
+  }
+
+  /** The topics of which some depot has acknowledged records to this group. */
+  Set<String> topicsRead() throws InterruptedException {
+    var topics = new TreeSet<String>();
+    Partitions.await(admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata())
+        .forEach(
+            (partition, commit) -> {
+              if (commit != null && commit.metadata().equals(OWN_COMMIT) && commit.offset() > 0) {
+                topics.add(partition.topic());
+              }
+            });
+    return topics;
   }
 
   /** Returns once Kafka has them, so that no later start takes the same resets again. */

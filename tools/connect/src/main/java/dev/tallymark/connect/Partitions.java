@@ -216,14 +216,28 @@ final class Partitions {
     }
     Map<TopicPartition, Long> resets = isStart ? group.resets(all) : Map.of();
     for (String topic : streams.keySet()) {
-      feeds.begin(
-          topic, resets.keySet().stream().anyMatch(it -> it.topic().equals(topic)), Instant.now());
+      boolean isReset = resets.keySet().stream().anyMatch(it -> it.topic().equals(topic));
+      if (feeds.has(topic) && !isReset) {
+        requireNoReplayOverSnapshot(topic);
+      }
+      feeds.begin(topic, isReset, Instant.now());
     }
     progress.load(fresh, this::useOf, resets);
     group.replaceResets(progress.of(resets.keySet()));
     known = Set.copyOf(all);
     consumer.assign(all);
     fresh.forEach(this::seekAcknowledged);
+  }
+
+  /** An office that has begun anew has a snapshot that is newer than the topic's first records. */
+  private void requireNoReplayOverSnapshot(String topic) throws InterruptedException {
+    if (progress.heldByDepot().keySet().stream().noneMatch(it -> it.topic().equals(topic))
+        && progress.restsOnSnapshot(requireNonNull(streams.get(topic)))
+        && group.topicsRead().contains(topic)) {
+      throw new Stop(
+          "The office has lost this group's offsets of %s, and to read it from the start would undo the reference's snapshot. Reset the group's offsets to where that snapshot was taken."
+              .formatted(topic));
+    }
   }
 
   private TopicUse useOf(String topic) {

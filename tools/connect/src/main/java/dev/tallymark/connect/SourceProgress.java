@@ -108,6 +108,15 @@ final class SourceProgress {
     return held;
   }
 
+  /** Whether the office has been given a snapshot of a reference, or waits for one. */
+  boolean restsOnSnapshot(String reference) throws InterruptedException {
+    String name = "snapshot/" + reference;
+    return DepotRetries.get(
+        () ->
+            depot.note(name).isPresent()
+                || depot.claims().keySet().stream().anyMatch(it -> it.startsWith(name + "/")));
+  }
+
   private Offset takeOver(String topic, Offset held, TopicUse use, boolean isReset) {
     TopicUse earlier = TopicUse.of(held);
     boolean isSameTopic = earlier.topicId().equals(use.topicId());

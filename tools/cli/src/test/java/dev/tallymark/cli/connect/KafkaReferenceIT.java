@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.cluster.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -69,7 +70,23 @@ class KafkaReferenceIT {
                     .exits(0))
             .contains("c=ann  k=basic", "c=bob  k=gold", "2 answers");
       }
+      aSourceWhoseOffsetsAreGoneDoesNotUndoASnapshot(site, temp);
     }
+  }
+
+  private static void aSourceWhoseOffsetsAreGoneDoesNotUndoASnapshot(Site site, Path temp)
+      throws Exception {
+    Path file = Files.writeString(temp.resolve("account.csv"), "customer,tier\nann,silver\n");
+    InProcess.run("reference", "account", file, "--cluster", site.cluster.dir()).exits(0);
+    Node office = site.cluster.node("office-a").as(site.cluster.adminToken());
+    office.insist("PUT", "/v1/sources", "{\"offsets\": {\"g/accounts/0\": null}}").is(200);
+    try (Connector source =
+        site.start(
+            "kafka-source --depot office --topic accounts=account --closes none --group g")) {
+      assertThat(source.lastWords()).contains("would undo the reference");
+    }
+    assertThat(office.insist("GET", "/v1/facts/account?current=true", "").text())
+        .contains("silver");
   }
 
   private static void send(Site site, String key, @Nullable String value) throws Exception {
