@@ -27,10 +27,12 @@ So the log is closed through C − 1. No twin minds that a close goes back, sinc
 
 ## What an independent, model-written test found in it
 - A writer that had been retrying got its 200 before the snapshot, which then superseded its change. A reference now takes no change until it has had its snapshot.
-- C was the furthest close of any reference, so a calendar that was closed a year ahead barred every reader for that year. The catalog has one purge time for all references. So a close that is over a day beyond the middle depot's no longer counts: C is the last of the others, or else the depots' close. Such a reference is opened again from C, and an answer that read it beyond C can get a second row if its snapshot differs. A time for each reference would be exact.
+- C was the furthest close of any reference, so a calendar that was closed a year ahead barred every reader for that year. The catalog has one purge time for all references. So a close that is over a day beyond the middle depot's no longer counts: C is the last of the others, or else the depots' close. Such a reference is opened again from C.
+- That first mend gave second answers: with half of the depots a day behind, an ordinary close looked far ahead, and was taken back under rows that had been delivered. The office now waits while any program reads a reference whose close it would take back, and names those programs. A purge time for each reference would let them be suspended instead.
 
 ## What it does not do
 - It uses no backup by itself. The design had answers from an older backup carry `written_off` until a snapshot came. `salvage` prints that backup as a snapshot instead, so stale rows are the operator's choice, and no answer has a label.
+- A reader is run again from its progress, so it needs the facts of the outage. If those have expired, it stays suspended. Expiry would have to wait for readers while the office is lost, which is what N59 forbids for an office that is only off. That was not tried. This and the millisecond are known bugs in `LostOfficeTest`.
 - A close that only a question had seen, and no twin, is not known.
 - Like a write-off, it ends the fleet's being replayable.
 

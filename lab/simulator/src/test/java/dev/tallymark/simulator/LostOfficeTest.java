@@ -13,6 +13,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -143,8 +144,8 @@ class LostOfficeTest {
   }
 
   @Test
-  void aReferenceThatWasClosedForEverTakesASnapshotAgain() {
-    Deployment tiers = fleet.deploy("tiers", TIERS);
+  void aCloseIsTakenBackOnlyOnceNoProgramHasAnswersFromIt() {
+    Deployment old = fleet.deploy("old", TIERS);
     Deployment seen = fleet.deploy("seen", SEEN);
     fleet.close(Time.FOR_EVER, OFFICE);
     fleet.close(10_000, "d000", "d001");
@@ -152,6 +153,10 @@ class LostOfficeTest {
     lose(null);
 
     acceptLoss(List.of("office-a"));
+    assertThat(health("office-a")).asString().contains("delete the programs [old]");
+    fleet.nodes.catalog.apply(new Change.RemoveProgram(old.origin()));
+    rest();
+    Deployment tiers = deployAfter(10_000, "tiers", TIERS);
     new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
     fleet.send("booked", "p", "d000", 15_000L, "ann");
     fleet.close(20_000, "d000", "d001", OFFICE);
@@ -178,6 +183,44 @@ class LostOfficeTest {
     rest();
 
     assertThat(fleet.purgedThrough()).isEqualTo(10_000);
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+  }
+
+  @Test
+  @KnownBug("some elements were not expected")
+  void aFactJustAfterTheLostCloseKeepsItsOneRow() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.send("booked", "p", "d000", 10_001L, "ann");
+    fleet.close(10_000, OFFICE);
+    fleet.close(20_000, "d000", "d001");
+    rest();
+    lose(null);
+
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(20_000, OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "gold"));
+  }
+
+  @Test
+  @KnownBug("could not find the following elements")
+  void aReaderOutlastsAnOutageThatIsLongerThanTheRetention() {
+    fleet.retain(16_000);
+    Deployment tiers = deployAfter(0, "tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(null);
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(100_000, "d000", "d001");
+    rest();
+
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(100_000, OFFICE);
+    rest();
+
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
   }
 

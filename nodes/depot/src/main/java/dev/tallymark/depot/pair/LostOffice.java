@@ -2,12 +2,18 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.OfficeRestart;
 import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.parse.OutsideRelations;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
@@ -15,7 +21,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 
 /**
  * Lets an office whose log is lost go on, by the operator's word. A member asks every tally node
@@ -34,8 +39,11 @@ final class LostOffice {
   private final Runnable endSession;
   private final Map<String, SeenPoints> replies = new HashMap<>();
 
-  /** The closes of single references that the twins have, as they say when they are greeted. */
-  private final TreeSet<Long> twinsCloses = new TreeSet<>();
+  /** By stream, the closes that the twins have, as they say when they are greeted. */
+  private final Map<Integer, Long> twinsCloses = new HashMap<>();
+
+  /** The programs whose answers may rest on a close that the new log would take back. */
+  private List<String> inTheWay = List.of();
 
   /** Names the question to the tally nodes, while one is asked. */
   private long round = SeenPoints.UNASKED;
@@ -51,6 +59,10 @@ final class LostOffice {
 
   /** What health says to do, after "or". */
   String remedy() {
+    if (!inTheWay.isEmpty()) {
+      return "delete the programs %s, since the loss is accepted: they read a reference that was closed far ahead of the depots, and could get second answers. If it is the depots that are behind, let them close instead"
+          .formatted(inTheWay);
+    }
     return round == SeenPoints.UNASKED
         ? "run `tallymark %s %s` on this machine %s"
             .formatted(Permit.COMMAND, self.name(), Permit.GIVES_UP_REFERENCES)
@@ -66,10 +78,11 @@ final class LostOffice {
 
   void receive(Reply fromTwin) {
     if (self.site().isOffice() && fromTwin instanceof Reply.Open open) {
-      Order.decode(open.have())
-          .have()
-          .reaches()
-          .forEach(reach -> reach.marks().forEach(mark -> twinsCloses.add(mark.through())));
+      for (Reach reach : Order.decode(open.have()).have().reaches().toList()) {
+        for (int stream = 0; stream < reach.marks().size(); stream++) {
+          twinsCloses.merge(stream, reach.marks().get(stream).through(), Math::max);
+        }
+      }
     }
   }
 
@@ -79,6 +92,7 @@ final class LostOffice {
     replies.clear();
     twinsCloses.clear();
     greetings = 0;
+    inTheWay = List.of();
     catalogIsFresh = false;
     if (self.site().isOffice() && self.host.disk().permit() == Permit.REFERENCES_LOST) {
       self.host.disk().usePermit();
@@ -125,16 +139,43 @@ final class LostOffice {
    * readers of the others for that year, so it is opened again from the present.
    */
   private long lastClose() {
-    long furthest = replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
+    long furthest = furthestClose();
     long present = replies.values().stream().mapToLong(SeenPoints::present).max().orElseThrow();
     long near = present == Time.NEVER ? present : Saturating.add(present, NEAR_MILLIS);
     if (furthest <= near || (present == Time.NEVER && furthest != Time.FOR_EVER)) {
       return furthest;
     }
-    return twinsCloses.floor(near) instanceof Long others
-            && others >= Saturating.subtract(present, NEAR_MILLIS)
-        ? others
-        : present;
+    return twinsCloses.values().stream()
+        .filter(close -> close <= near && close >= Saturating.subtract(present, NEAR_MILLIS))
+        .max(Long::compare)
+        .orElse(present);
+  }
+
+  private long furthestClose() {
+    return replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
+  }
+
+  /** If no twin says which reference was closed furthest, it may be any. */
+  private List<String> readersOfClosesAfter(long time, Fleet fleet) {
+    long furthest = furthestClose();
+    if (furthest <= time) {
+      return List.of();
+    }
+    boolean isKnown = twinsCloses.containsValue(furthest);
+    Schema schema = self.log.streams().known().newest();
+    return fleet
+        .runs()
+        .filter(run -> !QuestionName.isQuestion(run.name()))
+        .filter(
+            run ->
+                OutsideRelations.of(new LinkedText(run.source())).stream()
+                    .map(schema::streamNumber)
+                    .filter(stream -> stream >= 0 && schema.isReference(stream))
+                    .anyMatch(
+                        stream -> !isKnown || twinsCloses.getOrDefault(stream, Time.NEVER) > time))
+        .map(Deployment::name)
+        .distinct()
+        .toList();
   }
 
   private void goOn(Fleet fleet) {
@@ -144,6 +185,13 @@ final class LostOffice {
     }
     seen = Math.max(seen, self.oldCopies.required().map(LogPoint::position).orElse(0L));
     var restart = new OfficeRestart(self.site().log().orElseThrow(), seen, lastClose());
+    inTheWay = readersOfClosesAfter(restart.closed(), fleet);
+    if (!inTheWay.isEmpty()) {
+      // The depots may close meanwhile, so it asks again.
+      replies.clear();
+      greetings = 0;
+      return;
+    }
     if (fleet.retention().purgedThrough() < restart.lostThrough()) {
       awaitsCatalog = true;
       self.catalog.propose(
