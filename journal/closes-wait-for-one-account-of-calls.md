@@ -29,3 +29,5 @@ An independent, model-written attempt to break it, on real processes, found five
 | Giving up one upload dropped the others at its node | A forwarded call bore the oldest upload's date, and a report that was too old removed the node's whole lease | The date is at most 30 s old |
 | A scanner with no key inherited another's used-up time | They have one `Origin` | As above |
 | A stalled upload was saved, but not its resend or its queue | Closes leapt to the present within 40 ms of its end | A broken connection counts as a refusal, and old scans behind a slow call begin a backlog |
+
+A second attempt found that those queues had no end: a scanner whose clock was stuck, beside one that kept hanging up, stopped all closes. A queue now counts only while it moves (`norDoThoseOfAScannerWhoseClockIsStuck`, which failed first). That last change has had no such attempt. A clock that merely runs slow looks like a queue, and holds the closes for as long as some call is refused.

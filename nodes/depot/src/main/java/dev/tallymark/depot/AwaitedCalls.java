@@ -25,6 +25,9 @@ final class AwaitedCalls {
   /** Refusals that are further apart are not those of one call. */
   private static final long MEMORY_MILLIS = 10_000;
 
+  /** Between two readings of the time of day against the steady time. */
+  private static final long JITTER_MILLIS = 20;
+
   private static final int MAX_SENDERS = 16_384;
 
   private record Span(long came, long until) {
@@ -95,6 +98,9 @@ final class AwaitedCalls {
    * A batch of old scans was taken. The next that is refused may have scans of nearly that time.
    */
   void tookBacklog(long scannedAt, long now) {
+    if (!queues.isEmpty() && Math.abs(queues.getFirst().came - scannedAt) <= JITTER_MILLIS) {
+      return; // A queue moves. These are the scans of a clock that is stuck.
+    }
     while (!queues.isEmpty() && queues.getLast().came >= scannedAt) {
       queues.removeLast();
     }

@@ -148,6 +148,17 @@ class PunctualScansTest {
   }
 
   @Test
+  void norDoThoseOfAScannerWhoseClockIsStuck() {
+    long stuck = rig.world.wallMillis();
+    for (int round = 0; round < 20; round++) {
+      turnAway(10, _ -> Depot.Origin.TRUSTED);
+      rig.append(rig.b, scan("P" + round, stuck));
+    }
+
+    assertThat(lagOfCloses(rig)).isLessThan(40_000);
+  }
+
+  @Test
   void aCallWithNoKeyDoesNotInheritTheTimeThatAnotherHasUsedUp() {
     turnAway(40, _ -> Depot.Origin.TRUSTED);
     byte[] row = scan("P", rig.world.wallMillis());
