@@ -14,4 +14,6 @@
 
 **Tests.** `ChangesOfReportsTest` lost a day in four shapes and doubled one in four without the fix. `LocalDaysTest` has single cases, with two mutants.
 
+**Cost.** The catch-up's tests call the calendar many times, and each call held its own copy of all zones' rules. An independent, model-written test found that a table then suspended 7 of 16 such reports in a heap of 768 MiB. An engine's calls now share one copy.
+
 **What stays.** A day that shows its start, and that ends on one side of the change in one zone and on the other in the next, gets a row for each start, as before. Those are different keys, and to withhold one would be a guess.

@@ -78,6 +78,22 @@ class FinishedRowsTest {
             List.of("dealt with", 20L, "unknown"), List.of("open", 105L, "none"));
   }
 
+  @Test
+  void aSharedWaitThatShowsNoTimeBringsNothingFromBeforeTheStart() {
+    String rules =
+        """
+        .decl quiet(parcel: symbol) .decl o(parcel: symbol, at: time, level: symbol) .output o
+        quiet(p) :- scan{parcel: p, at: t, status: "new"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2 }.
+        o(p, v, "%s") :- quiet(p), scan{parcel: p, at: v, status: "done"}.
+        """;
+    scan("A", 10, "new");
+    scan("A", 20, "done");
+
+    assertThat(
+            rows(50, version(rules.formatted("a"), "X"), 100, version(rules.formatted("b"), "X")))
+        .isEmpty();
+  }
+
   private void scan(String parcel, long at, String status) {
     history.add(new Fact("scan", "d0", at, List.of(parcel, "d0", at, status)));
   }

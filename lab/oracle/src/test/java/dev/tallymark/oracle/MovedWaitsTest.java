@@ -91,6 +91,20 @@ class MovedWaitsTest {
         .containsExactly(List.of("A", 7L));
   }
 
+  @Test
+  void aNewNameWhoseTimeIsNoDeadlineGetsNoOldAlerts() {
+    String rules =
+        """
+        .decl o(parcel: symbol, at: time) .output o
+        o(p, t) :- order(p, since), scan{parcel: p, at: t}, since <= t, !{ scan{parcel: p, at: u}, t < u, u <= t + 5 }.
+        """;
+    scan("P1", 10, "arrive");
+
+    assertThat(
+            rowsOf(chain(version(rules, "P2", 0)).then(version(rules, "P1", 0), Beginning.at(100))))
+        .isEmpty();
+  }
+
   private void scan(String parcel, long at, String status) {
     history.add(new Fact("scan", "d0", at, List.of(parcel, "d0", at, status)));
   }

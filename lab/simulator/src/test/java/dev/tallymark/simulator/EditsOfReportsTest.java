@@ -65,6 +65,32 @@ class EditsOfReportsTest {
   }
 
   @Test
+  void noLongerWindowCatchesUpOnWhatShorterOnesHaveCounted() {
+    String ticking =
+        ".decl o(start: time, n: number) .output o o(w, n) :- tick(%1$dh, w), n = count : { scan{at: u}, w <= u, u < w + %1$dh }.";
+    Deployment program = ann.deploy("p", ticking.formatted(4));
+    fleet.scan("P", "d000", 7 * HOUR, "arrive");
+    close(9);
+    ann.replace(program, ticking.formatted(6));
+    close(30);
+
+    assertThat(fleet.answers("t1", program)).filteredOn(row -> row.getLast().equals(1L)).hasSize(1);
+  }
+
+  @Test
+  void aNewRuleWithItsOwnLabelMayWaitLonger() {
+    String rule =
+        " o(\"%s\", p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t < u, u <= t + %dh }.";
+    String first =
+        ".decl o(kind: symbol, parcel: symbol, n: number) .output o" + rule.formatted("soon", 2);
+    Deployment program = ann.deploy("p", first);
+    close(10);
+
+    assertThat(ann.replace(program, first + rule.formatted("later", 9)))
+        .isEqualTo(Reviser.done(10 * HOUR, "p"));
+  }
+
+  @Test
   void shorterWindowsBeginAtOnce() {
     Deployment program = ann.deploy("p", DAILY);
     close(10);

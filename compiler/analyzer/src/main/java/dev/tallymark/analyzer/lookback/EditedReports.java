@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.lookback;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,11 @@ public final class EditedReports {
 
   private static boolean mayWaitLonger(ReportKeys old, ReportKeys next, String output) {
     boolean isLater = old.version().longestLateness() < next.version().longestLateness();
-    Map<String, List<RowTest>> before = waitsOfTotals(old, old.waysWithTotals(output, true));
-    return waitsOfTotals(next, next.waysWithTotals(output, isLater)).entrySet().stream()
+    List<Way> ways = old.waysWithTotals(output, true);
+    Map<String, List<RowTest>> before = waitsOfTotals(old, ways);
+    var again = new ArrayList<>(next.waysWithTotals(output, isLater));
+    again.removeIf(way -> ways.stream().allMatch(other -> haveOtherLabels(way, other)));
+    return waitsOfTotals(next, again).entrySet().stream()
         .filter(own -> before.containsKey(own.getKey()))
         .anyMatch(
             own ->
@@ -57,6 +61,27 @@ public final class EditedReports {
                         wait ->
                             before.getOrDefault(own.getKey(), List.of()).stream()
                                 .noneMatch(other -> other.covers(wait, next.version().needs()))));
+  }
+
+  private static boolean haveOtherLabels(Way one, Way other) {
+    Map<Integer, String> others = labelsOf(other);
+    return labelsOf(one).entrySet().stream()
+        .anyMatch(
+            label ->
+                !others.getOrDefault(label.getKey(), label.getValue()).equals(label.getValue()));
+  }
+
+  private static Map<Integer, String> labelsOf(Way way) {
+    var labels = new TreeMap<Integer, String>();
+    for (Literal literal : way.body()) {
+      if (literal
+              instanceof Literal.Comparison(var operator, var shown, Term.Symbol(String text), _)
+          && operator == Literal.Operator.EQUAL
+          && way.row().contains(shown)) {
+        labels.put(way.row().indexOf(shown), text);
+      }
+    }
+    return labels;
   }
 
   /** By the stream, or "tick", whose row bounds them. No filter is left in them. */

@@ -52,9 +52,19 @@ record NewListings(
     return new Variable("any " + ((Variable) column).name(), column.type());
   }
 
+  /** Whether a wait is computed from one of its times. */
   private boolean givesATime(Literal.Atom atom, Way way) {
-    Set<Variable> used =
-        Variables.of(way.body().stream().filter(one -> !one.equals(atom)).toList());
+    Set<Variable> used = Variables.ofTerms(way.waits().stream().flatMap(List::stream).toList());
+    for (int known = -1; known < used.size(); ) {
+      known = used.size();
+      for (Literal literal : way.body()) {
+        if (literal instanceof Literal.Comparison(var operator, Variable defined, var value, _)
+            && operator == Literal.Operator.EQUAL
+            && used.contains(defined)) {
+          used.addAll(Variables.of(value));
+        }
+      }
+    }
     List<Column> columns = next.program().relation(atom.relation()).columns();
     return IntStream.range(0, columns.size())
         .anyMatch(

@@ -105,6 +105,22 @@ final class OldOutput {
         : Time.FOR_EVER;
   }
 
+  /** Whether the way gives a report longer windows, so that the change begins between two. */
+  boolean hadShorterWindowsThan(Way way) {
+    return isReport
+        && !shownTimes.isEmpty()
+        && deadlines.datedIn(way, shownTimes).isEmpty()
+        && ways.stream()
+            .allMatch(own -> 0 < periodOf(own, old) && periodOf(own, old) < periodOf(way, next));
+  }
+
+  private static long periodOf(Way way, Derivations version) {
+    return way.body().stream()
+        .flatMap(one -> version.tickOf(one).stream())
+        .mapToLong(Relation.Tick::period)
+        .reduce(0, Math::max);
+  }
+
   boolean isEdited() {
     return version.ranToTheChange() && version.edited().contains(output);
   }

@@ -79,7 +79,8 @@ record RowsWithNoFact(
     // If a table moves a time that the row shows, the rows before the last past deadline have
     // all come with their old times.
     return Optional.of(
-        old.isEdited() || deadlines.datedIn(way, shownTimes).equals(shownTimes)
+        (old.isEdited() && !old.hadShorterWindowsThan(way))
+                || deadlines.datedIn(way, shownTimes).equals(shownTimes)
             ? test
             : Literals.concat(
                 test, List.of(StampTests.none(List.of(lastPast), Variables.of(way.body())))));

@@ -36,6 +36,7 @@ final class SharedWaits {
         .filter(name -> isBeneathEachWay(name, output, old) && isBeneathEachWay(name, output, next))
         .findFirst()
         .filter(name -> !next.mayLackFacts(List.of(atomOf(name, next))) && waits(name, next))
+        .filter(name -> boundsEachWait(name, output, version.analysis()))
         .filter(
             name ->
                 conditionsOn(name, output, version.analysis()).orElse(null)
@@ -43,6 +44,15 @@ final class SharedWaits {
                     && conditionsOn(name, output, catchUp.analysis()).orElse(null)
                         instanceof List<Set<Literal>> after
                     && after.stream().allMatch(own -> before.stream().anyMatch(own::containsAll)));
+  }
+
+  /** Otherwise each of its rows, of any age, would seem to be awaited. */
+  private static boolean boundsEachWait(String relation, String output, Analysis analysis) {
+    var version = new Derivations(analysis, Optional.of(relation));
+    return !version.hasTooManyWays(output)
+        && version.waysOf(output).stream()
+            .flatMap(ways -> new OpenWaits(version, ways).onRowsOf(relation).stream())
+            .noneMatch(test -> test.ends().isEmpty());
   }
 
   /** What each way asks of the relation's rows. Empty if even those above it are too many. */

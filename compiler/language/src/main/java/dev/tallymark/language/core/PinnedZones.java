@@ -62,6 +62,16 @@ public final class PinnedZones {
             .collect(Collectors.toMap(PinnedZone::nameOf, Function.identity()));
   }
 
+  private PinnedZones(Term.Call call, Map<String, String> byName) {
+    this.call = call;
+    this.byName = byName;
+  }
+
+  /** The same rules, for another call that carries them. */
+  public PinnedZones forCall(Term.Call other) {
+    return new PinnedZones(other, byName);
+  }
+
   /**
    * What stands for a call of the calendar whose zone is no constant. The analysis takes no bound
    * from the call itself, so the edge of a period is given those that hold in every zone.

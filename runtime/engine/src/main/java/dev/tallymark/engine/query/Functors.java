@@ -185,8 +185,7 @@ final class Functors {
 
   /** A name that is no zone's has no value. */
   private Check inZone(Texts texts) {
-    machine.countCode(ALL_ZONES_BYTES);
-    var zones = new PinnedZones(call);
+    PinnedZones zones = machine.zonesOf(call, ALL_ZONES_BYTES);
     var byName = new HashMap<String, LongUnaryOperator>();
     return r -> {
       machine.charge(machine.symbols().length(r[arguments[2]]) / Texts.BYTES_PER_FUEL);

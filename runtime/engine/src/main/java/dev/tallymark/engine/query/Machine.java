@@ -4,6 +4,8 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.language.core.PinnedZones;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +32,7 @@ public final class Machine {
 
   private record Memo(Map<WordsKey, ?> results, int width) {}
 
+  private final Map<Term, PinnedZones> zones = new HashMap<>();
   private final List<Store> scratchSets = new ArrayList<>();
   private final Pages pages;
   private final Symbols symbols;
@@ -182,5 +185,17 @@ public final class Machine {
         memo.results.clear();
       }
     }
+  }
+
+  /** All calls share one copy of the zones' rules, which takes so many bytes. */
+  PinnedZones zonesOf(Term.Call call, long bytes) {
+    return zones
+        .computeIfAbsent(
+            call.arguments().getLast(),
+            _ -> {
+              countCode(bytes);
+              return new PinnedZones(call);
+            })
+        .forCall(call);
   }
 }
