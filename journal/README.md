@@ -191,6 +191,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A damaged file ends one twin, which then starts as after a crash](a-damaged-file-ends-one-twin.md)
 
 ## The depot
+- [Closes wait for one account of the calls that are on their way](closes-wait-for-one-account-of-calls.md)
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
 - [A member that is back keeps its place from a slow spare](a-member-that-is-back-keeps-its-place.md)
@@ -267,6 +268,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [One check decides who reads what](one-check-decides-who-reads-what.md)
 
 ## Deploying
+- [An import is its text, and `apply` has the fleet rehearse each file](an-import-is-its-text.md)
 - [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md): `start` chooses answers, never facts.
 - [A twin withholds the streamed answers from before a start](answers-before-a-start-are-withheld.md): they cost more than all the others, and twins may differ in them.
 - [Plans are stored in the catalog, by a codec that reads their records' declarations](plans-are-stored-by-a-reflective-codec.md): so an upgrade changes no running program.
@@ -274,6 +276,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A checkpoint that cannot be read is derived again](an-unreadable-checkpoint-is-derived-again.md): it once cost a depot its whole store.
 
 ## Changes of programs and tables
+- [Finality is a state's only ruler](finality-is-a-states-only-ruler.md)
+- [A report's key needs a proof, and takes nothing from the log](a-key-needs-a-proof.md)
 - [A version ends behind a fence at the answers](a-version-ends-behind-a-fence.md): why not at the twins, and why stamps alone lose rows.
 - [A later table is a relation of its own](a-later-table-is-a-relation-of-its-own.md): so nothing that plans share needs to know of versions.
 - [A change stops the old version, and a short run catches up](a-change-stops-the-old-version.md): three runs, and what waits for the old version.
@@ -284,6 +288,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 
 ## References
+- [The office keeps a change until it is closed, and works out snapshots itself](the-office-keeps-a-change-until-it-is-closed.md)
+- [A lost office is a purge that keeps nothing](a-lost-office-is-a-purge-that-keeps-nothing.md)
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
 - [The office purges by writing its live rows again, and each twin by copying its arrangement](the-office-purges-by-writing-its-live-rows-again.md)
 - [Every read of a reference searches an arrangement, and a read with no bound is checked](every-read-of-a-reference-is-arranged.md). Its check of a read with no bound is replaced by the next entry.

@@ -4,6 +4,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Changes to programs and tables
 
+- [Edits that could not be handed over passed in silence](w67-edits-that-could-not-be-handed-over.md)
+- [An edit gave rows that were long finished](w66-an-edit-gave-rows-that-were-long-finished.md)
+- [W60: expired answers came again after a change](w60-expired-answers-came-again-after-a-change.md)
+- [W59: a state lost the changes that waited at an edit or at its start](w59-a-state-lost-the-changes-that-waited.md)
+- [A change lost or doubled a local day](w58-a-change-lost-or-doubled-a-local-day.md)
+- [An edit silenced rows beside a minimum](w56-an-edit-silenced-rows-beside-a-minimum.md)
+- [N61: a zone from a table made a daily report read all history](n61-a-zone-from-a-table-made-a-report-read-all-history.md)
+- [One report barred every table, and a resume got 412](n61-a-report-barred-tables-and-a-resume-got-412.md)
+- [An edit read over a write-off without anybody's consent](an-edit-read-over-a-write-off.md)
 - [One rule with no bound widens the catch-up of its whole output](one-unbounded-rule-widens-an-outputs-catch-up.md): open. Seed 1410493 gives true rows that are not owed.
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
@@ -80,6 +89,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Rules and plans
 
+- [W62: a late read of a reference dropped true rows](w62-a-late-read-dropped-true-rows.md)
+- [W61: sums were short, beside a reference and after an upgrade](w61-sums-were-short.md)
+- [W57: a wait with no value was given a least length](w57-a-wait-with-no-value-was-given-a-least-length.md)
+- [Two passes made up the same variable](two-passes-made-up-the-same-variable.md)
+- [`eval` crashed on a minimum that reads a reference](eval-crashed-on-a-minimum-with-a-reference.md)
+- [An added column made a running sum short](an-added-column-made-a-running-sum-short.md)
 - [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [A filter took NaN for the largest number](a-filter-took-nan-for-large.md)
@@ -126,6 +141,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Questions, `why` and `held`
 
+- [W69: listings passed for whole when they were stale, empty or wrong](w69-listings-passed-for-whole.md)
+- [W68: a table began before the end of an answered question](w68-a-table-began-before-the-end-of-a-question.md)
+- [Questions failed, or mixed two sets of rules, when a node was lost](questions-failed-or-mixed-rules-when-a-node-was-lost.md)
 - [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
 - [`why` ruled a row out while its probe waited](why-ruled-a-row-out-while-its-probe-waited.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
@@ -152,6 +170,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Depots, closes and lines
 
+- [W64: closes passed scans that were on their way, and one 429 held them for ever](w64-closes-passed-scans-that-were-on-their-way.md)
+- [W63: a snapshot was not one change](w63-a-snapshot-was-not-one-change.md)
+- [N63: a Python snapshot stopped a reference's readers](n63-a-python-snapshot-stopped-the-readers.md)
+- [N59: the office expired facts that were still stored, and held up real expiry](n59-the-office-expired-facts-and-held-up-expiry.md)
+- [N57: three ways in which a spare stopped a healthy site](n57-a-spare-stopped-a-healthy-site.md)
+- [D37: a retry undid a later change](d37-a-retry-undid-a-later-change.md)
+- [D36: a wrong year in a close, and a retention that landed late, deleted facts](d36-a-wrong-close-and-a-late-retention-deleted-facts.md)
+- [A reference stopped all expiry at depots that are closed by name](a-reference-stopped-expiry-at-the-depots.md)
+- [A new depot took a retired depot's clock](a-new-depot-took-a-retired-depots-clock.md)
+- [A fleet that was founded for its history forgot how it was to go live](a-history-load-forgot-the-fleets-clock.md)
 - [A depot took twice its deadline](a-depot-took-twice-its-deadline.md)
 - [A depot that the catalog had lost never had its log registered again](a-lost-depots-log-was-not-registered-again.md)
 - [A guard halted old depots](a-guard-halted-old-depots.md)
@@ -246,6 +274,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Disks, backups and upgrades
 
+- [Salvaged facts counted twice under a lateness](salvaged-facts-counted-twice-under-a-lateness.md)
+- [D39: `ingest` refused what `salvage` printed](d39-ingest-refused-what-salvage-printed.md)
+- [D39: a lost office never returned, and good backups were refused](d39-a-lost-office-never-returned.md)
 - [An office that loses both disks cannot come back](an-office-that-loses-both-disks-cannot-come-back.md): open.
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
@@ -305,6 +336,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Privacy and access
 
+- [X27: questions used up the caps, and alerts were suspended](x27-questions-used-up-the-caps.md)
+- [X26: a fact leaves with a column that nobody needs of it (open)](x26-a-fact-left-with-a-column-that-nobody-needed.md)
+- [X25: erased customers stayed in the files](x25-erased-customers-stayed-in-files.md)
+- [X24: importers showed a restricted program's rules](x24-importers-showed-a-restricted-programs-rules.md)
+- [A host that a depot had left kept the blinding key](a-reused-host-kept-the-blinding-key.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [Blinding shortened a wait](blinding-shortened-a-wait.md)
 - [X3: A stranger ended a tally node through the console](x3-a-stranger-ended-a-node-through-the-console.md)
@@ -347,6 +383,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Files, times and commands
 
+- [W72: damaged dates were stored, and the zone MST gave no rows](w72-damaged-dates-were-stored.md)
+- [W71: the example's dashboard said that lost parcels had turned up](w71-the-dashboard-miscounted.md)
+- [W70: the console and `status` were green while no alert could come](w70-all-was-green-while-no-alert-could-come.md)
+- [W65: importers ran rules that no file had](w65-importers-ran-rules-that-no-file-had.md)
+- [In a pipe, one silent depot made the other depots' scans late](one-silent-depot-made-the-others-scans-late.md)
+- [D35: `apply --prune` deleted a program that had a file](d35-apply-pruned-a-program-that-had-a-file.md)
+- [D34: an empty file deleted every key](d34-an-empty-file-deleted-every-key.md)
+- [A misnamed file passed for an empty table](a-misnamed-file-passed-for-an-empty-table.md)
 - [`export` ended at a node that was behind](export-ended-at-a-node-that-was-behind.md): a node's last page passed for the end of the answers.
 - [Four fleet commands reported what they had not done](four-faults-of-the-fleet-commands.md): a restore went to the wrong disk, among others.
 - [`ingest` stores a row again once a column is added](ingest-stores-a-row-again-after-a-new-column.md)
@@ -378,6 +422,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Kafka, PostgreSQL and the clients
 
+- [Python's `ask` said that facts had expired, with no retention](pythons-ask-said-that-facts-had-expired.md)
+- [N58: a subscriber with short connections got the same answers for ever](n58-short-connections-got-the-same-answers.md)
+- [D38: an ordinary change feed could not keep a reference](d38-a-change-feed-could-not-keep-a-reference.md)
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
 - [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
@@ -448,6 +495,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Others
 
+- [What is open in formats 11](what-is-open-in-formats-11.md)
+- [A test of copies failed now and then, by two faults of its own relay](a-test-of-copies-took-a-slow-relay-for-a-lost-piece.md)
 - [A batch that got 413 was never split](a-batch-that-got-413-was-never-split.md)
 - [A try that had been given up undid a later change](an-abandoned-try-undid-a-later-change.md)
 - [A step went on before its verdict was written](a-step-went-on-before-its-verdict-was-written.md)

@@ -14,3 +14,5 @@ We did not give the other answers a short cursor with only the place. It would f
 **Test.** `RestlessSubscriberTest.itGetsThroughAfterAnAnswerThatRanAheadOfItsProgress`, which a mutant without the new cursors fails, and one case of `AnswerFilterTest`.
 
 **Cost.** Up to ten more long cursors for each connection. While its cursors are long, a subscriber shares the text of its first 1,024 answers only with those that have been given as many. That was not timed.
+
+**Still open with a filter.** An independent, model-written attempt to break the fix showed that answers which a filter drops use up the early cursors, since `Subscriber.given` counts before the filter. It has no test yet. No answer was skipped in 1,099 resumes.
