@@ -10,7 +10,7 @@ Three model-written tests began on 9e5374a43 with the promises and the known bug
 | the fixes of imports, sums and waits, and the upgrade | 8 | mended |
 | those of closes, retention and the clients | 6 | mended |
 | those of the office | 11 | one is open, and for one only the advice that led to it was changed |
-| those of changes and states | 10 | see [the known issues](../docs/known-issues.md) for any that is left |
+| those of changes and states | 10 | mended. [Cases beside them](bugs/what-is-open-in-formats-11.md) are open |
 | those of spares, cursors, closes and `status` | 2 | one is mended, and N58 is open with a filter |
 
 **Every first fix of a family had regressions,** and most were found within ten minutes, after the row's own scripts and its new tests had passed. The worst came from parts that widen or withhold on a guess: respelled constants, stand-ins, and reopening a lost office's close. So the last mends, which nobody has tried to break, deserve the first look.

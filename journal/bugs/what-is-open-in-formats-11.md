@@ -33,6 +33,17 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 | new | A written-off depot never reports its last deadlines, so they count as unending | `ChangesAfterADepotEndsTest.andLongAfterAWrittenOffOnes` |
 
+The fixes of W58, W66 and W67 left these. Their author listed them, the last two from reading alone.
+
+| what happens | its test |
+| --- | --- |
+| A table gives two totals to a day that shows only its weekday or its start, and to a hidden group | the oracle's `LocalDaysTest.aDayThatShowsItsWeekdayAlone…`, for the first |
+| A change beneath the room's waits catches up on about 16 days | none |
+| `why` calls a withheld total derived, if its label has no year | none |
+| A newly listed order whose facts have expired gets no row, and is not named | none |
+| An edit and its undoing repeat an alert that has expired | none |
+| A table that lengthens windows leaves the rest of one uncounted | none |
+
 ## For whoever fixes them
 
 - **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.change.Beginning;
 import dev.tallymark.oracle.change.ChangeJudge.Reading;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,22 @@ class LocalDaysTest {
   }
 
   @Test
+  @KnownBug("Expected size: 1 but was: 2")
+  void aDayThatShowsItsWeekdayAloneHasOneTotalWhenItsZoneMoves() {
+    String weekdays = DAILY.formatted("symbol", "format_time(w, \"%a\", z)");
+    var onSundayInUtcAlone =
+        new Fact("scan", "d0", 74 * HOUR, List.of("p1", "d0", 74 * HOUR, "new", 1L));
+
+    assertThat(
+            rows(
+                version(weekdays, "UTC", onSundayInUtcAlone),
+                98,
+                version(weekdays, "America/New_York", onSundayInUtcAlone)))
+        .filteredOn(row -> row.get(1).equals("Sun"))
+        .hasSize(1);
+  }
+
+  @Test
   void allTheDaysThatALongLatenessHeldCatchUp() {
     assertThat(rows(version(BY_DATE + ".late scan 60h", "UTC"), 140, version(BY_DATE, "UTC")))
         .map(row -> row.get(1))
@@ -69,16 +86,17 @@ class LocalDaysTest {
         .containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
   }
 
-  private static Case version(String text, String zone) {
+  private static Case version(String text, String zone, Fact... scans) {
+    var history = new ArrayList<Event>(List.of(scans));
+    history.add(new Event.Close("scan", "d0", 239 * HOUR));
+    history.add(new Event.Close("scan_late", "d0", 239 * HOUR));
     return new Case(
         ReportChanges.SCHEMA,
         Map.of("zone", List.of(List.of("d0", zone)), "stop", List.of()),
         List.of("d0"),
         text,
         0,
-        List.of(
-            new Event.Close("scan", "d0", 239 * HOUR),
-            new Event.Close("scan_late", "d0", 239 * HOUR)));
+        history);
   }
 
   private static List<List<Object>> rows(Case first, long hour, Case second) {
