@@ -216,6 +216,10 @@ final class DepotIntake {
     return false;
   }
 
+  boolean withholdsCredit() {
+    return !blocked.isEmpty() || !withoutCredit.isEmpty();
+  }
+
   boolean hasWaiting() {
     return !late.isEmpty() || backfills.isBusy();
   }

@@ -87,6 +87,7 @@ final class Evaluation implements InputOwner {
   private boolean resting;
   private long workAtRest;
   private long received;
+  private long busyMillis;
   private long bytesFromDepots;
   private long latestVerdict = Time.NEVER;
 
@@ -546,6 +547,15 @@ final class Evaluation implements InputOwner {
   /** The latest stamp of a tuple that has passed a wait, since this twin started. */
   long latestVerdict() {
     return latestVerdict;
+  }
+
+  /** How long its slices have taken in all. */
+  long busyMillis() {
+    return busyMillis;
+  }
+
+  void wasBusyFor(long millis) {
+    busyMillis += millis;
   }
 
   long tuplesReceived() {

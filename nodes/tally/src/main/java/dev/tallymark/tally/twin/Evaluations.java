@@ -456,7 +456,13 @@ final class Evaluations {
     return uncut.contains(program) ? StageCuts.NONE : inputs.of(program);
   }
 
-  private boolean mustWait(long program) {
+  /** The cuts of the programs that are live. */
+  StageCuts usualInput() {
+    return inputs.usual();
+  }
+
+  /** Whether it may not work while the receivers are behind. */
+  boolean mustWait(long program) {
     RunawayGuard guard = requireNonNull(running.get(program)).guard();
     return guard.floods() && guard.stopped().isEmpty();
   }
@@ -718,7 +724,9 @@ final class Evaluations {
           return awake.isTurnOver();
         };
     List<Due> dues = null;
+    long start = clock.steadyMillis();
     boolean hasRested = evaluation.work(inputOf(program), worker, mustYield);
+    evaluation.wasBusyFor(clock.steadyMillis() - start);
     if (evaluation.guard().stopped().isPresent()) {
       awake.remove(program);
     } else if (hasRested) {

@@ -29,6 +29,10 @@ public record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
     return through;
   }
 
+  boolean lagsInLaterStages(StageCuts cuts) {
+    return cuts.at(1) instanceof Cut first && read(cuts) < under(first);
+  }
+
   /** The progress once every stage has finished this cut. */
   public long under(Cut cut) {
     long through = streams.isEmpty() ? furthestOpenStream(cut) : Time.FOR_EVER;
