@@ -93,9 +93,7 @@ public final class Bench {
     surroundings.impose(cluster, settings.seed());
     timetable = new Timetable(settings, history.until() + 1, offsets);
     var pauses = new Pauses(settings.pauses(), settings.seed(), cluster);
-    run =
-        new Run(
-            settings, cluster, timetable, pauses, new Ledger(records), new Totals(), sample::holds);
+    run = new Run(settings, cluster, timetable, pauses, new Ledger(records), new Totals(), sample);
     waits = new WaitRecorder(run);
     gateways = Gateway.forEachDepot(run, this::thread);
     var uplinks = new LinkedHashMap<String, Uplink>(gateways);

@@ -2,6 +2,7 @@ package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.bench.programs.Shape;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -47,7 +48,10 @@ final class Examiner implements AutoCloseable {
     for (String stream :
         List.of("scan", "dispatch", "packed", "customs", "booked", "voided", "moved")) {
       sql.execute(
-          "CREATE TEMP VIEW %s AS FROM memory.main.%s WHERE t BETWEEN getvariable('since') AND getvariable('until')"
+          """
+          CREATE TEMP VIEW %s AS SELECT * EXCLUDE on_journey FROM memory.main.%s
+          WHERE t BETWEEN getvariable('since') AND getvariable('until')
+            AND (on_journey OR getvariable('whole_depots'))"""
               .formatted(stream, stream.equals("scan") ? "followed" : stream));
     }
   }
@@ -59,6 +63,9 @@ final class Examiner implements AutoCloseable {
    */
   Report.Verdict check(Analyst analyst, Consumer<Judge.Expected> each) throws SQLException {
     Deployer.Terms terms = analyst.terms().orElseThrow();
+    // A sampled depot's other parcels lack their scans elsewhere, so millions of them seem lost.
+    sql.execute(
+        "SET VARIABLE whole_depots = " + (analyst.program().shape().scope() == Shape.Scope.DEPOT));
     long promised = Math.max(-1, analyst.promised());
     Map<String, Basis> allowed = model(analyst, FOR_EVER, Math.max(promised, closedAtMost));
     Set<String> earlier =

@@ -27,13 +27,13 @@ final class Judge implements AutoCloseable {
 
   private static final List<String> TABLES =
       List.of(
-          "scan(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, route TEXT, status TEXT, due BIGINT, signer TEXT)",
-          "dispatch(sent BIGINT, parcel TEXT, depot TEXT, onward TEXT, t BIGINT)",
-          "packed(sent BIGINT, item TEXT, container TEXT, depot TEXT, t BIGINT)",
-          "customs(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, action TEXT)",
-          "booked(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, customer TEXT)",
-          "voided(sent BIGINT, parcel TEXT, scanned BIGINT, depot TEXT, t BIGINT)",
-          "moved(sent BIGINT, container TEXT, depot TEXT, t BIGINT)",
+          "scan(on_journey BOOLEAN, sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, route TEXT, status TEXT, due BIGINT, signer TEXT)",
+          "dispatch(on_journey BOOLEAN, sent BIGINT, parcel TEXT, depot TEXT, onward TEXT, t BIGINT)",
+          "packed(on_journey BOOLEAN, sent BIGINT, item TEXT, container TEXT, depot TEXT, t BIGINT)",
+          "customs(on_journey BOOLEAN, sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, action TEXT)",
+          "booked(on_journey BOOLEAN, sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, customer TEXT)",
+          "voided(on_journey BOOLEAN, sent BIGINT, parcel TEXT, scanned BIGINT, depot TEXT, t BIGINT)",
+          "moved(on_journey BOOLEAN, sent BIGINT, container TEXT, depot TEXT, t BIGINT)",
           "account(customer TEXT, level TEXT)",
           "cancelled(parcel TEXT)",
           "calendar(day TEXT, days BIGINT)",
@@ -49,6 +49,8 @@ final class Judge implements AutoCloseable {
   Judge(Ledger ledger, long through) throws SQLException {
     this.ledger = ledger;
     sql.execute("SET temp_directory = '" + ledger.fileOf("spill") + "'");
+    // By default it takes most of the machine's memory and disk, which a fleet may share.
+    sql.execute("SET memory_limit = '8GB'; SET max_temp_directory_size = '16GB'");
     sql.execute("SET VARIABLE through = " + through + "::BIGINT");
     for (String table : TABLES) {
       load(table, table.substring(0, table.indexOf('(')));

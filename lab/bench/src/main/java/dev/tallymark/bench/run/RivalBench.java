@@ -48,7 +48,7 @@ public final class RivalBench {
             pauses,
             new Ledger(records),
             new Totals(),
-            sample::holds);
+            sample);
     waits = new WaitRecorder(run);
     crowd.forEach(program -> listen(program, Analyst.Role.CROWD));
     for (String name : settings.programs()) {

@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 
 /**
  * All of a run that does not depend on what is measured: the traffic, the faults and the verdict.
  *
- * @param kept which facts go into the ledger
+ * @param sample which facts go into the ledger
  */
 public record Run(
     Settings settings,
@@ -23,7 +22,7 @@ public record Run(
     Pauses pauses,
     Ledger ledger,
     Totals totals,
-    Predicate<Fact> kept) {
+    Sample sample) {
   void recordStatics(Traffic traffic) {
     traffic
         .geography()
@@ -54,8 +53,8 @@ public record Run(
     totals.acked().add(facts.size());
     var lines = new StringBuilder();
     for (Fact fact : facts) {
-      if (kept.test(fact)) {
-        fact.appendLine(lines.append(floor).append('\t'));
+      if (sample.holds(fact)) {
+        sample.describe(fact, floor, lines);
       }
     }
     ledger.add(facts.getFirst().stream(), lines);

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * some routes and of some depots. An answer is checked if it names one of those, and its shape says
  * that no other fact bears on it. A history's facts are made again from the seed.
  */
-final class Sample {
+public final class Sample {
   /** About how many facts each of the three parts should have. */
   private static final long FACTS_IN_A_PART = 3_000_000;
 
@@ -65,6 +65,12 @@ final class Sample {
 
   boolean holds(Fact fact) {
     return oneIn == 1 || depots.contains(fact.depot()) || isOnASampledJourney(fact);
+  }
+
+  /** Appends the ledger's line for a fact that it holds. */
+  void describe(Fact fact, long sent, StringBuilder lines) {
+    boolean onJourney = oneIn == 1 || isOnASampledJourney(fact);
+    fact.appendLine(lines.append(onJourney).append('\t').append(sent).append('\t'));
   }
 
   /** Whether it may decide any answer of this program. */
@@ -141,7 +147,7 @@ final class Sample {
           for (Fact fact : upload.facts()) {
             if (wasSent && !upload.late() && wanted.test(fact)) {
               line.setLength(0);
-              fact.appendLine(line.append("0\t"));
+              describe(fact, 0, line);
               ledger.add(fact.stream(), line);
             }
           }

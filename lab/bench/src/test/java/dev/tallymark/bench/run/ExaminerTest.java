@@ -14,11 +14,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Parcels A, B and C are scanned at 10, 20 and 30, and each answer needs a close 5 later. */
+/**
+ * Parcels A, B and C are scanned at 10, 20 and 30, and each answer needs a close 5 later. The scan
+ * of D is in the sample only for its depot.
+ */
 class ExaminerTest {
-  private static final Program SEEN =
-      new Program(
-          "seen", Shape.all().getFirst(), Map.of(), "", "SELECT parcel, t + 5 AS need FROM scan");
+  private Shape.Scope scope = Shape.Scope.PARCEL;
 
   @TempDir Path directory;
 
@@ -27,15 +28,20 @@ class ExaminerTest {
     try (var ledger = new Ledger(directory)) {
       ledger.add(
           "scan",
-          "0\tA\td\t10\tr\tout\t0\ts\n0\tB\td\t20\tr\tout\t0\ts\n0\tC\td\t30\tr\tout\t0\ts\n");
+          """
+          true 0 A d 10 r out 0 s
+          true 0 B d 20 r out 0 s
+          true 0 C d 30 r out 0 s
+          false 0 D d 30 r out 0 s
+          """
+              .replace(' ', '\t'));
     }
   }
 
   private static final Settings SETTINGS =
       new Settings(1, 1, 1, 1, 0, 3, List.of(), 1, Pauses.Mode.NONE, List.of());
 
-  private static Analyst hearing(
-      long since, long start, long progress, Map<String, Integer> needs) {
+  private Analyst hearing(long since, long start, long progress, Map<String, Integer> needs) {
     var unobserved =
         new Analyst.Observer() {
           @Override
@@ -46,8 +52,10 @@ class ExaminerTest {
         };
     var timetable = new Timetable(SETTINGS, 0, new ClockOffsets());
     timetable.warmUp();
+    String query = "SELECT parcel, t + 5 AS need FROM scan";
+    var seen = Program.of(new Shape("seen", Shape.Family.SEALED, 0, scope, "", query));
     var analyst =
-        new Analyst(SEEN, Analyst.Role.CROWD, timetable, new Sample(SETTINGS), unobserved);
+        new Analyst(seen, Analyst.Role.CROWD, timetable, new Sample(SETTINGS), unobserved);
     analyst.accepted(new Deployer.Terms(since, start, "fleet"));
     needs.forEach(
         (row, need) -> analyst.answer(new Heard(0, "t0#1", "", OptionalLong.of(need), "all", row)));
@@ -74,6 +82,16 @@ class ExaminerTest {
   void answersFromBeforeItsStartMayComeAndLaterOnesMust() throws SQLException, IOException {
     assertThat(verdict(hearing(0, 25, 99, Map.of("A", 15)), 99))
         .isEqualTo(new Report.Verdict(1, 0, 1, 0, 0, 0));
+  }
+
+  @Test
+  void onlyAnswersAboutADepotAreJudgedByItsOtherParcels() throws SQLException, IOException {
+    Map<String, Integer> journeys = Map.of("A", 15, "B", 25, "C", 35);
+    assertThat(verdict(hearing(0, -1, 99, journeys), 99))
+        .isEqualTo(new Report.Verdict(3, 0, 0, 0, 0, 0));
+    scope = Shape.Scope.DEPOT;
+    assertThat(verdict(hearing(0, -1, 99, journeys), 99))
+        .isEqualTo(new Report.Verdict(4, 0, 1, 0, 0, 0));
   }
 
   @Test

@@ -47,7 +47,7 @@ class TransportTest {
     }
 
     Peer(Credentials credentials, Address address) throws IOException {
-      var board = new Switchboard(loop, credentials, unsent, tickMillis);
+      var board = new Switchboard(loop, credentials, unsent, TICK_MILLIS);
       transport =
           new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), (_, _) -> {});
       loop.listen(address, () -> transport.start(address, inbox::add));
@@ -67,8 +67,6 @@ class TransportTest {
           });
     }
   }
-
-  private int tickMillis = TICK_MILLIS;
 
   private Peer listed(String name, String secret) throws IOException {
     Address address = addresses.containsKey(name) ? addresses.get(name) : Waits.freeAddress();
@@ -147,8 +145,6 @@ class TransportTest {
 
   @Test
   void largePiecesOfACopyTakeSeveralConnectionsAndHoldUpNothingElse() throws Exception {
-    // On busy cores the relay can pass for silent, and a connection that is ended may lose pieces.
-    tickMillis = 3_600_000;
     Peer lender = listed("lender", "s");
     Peer borrower = listed("borrower", "s");
     var hungUp = new CopyOnWriteArrayList<String>();
