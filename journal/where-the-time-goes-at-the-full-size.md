@@ -164,6 +164,11 @@ It had `--programs missing,alert --analysts 200`, and ran once, for 190 core-hou
 - **The client was healthy, and no punctual scan of 21 million was refused.** So the refusals of the earlier runs were very likely the benchmark's.
 - **The hosts took 34% and 61% from the two twins of one shard,** and those two were the last at most closes. They took 14% from the depots, where the slowest site needed 108 ms at the median close. In the second run that was 4% and 59 ms.
 
+## The question for a rehearsal
+
+A twin now logs which brake holds each program that is behind. One machine has never shown the complete alert's stalls on idle cores, and has no room for 270 million rows at each of four twins behind lines of 40 ms.
+**Which brake holds the alert at that size, and does the benchmark's check of it end?** A quarter of the fleet should say: 150 depots and two shards, on 127 cores. It also rehearses the commands of the next run at the full size.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |

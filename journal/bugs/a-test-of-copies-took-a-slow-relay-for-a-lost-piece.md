@@ -9,4 +9,4 @@
 - The test's peers end a connection that is silent for 1.8 s. A transport may then lose what was on it, and the relay never serves a second call. Stalling the relay's thread on purpose made the test fail. That was taken for the whole cause, and the next run failed again.
 - The relay connected onward from the test's thread, and set its handler afterwards. The peer speaks first, so its greeting could be dropped. With only the first fault mended, the 31st repeat failed.
 
-**Fix.** In this test no connection is ended for silence, and the relay is wired on its own thread. It passes with the stall, and 150 times in a row. It is no laxer, since a connection that held the others up could before have been ended and made again. Other tests cover silence.
+**Fix.** The relay is wired on its own thread. We also turned off the detection of silence in this test, and called that no laxer. An independent, model-written review disagreed: the first cause was only ever shown by a stall that we made, and the change was one of the test's timing. So the detection is on again.

@@ -57,10 +57,22 @@ describe.runIf(hasTls)("with TLS, spares and a retention", () => {
 
   test("she sees a spare take over", async () => {
     await click("link", "Operate");
-    const replica = rows(page, "Depots").filter({ hasText: "d000" }).getByRole("cell").nth(3);
-    await replica.getByText("d000-b").waitFor();
-    signal("d000-b", "SIGKILL");
-    await replica.getByText("d000-c").waitFor();
+    const cells = rows(page, "Depots").filter({ hasText: "d000" }).getByRole("cell");
+    const shown = () => Promise.all([2, 3].map((column) => cells.nth(column).innerText()));
+    const pair = async (): Promise<string[]> => {
+      const [depot] = JSON.parse(await call("GET", `${tally}/fleet`)).depots;
+      return [depot.owner, depot.replica];
+    };
+    const isShown = async () => String(await shown()) === String(await pair());
+    await expect.poll(isShown, patiently).toBe(true);
+
+    // Any stall may have changed the pair since the fleet began. Later calls go to d000-a.
+    const [lost, left] = (await pair()).includes("d000-b") ? ["b", "c"] : ["c", "b"];
+    signal(`d000-${lost}`, "SIGKILL");
+    await expect
+      .poll(async () => (await shown()).sort(), patiently)
+      .toEqual(["d000-a", `d000-${left}`]);
+    await expect.poll(isShown, patiently).toBe(true);
   });
 
   test("she sees what a write-off leaves out, in the export too", async () => {
