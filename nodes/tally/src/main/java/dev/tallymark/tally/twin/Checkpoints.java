@@ -79,14 +79,22 @@ final class Checkpoints {
   /** The time between checkpoints, as a multiple of the work that the last one was. */
   private static final long CHECKPOINT_REST = 50;
 
+  /** A restart must derive again all that came in a rest, so a costly checkpoint gets less. */
+  private static final long LONGEST_USUAL_REST_MILLIS = 4 * CHECKPOINT_MILLIS;
+
+  private static final long LEAST_REST = 3;
+
   /** A program that has had no rest for this part of the patience is paused. */
   private static final int PAUSE_DIVISOR = 10;
 
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
-  /** No step is much longer than this. */
+  /** No step is much longer than this, where answers may be waiting for it. */
   private static final long STEP_MILLIS = 2;
+
+  /** Elsewhere a step that writes a large program takes as long as the twin's other work did. */
+  private static final long LONG_STEP_MILLIS = 24;
 
   /** A longer step was held up by a pause or by the disk, which says nothing of the next one. */
   private static final long LONGEST_STEP_MILLIS = 200;
@@ -118,6 +126,7 @@ final class Checkpoints {
   private final Places places;
   private final DiskRoom room;
   private final BooleanSupplier isFirstTwin;
+  private final boolean isCritical;
   private final Alarm step;
   private @Nullable Saving saving;
 
@@ -126,7 +135,7 @@ final class Checkpoints {
 
   private Optional<PlanFile> planFile = Optional.empty();
   private long spentMillis;
-
+  private long stepEndedAt;
   private long syncedBytes;
   private boolean unsaved;
 
@@ -160,6 +169,7 @@ final class Checkpoints {
     schemas = genesis.schemas();
     statics = genesis.knownStatics();
     this.isFirstTwin = isFirstTwin;
+    isCritical = shard.lane().isCritical();
     blob = new Blob(host.disk(), keyOf(shard));
     step = new Alarm(host.clock(), this::step);
     awaitTurn();
@@ -315,8 +325,9 @@ final class Checkpoints {
     }
     long start = now();
     if (rows == null) {
-      saving.programs.step(start + STEP_MILLIS);
+      saving.programs.step(start + STEP_MILLIS, start + writingMillis());
     }
+    stepEndedAt = now();
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
     syncIfDue(saving.draft);
     boolean impatient =
@@ -331,15 +342,27 @@ final class Checkpoints {
       if (now() - saving.since >= CHECKPOINT_PATIENCE_MILLIS / PAUSE_DIVISOR) {
         saving.programs.pauseTheAwake();
       }
-      long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
-      step.within(
-          mustBegin
-                  || mustEnd
-                  || (isHurried && syncedBytes > 0)
-                  || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
-              ? 1 + (now() - start)
-              : 1_000 - intoSecond);
+      step.within(restAfterStep(now() - start));
     }
+  }
+
+  private long writingMillis() {
+    return isCritical || evaluations.arePassingOnAClose()
+        ? STEP_MILLIS
+        : Math.clamp(now() - stepEndedAt, 2 * STEP_MILLIS, LONG_STEP_MILLIS);
+  }
+
+  private long restAfterStep(long tookMillis) {
+    if (!isCritical && saving != null && saving.programs.isWriting()) {
+      return evaluations.areAtRest() ? 1 : 1 + tookMillis / 2;
+    }
+    long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
+    return mustBegin
+            || mustEnd
+            || (isHurried && syncedBytes > 0)
+            || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
+        ? 1 + tookMillis
+        : 1_000 - intoSecond;
   }
 
   private void tryLater() {
@@ -469,10 +492,9 @@ final class Checkpoints {
    * Twins take turns. Periods are powers of two, so those that differ still never start together.
    */
   private void awaitTurn() {
-    long period =
-        CHECKPOINT_MILLIS
-            * Long.highestOneBit(
-                Math.max(1, 2 * CHECKPOINT_REST * spentMillis / CHECKPOINT_MILLIS));
+    long longest = Math.max(LONGEST_USUAL_REST_MILLIS, 2 * LEAST_REST * spentMillis);
+    long rest = Math.clamp(2 * CHECKPOINT_REST * spentMillis, CHECKPOINT_MILLIS, longest);
+    long period = CHECKPOINT_MILLIS * Long.highestOneBit(rest / CHECKPOINT_MILLIS);
     dueAt = mustBegin ? now() : nextTurn(period);
     step.by(dueAt);
   }

@@ -22,6 +22,9 @@ final class ProgramSaves {
   /** Thousands of small programs are saved in at least so many steps. */
   private static final int STEPS = 50;
 
+  /** More than any machine writes. It ends a step under a clock that stands still. */
+  private static final int SLICES_A_MILLI = 2;
+
   private final Evaluations evaluations;
   private final FileStore folder;
   private final Blob.Draft draft;
@@ -117,8 +120,10 @@ final class ProgramSaves {
     }
   }
 
-  /** Saves some more, and starts nothing new after this time. */
-  void step(long untilMillis) {
+  /**
+   * Starts nothing new after the first time, and goes on with what it has begun until the second.
+   */
+  void step(long untilMillis, long writeUntilMillis) {
     Workers workers = evaluations.arrangements().workers();
     Stream<Evaluation> begun = writing.keySet().stream().map(id -> requireNonNull(left.get(id)));
     Stream<Evaluation> resting =
@@ -133,7 +138,7 @@ final class ProgramSaves {
             1,
             (one, _) ->
                 one.equals(chosen.getFirst()) || clock.steadyMillis() <= untilMillis
-                    ? Optional.of(saveSome(one))
+                    ? Optional.of(saveSome(one, writeUntilMillis))
                     : Optional.empty());
     saves.stream().flatMap(Optional::stream).forEach(this::file);
   }
@@ -172,12 +177,15 @@ final class ProgramSaves {
   }
 
   /** On a worker. */
-  private ProgramSave saveSome(Evaluation evaluation) {
+  private ProgramSave saveSome(Evaluation evaluation, long untilMillis) {
     ProgramSave save =
         writing.get(evaluation.id()) instanceof ProgramSave begun
             ? begun
             : new ProgramSave(evaluation, folder);
-    save.step();
+    long slices = SLICES_A_MILLI * (untilMillis - clock.steadyMillis());
+    do {
+      save.step();
+    } while (!save.hasEnded() && --slices > 0 && clock.steadyMillis() < untilMillis);
     return save;
   }
 
