@@ -30,4 +30,4 @@ An independent, model-written attempt to break it, on real processes, found five
 | A scanner with no key inherited another's used-up time | They have one `Origin` | As above |
 | A stalled upload was saved, but not its resend or its queue | Closes leapt to the present within 40 ms of its end | A broken connection counts as a refusal, and old scans behind a slow call begin a backlog |
 
-A second attempt found that those queues had no end: a scanner whose clock was stuck, beside one that kept hanging up, stopped all closes. A queue now counts only while it moves (`norDoThoseOfAScannerWhoseClockIsStuck`, which failed first). That last change has had no such attempt. A clock that merely runs slow looks like a queue, and holds the closes for as long as some call is refused.
+A second attempt found that those queues had no end: a scanner whose clock was stuck, beside one that kept hanging up, stopped all closes. A queue now counts only while it moves (`norDoThoseOfAScannerWhoseClockIsStuck`, which failed first). That was not enough either: [closes now have a floor](bugs/stuck-clocks-held-the-closes-without-bound.md).

@@ -1,6 +1,5 @@
 package dev.tallymark.depot;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,9 +24,6 @@ final class AwaitedCalls {
   /** Refusals that are further apart are not those of one call. */
   private static final long MEMORY_MILLIS = 10_000;
 
-  /** Between two readings of the time of day against the steady time. */
-  private static final long JITTER_MILLIS = 20;
-
   private static final int MAX_SENDERS = 16_384;
 
   private record Span(long came, long until) {
@@ -45,9 +41,6 @@ final class AwaitedCalls {
 
   /** All that are to be sent again, as one: a retry need not say which call it repeats. */
   private Optional<Span> retries = Optional.empty();
-
-  /** How far the scanners' queues had come when their last batches were taken, the least first. */
-  private final ArrayDeque<Span> queues = new ArrayDeque<>();
 
   private Optional<Overdue> overdue = Optional.empty();
 
@@ -94,26 +87,6 @@ final class AwaitedCalls {
     }
   }
 
-  /**
-   * A batch of old scans was taken. The next that is refused may have scans of nearly that time.
-   */
-  void tookBacklog(long scannedAt, long now) {
-    if (!queues.isEmpty() && Math.abs(queues.getFirst().came - scannedAt) <= JITTER_MILLIS) {
-      return; // A queue moves. These are the scans of a clock that is stuck.
-    }
-    while (!queues.isEmpty() && queues.getLast().came >= scannedAt) {
-      queues.removeLast();
-    }
-    queues.add(new Span(scannedAt, now + RETRY_MILLIS + MAX_AGE_MILLIS));
-    forgetQueues(now);
-  }
-
-  private void forgetQueues(long now) {
-    while (!queues.isEmpty() && queues.getFirst().until <= now) {
-      queues.removeFirst();
-    }
-  }
-
   /** No report could come while this process stood still. */
   void paused(long millis) {
     underWay.replaceAll((_, lease) -> new Span(lease.came, lease.until + millis));
@@ -131,10 +104,8 @@ final class AwaitedCalls {
     if (!awaitsRetries(now)) {
       return oldest;
     }
-    forgetQueues(now);
     long refused = Math.max(retries.orElseThrow().came, now - MAX_AGE_MILLIS);
-    long queued = queues.isEmpty() ? refused : Math.min(refused, queues.getFirst().came);
-    return OptionalLong.of(Math.min(oldest.orElse(queued), queued));
+    return OptionalLong.of(Math.min(oldest.orElse(refused), refused));
   }
 
   /** A call that came in time may be a retry, and is awaited as that while it is under way. */

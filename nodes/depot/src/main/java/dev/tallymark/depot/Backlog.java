@@ -50,18 +50,27 @@ final class Backlog {
 
   /** A grace has begun. It lasts until one steady time, and a backlog counts until the other. */
   void expect(long closedThrough, long graceUntil, long until) {
+    awaitLonger(closedThrough, graceUntil, until);
     resumedAt = lead.now();
-    leastClose = closedThrough;
-    idleSince = Math.max(idleSince, graceUntil);
-    endsAt = Math.max(endsAt, until);
     periodEndsAt = clock.steadyMillis() + PERIOD_MILLIS;
     delay = 0;
     earlierDelay = Long.MAX_VALUE;
     isSteady = false;
   }
 
+  /** The same outage goes on. Later scans do not become its own, or it might never end. */
+  void awaitLonger(long closedThrough, long graceUntil, long until) {
+    leastClose = closedThrough;
+    idleSince = Math.max(idleSince, graceUntil);
+    endsAt = Math.max(endsAt, until);
+  }
+
+  boolean isExpected() {
+    return clock.steadyMillis() < endsAt;
+  }
+
   boolean isComing() {
-    return clock.steadyMillis() < endsAt && coming.areAny();
+    return isExpected() && coming.areAny();
   }
 
   /** The batch will be in the log by the next task. The next may come so long after its reply. */

@@ -26,8 +26,7 @@ final class Calls {
     /** The age of the oldest call here whose facts may not have reached the owner. */
     void factsUnderWay(OptionalLong ageMillis);
 
-    /** A call of that age was told to try again, or has been under way for too long. */
-    void factsMissed(Depot.Origin sender, long ageMillis);
+    void factsMissed(MissedCall call);
   }
 
   private static final long SWEEP_MILLIS = 250;
@@ -93,14 +92,20 @@ final class Calls {
 
     @Override
     public void turnedAway() {
-      if (uploads.contains(this)) {
-        missed();
-      }
+      missed(true);
       ended();
     }
 
-    void missed() {
-      route.factsMissed(sender, clock.steadyMillis() - came);
+    @Override
+    public void brokenOff() {
+      missed(false);
+      ended();
+    }
+
+    void missed(boolean wasRefused) {
+      if (uploads.contains(this)) {
+        route.factsMissed(new MissedCall(sender, clock.steadyMillis() - came, wasRefused));
+      }
     }
   }
 
@@ -209,7 +214,7 @@ final class Calls {
     uploads.stream()
         .findFirst()
         .filter(upload -> now - upload.came > AwaitedCalls.MAX_AGE_MILLIS)
-        .ifPresent(Upload::missed);
+        .ifPresent(upload -> upload.missed(false));
     report();
     sweepLater();
   }

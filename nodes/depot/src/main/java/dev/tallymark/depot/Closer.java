@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
  * cannot be, and afterwards waits for the backlog (I2). Nor does the time count that a call spends
  * within the site: closes go by when the oldest of the {@link AwaitedCalls} came.
  *
+ * <p>Whatever scanners do, they keep the closes no further behind than one call may. Only the
+ * site's own outages and refusals excuse more, and then closes follow the {@link ScannerQueues}.
+ *
  * <p>Commits that are always slow are no outage. Closes then go on, behind the scanners that wait.
  */
 final class Closer {
@@ -53,6 +56,7 @@ final class Closer {
   private final Lead lead;
   private final LongConsumer close;
   private final AwaitedCalls awaited = new AwaitedCalls();
+  private final ScannerQueues queues = new ScannerQueues();
   private long allowance;
   private boolean stopped;
 
@@ -60,6 +64,9 @@ final class Closer {
   private long due;
   private long holdUntil;
   private long heldByASlowCallAt = Long.MIN_VALUE;
+
+  /** Until then, it may be the site itself that has put its scanners behind. */
+  private long excusedUntil = Long.MIN_VALUE;
 
   /** The steady time that the last close went by, or at which the first outage since then ended. */
   private long upToDateAt;
@@ -115,13 +122,15 @@ final class Closer {
     stopped = true;
   }
 
-  /**
-   * A call of that age has not been taken, and may come again. Its scanner's queue then follows.
-   */
-  void factsMissed(Depot.Origin sender, long ageMillis) {
+  /** If it comes again, its scanner's queue follows. */
+  void factsMissed(MissedCall call) {
+    long steady = clock.steadyMillis();
     stretchMillis = isHolding() ? stretchMillis : SHORT_GRACE_MILLIS;
-    if (awaited.missed(sender, clock.steadyMillis(), ageMillis)) {
-      expectBacklog(AwaitedCalls.RETRY_MILLIS);
+    if (awaited.missed(call.sender(), steady, call.ageMillis())) {
+      expectBacklog(AwaitedCalls.RETRY_MILLIS, !backlog.isExpected());
+      if (call.wasRefused()) {
+        excusedUntil = Math.max(excusedUntil, steady + ScannerQueues.PATIENCE_MILLIS);
+      }
     }
   }
 
@@ -166,12 +175,11 @@ final class Closer {
     long steady = clock.steadyMillis();
     boolean followsASlowCall = heldByASlowCallAt > steady - RECHECK_MILLIS;
     long scanned = isHolding() || followsASlowCall ? oldest.getAsLong() : Long.MAX_VALUE;
-    if (scanned <= lead.now() - allowance) {
+    if (scanned <= lead.now() - allowance && queues.took(scanned, steady)) {
       if (!isHolding()) {
-        expectBacklog(AwaitedCalls.RETRY_MILLIS);
+        expectBacklog(AwaitedCalls.RETRY_MILLIS, true);
       }
       backlog.took(scanned, stretchMillis);
-      awaited.tookBacklog(steady - (lead.now() - scanned), steady);
     }
   }
 
@@ -217,19 +225,24 @@ final class Closer {
       awaited.wasOut(outage);
       hold(noCallFailed ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
-    if (steady < holdUntil || backlog.holdsEveryClose()) {
-      sleep(steady < holdUntil ? holdUntil - steady : SHORT_GRACE_MILLIS);
+    if (steady < holdUntil) {
+      sleep(holdUntil - steady);
       return;
     }
     long now = lead.now();
-    long came = awaited.oldest(steady).orElse(Long.MAX_VALUE);
+    long came = oldestAwaited(steady, now);
     // A quick call delays no close, unless it came during a grace.
     boolean mayBringBacklog = came <= holdUntil;
-    if (mayBringBacklog || came < steady - PAUSE_MILLIS) {
-      if (!mayBringBacklog) {
-        closeAsAt(now - (steady - came));
-        heldByASlowCallAt = came < steady - SECOND ? steady : heldByASlowCallAt;
+    if (mayBringBacklog || backlog.holdsEveryClose()) {
+      if (leastAsAt() - allowance >= closedThrough + SECOND) {
+        closeAsAt(leastAsAt());
       }
+      sleep(SHORT_GRACE_MILLIS);
+      return;
+    }
+    if (came < steady - PAUSE_MILLIS) {
+      closeAsAt(now - (steady - came));
+      heldByASlowCallAt = came < steady - SECOND ? steady : heldByASlowCallAt;
       sleep(SHORT_GRACE_MILLIS);
       return;
     }
@@ -240,15 +253,30 @@ final class Closer {
             : SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
   }
 
+  /** When the oldest call came, or the scans were made that a retry may bring. */
+  private long oldestAwaited(long steady, long now) {
+    long came = awaited.oldest(steady).orElse(Long.MAX_VALUE);
+    OptionalLong queued = queues.hindmost(steady);
+    return queued.isPresent() && awaited.awaitsRetries(steady)
+        ? Math.min(came, steady - (now - queued.getAsLong()))
+        : came;
+  }
+
+  /** The earliest time of day that scanners can make a close go by. */
+  private long leastAsAt() {
+    return clock.steadyMillis() < excusedUntil ? 0 : lead.now() - AwaitedCalls.MAX_AGE_MILLIS;
+  }
+
   /** Returns the time of day that the close went by. */
   private long closeAsAt(long timeOfDay) {
-    long asAt = timeOfDay;
+    long asAt = Math.min(timeOfDay - allowance, backlog.limit(allowance)) + allowance;
+    asAt = Math.max(asAt, leastAsAt());
     if (slownessMillis() > 0) {
       // The allowance bears as much of a slow commit as it does of any other.
       long excess = slownessMillis() - PAUSE_MILLIS;
-      asAt = Math.min(timeOfDay - excess - allowance, waiting.limit()) + allowance;
+      long byCommits = Math.max(timeOfDay, asAt) - excess;
+      asAt = Math.min(Math.min(asAt, byCommits) - allowance, waiting.limit()) + allowance;
     }
-    asAt = Math.min(asAt - allowance, backlog.limit(allowance)) + allowance;
     upToDateAt = clock.steadyMillis() - (lead.now() - asAt);
     hasBeenOut = false;
     long through = asAt - Math.floorMod(asAt, SECOND) - allowance;
@@ -293,17 +321,24 @@ final class Closer {
   }
 
   private void hold(long grace) {
-    expectBacklog(grace);
+    expectBacklog(grace, true);
     holdUntil = Math.max(holdUntil, clock.steadyMillis() + grace);
+    excusedUntil = Math.max(excusedUntil, endOfBacklog(grace));
   }
 
-  private void expectBacklog(long grace) {
+  private void expectBacklog(long grace, boolean isNew) {
     long steady = clock.steadyMillis();
     stretchMillis = Math.max(isHolding() ? stretchMillis : SHORT_GRACE_MILLIS, grace / 4);
-    backlog.expect(
-        closedThrough,
-        Math.max(holdUntil, steady + grace),
-        steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
+    long graceUntil = Math.max(holdUntil, steady + grace);
+    if (isNew) {
+      backlog.expect(closedThrough, graceUntil, endOfBacklog(grace));
+    } else {
+      backlog.awaitLonger(closedThrough, graceUntil, endOfBacklog(grace));
+    }
+  }
+
+  private long endOfBacklog(long grace) {
+    return clock.steadyMillis() + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace);
   }
 
   private void sleep(long millis) {

@@ -144,6 +144,9 @@ public interface Depot {
 
     /** It has ended, and its sender was told to try again. */
     default void turnedAway() {}
+
+    /** Its sender has hung up, and is likely to send it again. */
+    default void brokenOff() {}
   }
 
   /** An append has begun to arrive. */

@@ -334,7 +334,8 @@ public final class DepotNode implements Depot {
         response -> {
           if (response instanceof Response.Replied(Reply reply)
               && (reply instanceof Overloaded || reply instanceof Unavailable)) {
-            request.sender().ifPresent(it -> factsMissed(it, host.clock().steadyMillis() - came));
+            long age = host.clock().steadyMillis() - came;
+            request.sender().ifPresent(it -> factsMissed(new MissedCall(it, age, true)));
           }
           done.accept(response);
         };
@@ -350,11 +351,11 @@ public final class DepotNode implements Depot {
     return calls.upload(origin);
   }
 
-  private void factsMissed(Origin sender, long ageMillis) {
+  private void factsMissed(MissedCall call) {
     if (owner != null) {
-      owner.factsMissed(sender, ageMillis);
+      owner.factsMissed(call);
     } else if (site != null) {
-      site.member.reportFactsMissed(sender, ageMillis);
+      site.member.reportFactsMissed(call);
     }
   }
 
@@ -523,9 +524,9 @@ public final class DepotNode implements Depot {
     }
 
     @Override
-    public void peerMissedFacts(Origin sender, long ageMillis) {
+    public void peerMissedFacts(MissedCall call) {
       if (owner != null) {
-        owner.factsMissed(sender, ageMillis);
+        owner.factsMissed(call);
       }
     }
 
@@ -585,8 +586,8 @@ public final class DepotNode implements Depot {
     }
 
     @Override
-    public void factsMissed(Origin sender, long ageMillis) {
-      DepotNode.this.factsMissed(sender, ageMillis);
+    public void factsMissed(MissedCall call) {
+      DepotNode.this.factsMissed(call);
     }
 
     @Override

@@ -293,9 +293,9 @@ final class Owner {
     }
   }
 
-  void factsMissed(Depot.Origin sender, long ageMillis) {
+  void factsMissed(MissedCall call) {
     if (closer != null) {
-      closer.factsMissed(sender, ageMillis);
+      closer.factsMissed(call);
     }
   }
 

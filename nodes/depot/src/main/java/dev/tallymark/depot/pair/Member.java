@@ -2,8 +2,8 @@ package dev.tallymark.depot.pair;
 
 import static dev.tallymark.depot.pair.SiteTimes.TIMES;
 
-import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.MissedCall;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
@@ -49,7 +49,7 @@ public final class Member {
 
     void peerHasFactsUnderWay(String from, OptionalLong ageMillis);
 
-    void peerMissedFacts(Depot.Origin sender, long ageMillis);
+    void peerMissedFacts(MissedCall call);
 
     /** Whether any of this node's clients waits for an answer. */
     boolean holdsCalls();
@@ -276,8 +276,8 @@ public final class Member {
     tellOwnerIfHeard(new Message.FactsUnderWay(ageMillis));
   }
 
-  public void reportFactsMissed(Depot.Origin sender, long ageMillis) {
-    tellOwnerIfHeard(new Message.FactsMissed(sender, ageMillis));
+  public void reportFactsMissed(MissedCall call) {
+    tellOwnerIfHeard(new Message.FactsMissed(call));
   }
 
   /** A node that can send but not receive fails every call, and must not stop the closes. */
@@ -469,8 +469,7 @@ public final class Member {
       case Message.Search order -> mending.receive(from.name, order);
       case Message.Searches reply -> mending.receive(from.name, reply);
       case Message.FactsUnderWay(OptionalLong age) -> listener.peerHasFactsUnderWay(from.name, age);
-      case Message.FactsMissed(Depot.Origin sender, long age) ->
-          listener.peerMissedFacts(sender, age);
+      case Message.FactsMissed(MissedCall call) -> listener.peerMissedFacts(call);
       case Message.WasBusy(long millis) -> allowForCallsOf(millis);
       case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);

@@ -1,7 +1,7 @@
 package dev.tallymark.depot.pair;
 
-import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.MissedCall;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Permit;
@@ -124,7 +124,7 @@ sealed interface Message {
   record FactsUnderWay(OptionalLong ageMillis) implements Message {}
 
   /** To the owner: the sender has told a call to try again, or has had it for too long. */
-  record FactsMissed(Depot.Origin sender, long ageMillis) implements Message {}
+  record FactsMissed(MissedCall call) implements Message {}
 
   /** One call has kept the sender silent for so long, and may do the same to any owner. */
   record WasBusy(long millis) implements Message {}

@@ -1,7 +1,7 @@
 package dev.tallymark.depot.pair;
 
-import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.MissedCall;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
@@ -56,10 +56,7 @@ final class Wire {
       case Message.Ping _ -> out.octet(15);
       case Message.Pong _ -> out.octet(16);
       case Message.FactsUnderWay m -> out.octet(30).natural(m.ageMillis().orElse(-1) + 1);
-      case Message.FactsMissed m -> {
-        m.sender().write(out.octet(31));
-        out.natural(m.ageMillis());
-      }
+      case Message.FactsMissed m -> m.call().write(out.octet(31));
       case Message.WasBusy m -> out.octet(40).natural(m.millis());
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
@@ -150,7 +147,7 @@ final class Wire {
         long age = in.natural() - 1;
         yield new Message.FactsUnderWay(age < 0 ? OptionalLong.empty() : OptionalLong.of(age));
       }
-      case 31 -> new Message.FactsMissed(Depot.Origin.read(in), in.natural());
+      case 31 -> new Message.FactsMissed(MissedCall.read(in));
       case 40 -> new Message.WasBusy(in.natural());
       case 11 -> new Message.Heavy(in.natural());
       case 12 -> new Message.Rebase(in.fixed(), Base.read(in));

@@ -23,7 +23,7 @@ final class UploadWatch {
   private void finished(Exchange exchange) {
     int status = exchange.response().getStatusCode();
     if (!exchange.response().headWritten()) {
-      turnedAway(); // Its sender has hung up, and is likely to send it again.
+      tell(_ -> upload.brokenOff());
     } else if (status != 429 && status != 503) {
       ended();
     } else if (exchange.request().isEnded()) {

@@ -126,6 +126,11 @@ class ApiTest {
         public void turnedAway() {
           uploadNews.add("turned away");
         }
+
+        @Override
+        public void brokenOff() {
+          uploadNews.add("broken off");
+        }
       };
     }
 
@@ -635,7 +640,9 @@ class ApiTest {
       }
       sockets.getLast().close();
       until(() -> uploadNews.size() == 2);
-      assertThat(uploadNews).as("it may send it again").containsExactly("began", "turned away");
+      assertThat(uploadNews)
+          .as("it may send it again")
+          .containsExactly("began", stream.equals("added") ? "turned away" : "broken off");
     }
   }
 
