@@ -272,7 +272,7 @@ final class Fleet implements Runner {
       if (held.orElse(null) instanceof Cut cut) {
         held = Optional.empty();
         fetchLinks();
-        pump.engine().advance(cut);
+        pump.advance(cut);
       }
     }
 
@@ -291,7 +291,7 @@ final class Fleet implements Runner {
       if (fetchesLinks()) {
         held = Optional.of(meet);
       } else {
-        pump.engine().advance(meet);
+        pump.advance(meet);
       }
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Quotas;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -22,19 +23,37 @@ class RunawayBesideExpiryTest {
       o(t) :- last(_, t), last(_, u), (t * u) % 1000003 = 1000004 + t - t.
       """;
 
+  private static final String ENDLESS_ROW =
+      """
+      .decl last(item: symbol, at: time)
+      last(i, t) :- packed{item: i, at: t}, !{ packed{item: i, at: u}, t < u, u <= t + 1h }.
+      .decl o(at: time) .output o
+      o(t) :- last(i, t), n = range(0, 1000000000000 + strlen(i)), n < 0.
+      """;
+
   @Test
   void scansExpireBesideAProgramThatRests() {
     assertThat(aScanExpiresBeside(Reviser.hits("never"))).isTrue();
   }
 
   @Test
-  @KnownBug("the scans beside a runaway")
   void andBesideARunaway() {
     assertThat(aScanExpiresBeside(RUNAWAY)).as("the scans beside a runaway").isTrue();
   }
 
+  /** Its input has earned it far more work than the quota. */
+  @Test
+  void andBesideOneThatNeverEndsARowWhichIsSuspended() {
+    var quotas = new Quotas(400_000, 128 << 20, 40);
+    var fleet = new ScriptedFleet(1, 2, 1, quotas, _ -> 1 << 30);
+    assertThat(aScanExpiresBeside(ENDLESS_ROW, fleet)).isTrue();
+  }
+
   private static boolean aScanExpiresBeside(String program) {
-    var fleet = new ScriptedFleet(1, 2, 1);
+    return aScanExpiresBeside(program, new ScriptedFleet(1, 2, 1));
+  }
+
+  private static boolean aScanExpiresBeside(String program, ScriptedFleet fleet) {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.deploy("seen", Reviser.hits("arrive"));
     var other = fleet.deploy("other", program);

@@ -98,6 +98,11 @@ public interface Engine {
     /** Writes about so many more rows, and says whether that was all. Not during a run. */
     boolean write(OutputStream out, int rows) throws IOException;
 
+    /** Whether nothing can be written until the engine has run to the end of its present row. */
+    default boolean awaitsRow() {
+      return false;
+    }
+
     /** Until it has ended or been abandoned, the engine holds on to rows for it. */
     void abandon();
 
@@ -191,6 +196,9 @@ public interface Engine {
    * The same, but it may leave out rows that earlier layers have. An engine is restored from the
    * new layer, followed by {@linkplain Saving#olderLayers those that it lies on}, newest first.
    *
+   * <p>An engine that takes no facts need not be at rest. It saves the work that it has left, and
+   * must be given again only the cuts that it has not finished.
+   *
    * @param hasLastSave whether the caller has all the layers that the last call led to, or before
    *     any call those that the engine was restored from
    */
@@ -218,14 +226,20 @@ public interface Engine {
   /** About how many candidates wait for their needs. */
   long pendingCandidates();
 
+  /** How many tuples it has been given or has derived, and has yet to derive anything from. */
+  long unjoinedRows();
+
   /** About how much memory the state takes. */
   long stateBytes();
 
   /** About how much of that is on the heap, wherever its {@link Pages} are. */
   long unpagedBytes();
 
-  /** The part of that which is input that it has yet to look at. */
+  /** How much input it has yet to look at, however that is kept. */
   long queuedBytes();
+
+  /** The part of {@link #unpagedBytes} that is such input. */
+  long unpagedQueuedBytes();
 
   /** The part of its compiled rules that any engine may have, and that is not counted as state. */
   long basicCodeBytes();

@@ -63,6 +63,9 @@ public final class RunawayGuard {
   private static final long LEAST_READ_AHEAD_BYTES = 512 << 10;
   private static final long MOST_READ_AHEAD_BYTES = 32 << 20;
 
+  /** Of the quota of work, for one row. */
+  private static final long ROW_PART = 4;
+
   private static final long STRAIN_MILLIS = 5_000;
   private static final long STRAIN_WORK = 100_000_000;
   private static final long FLOOD_BYTES = 256 << 10;
@@ -281,6 +284,20 @@ public final class RunawayGuard {
               + " recursion that never ends, a huge range, or a short tick with an early `since`");
     }
     return done && stopped == null;
+  }
+
+  /**
+   * A checkpoint has waited for so many steps, which all went into one row. Until that ends nothing
+   * is saved, so no fact expires and no outbox is trimmed.
+   */
+  public void keepsSaveWaiting(long steps) {
+    if (steps > maxWork / ROW_PART) {
+      stop(
+          "it worked for "
+              + maxWork / ROW_PART
+              + " steps on one row, and could not be saved meanwhile; look for a huge range, or"
+              + " atoms that share no variable");
+    }
   }
 
   /** Says how much memory it has now. That may stop it, or another. */

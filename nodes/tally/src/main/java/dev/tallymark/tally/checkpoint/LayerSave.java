@@ -22,7 +22,7 @@ public final class LayerSave {
   private FileStore.@Nullable Writer file;
   private long bytesWritten;
 
-  /** The engine must be at rest. {@code before} is its last save, or none to save it whole. */
+  /** {@code before} is the engine's last save, or none to save it whole. */
   public LayerSave(Engine engine, StageLayers before, FileStore folder) {
     this.before = before;
     this.folder = folder;
@@ -43,6 +43,11 @@ public final class LayerSave {
             ? new SavedLayer.Inline(inline.toBytes())
             : new SavedLayer.InFile(file.finish());
     return Optional.of(before.with(saving.olderLayers(), layer));
+  }
+
+  /** See {@link Engine.Saving#awaitsRow}. */
+  public boolean awaitsRow() {
+    return saving.awaitsRow();
   }
 
   public long bytesWritten() {

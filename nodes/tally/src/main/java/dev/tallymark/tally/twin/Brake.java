@@ -5,9 +5,6 @@ enum Brake {
   /** It has work, and needs only the twin's thread or a worker. */
   THREAD,
 
-  /** It takes nothing new until a checkpoint has begun to save it. */
-  PAUSE,
-
   /** It sends much, and no receiver has taken all that is in some outbox. */
   OUTBOX,
 

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Saves a twin in short steps, while it goes on working.
  *
- * <p>What the twin has been given is noted first, each program is saved when it is next at rest or
- * has been paused, then the rows are written to files and synced, and what the twin has sent is
- * noted last. So no claim is newer than the state behind it, and no state is newer than the
- * outboxes (I4). After a restart, what came in between comes again, as a repeat.
+ * <p>What the twin has been given is noted first, each program is saved with the work that it has
+ * left, then the rows are written to files and synced, and what the twin has sent is noted last. So
+ * no claim is newer than the state behind it, and no state is newer than the outboxes (I4). After a
+ * restart, what came in between comes again, as a repeat.
  */
 final class Checkpoints {
   /** The parts of a twin that are not its programs. */
@@ -84,9 +84,6 @@ final class Checkpoints {
 
   private static final long LEAST_REST = 3;
 
-  /** A program that has had no rest for this part of the patience is paused. */
-  private static final int PAUSE_DIVISOR = 10;
-
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
@@ -110,6 +107,7 @@ final class Checkpoints {
   /** Of the free room. Files that only the last checkpoint needs should not take more. */
   private static final int DROPPED_PART = 4;
 
+  private static final long RETRY_MILLIS = Math.min(1_000, CHECKPOINT_MILLIS);
   private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
   private static final long LONGEST_DELAY_MILLIS = 6 * CHECKPOINT_MILLIS;
 
@@ -271,11 +269,11 @@ final class Checkpoints {
         : "syncs the files of its checkpoint after %d s".formatted(seconds);
   }
 
-  /** Whether the checkpoint has waited for a good while for the program to come to rest. */
+  /** Whether the checkpoint has waited for a good while for the program to end a row. */
   boolean isHeldUpBy(long program) {
     return saving instanceof Saving current
         && now() - current.since > CHECKPOINT_PATIENCE_MILLIS / 2
-        && current.programs.lacks(program);
+        && current.programs.awaits(program);
   }
 
   /** Whether the program is being written just now. */
@@ -303,17 +301,23 @@ final class Checkpoints {
       step.within(Math.min(now() - before, LONGEST_STEP_MILLIS) + 1);
       return;
     }
-    if ((now() < putOffUntil && !mustBegin && !mustEnd) || places.isLent()) {
-      tryLater();
-      return;
-    }
     if (saving != null) {
       saving.programs.setAsideGone();
+    }
+    if ((now() < putOffUntil && !mustBegin && !mustEnd) || places.isLent()) {
+      if (saving != null && saving.programs.isWriting() && hasRoom()) {
+        saving.programs.writeOpenStages(now() + writingMillis());
+        stepEndedAt = now();
+        step.within(saving.programs.isWriting() ? STEP_MILLIS : RETRY_MILLIS);
+      } else {
+        step.within(RETRY_MILLIS);
+      }
+      return;
     }
     unsaved |= saving == null && evaluations.purgedThrough() > erasedThrough;
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
-      tryLater();
+      step.within(RETRY_MILLIS);
       return;
     }
     if (saving == null && unsaved) {
@@ -330,18 +334,12 @@ final class Checkpoints {
     stepEndedAt = now();
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
     syncIfDue(saving.draft);
-    boolean impatient =
-        !saving.programs.isWriting()
-            && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
-            && !places.mustSaveAll();
+    boolean impatient = now() - saving.since > CHECKPOINT_PATIENCE_MILLIS && !places.mustSaveAll();
     if (saving.programs.left().stream().allMatch(one -> impatient && mayBeLeftOut(one))) {
-      saving.programs.endPauses();
+      saving.programs.abandon();
       saveRowsAndFinish(saving);
     } else {
       rows = null;
-      if (now() - saving.since >= CHECKPOINT_PATIENCE_MILLIS / PAUSE_DIVISOR) {
-        saving.programs.pauseTheAwake();
-      }
       step.within(restAfterStep(now() - start));
     }
   }
@@ -365,16 +363,12 @@ final class Checkpoints {
         : 1_000 - intoSecond;
   }
 
-  private void tryLater() {
-    if (saving != null) {
-      saving.programs.endPauses();
-    }
-    step.within(Math.min(1_000, CHECKPOINT_MILLIS));
-  }
-
   /** Depots can send everything again, but other shards trim what this checkpoint claims (I4). */
   private boolean mayBeLeftOut(Evaluation unsaved) {
-    return evaluations.strains(unsaved.program().id()) && unsaved.gauge().lastStage() == 1;
+    return saving != null
+        && (rows != null || saving.programs.awaits(unsaved.id()))
+        && evaluations.strains(unsaved.program().id())
+        && unsaved.gauge().lastStage() == 1;
   }
 
   /**

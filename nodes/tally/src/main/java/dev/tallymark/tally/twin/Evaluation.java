@@ -100,13 +100,6 @@ final class Evaluation implements InputOwner {
   private long savedBytes;
   private boolean hasWorkedSinceSave = true;
 
-  /** Not null while it is to pause for a checkpoint. */
-  private @Nullable List<Item.Derived> takenInPause;
-
-  private long bytesTakenInPause;
-  private long fromDepotsInPause;
-  private boolean isPaused;
-
   private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
 
   /**
@@ -194,13 +187,12 @@ final class Evaluation implements InputOwner {
     guard.restored(ownBytes());
     // It may have been saved beyond its quota, while it waited for a depot.
     guard.setDelayed(true);
-    guard.waitsWith(pendingCandidates());
+    guard.waitsWith(pendingCandidates() + engines.stream().mapToLong(Engine::unjoinedRows).sum());
   }
 
   /** Its memory is about to count as free, though a checkpoint or a cohort may still name it. */
   void discardEngines() {
     stages.clear();
-    takenInPause = null;
   }
 
   long id() {
@@ -223,21 +215,6 @@ final class Evaluation implements InputOwner {
   }
 
   void take(Item.Derived item) {
-    long bytes = (long) BYTES_A_TUPLE + item.tuple().values().length;
-    if (takenInPause != null) {
-      takenInPause.add(item);
-      bytesTakenInPause += bytes;
-      fromDepotsInPause += item.stage() == 0 ? bytes / BYTES_A_TUPLE : 0;
-    } else {
-      handToEngine(item);
-    }
-    unweighedInputBytes += bytes;
-    if (unweighedInputBytes >= INPUT_BYTES_A_WEIGHING) {
-      chargeForMemory(ownBytes());
-    }
-  }
-
-  private void handToEngine(Item.Derived item) {
     Send send = planned.send(item.stage(), item.send());
     count(item.tuple().values());
     if (item.stage() == 0) {
@@ -260,7 +237,11 @@ final class Evaluation implements InputOwner {
   }
 
   private void count(byte[] values) {
-    isPaused = false;
+    hasWorkedSinceSave = true;
+    unweighedInputBytes += BYTES_A_TUPLE + values.length;
+    if (unweighedInputBytes >= INPUT_BYTES_A_WEIGHING) {
+      chargeForMemory(ownBytes());
+    }
     // It is awake for as long as it has a backlog.
     if (backlog++ == 0) {
       wake();
@@ -424,16 +405,12 @@ final class Evaluation implements InputOwner {
       }
       Cut before = stage.finished();
       oldTicks.follow(cuts.at(entry.getKey()));
-      done &= stage.work(guard, takenInPause == null ? cuts.at(entry.getKey()) : null, mustYield);
+      done &= stage.work(guard, cuts.at(entry.getKey()), mustYield);
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || guard.work() >= weighAt) {
       weigh();
       weighAt = guard.work() + WORK_A_WEIGHING;
-    }
-    if (takenInPause != null) {
-      isPaused = done;
-      done = false;
     }
     if (done) {
       guard.waitsWith(pendingCandidates());
@@ -450,38 +427,6 @@ final class Evaluation implements InputOwner {
     return done;
   }
 
-  /**
-   * For one that is awake: it takes on no further cut, row or shard's tuple, and so its engines
-   * come to rest. It stays awake meanwhile, so nobody takes it to have finished what it was given.
-   */
-  void pause() {
-    if (takenInPause == null) {
-      takenInPause = new ArrayList<>();
-      var _ = applyCeiling();
-    }
-  }
-
-  boolean isPausing() {
-    return takenInPause != null;
-  }
-
-  /** Whether its engines have come to rest since {@link #pause}. */
-  boolean isPaused() {
-    return isPaused;
-  }
-
-  /** The tuples of the pause came after the checkpoint began, so a restart gets them again (I4). */
-  void endPause() {
-    if (takenInPause instanceof List<Item.Derived> taken) {
-      takenInPause = null;
-      bytesTakenInPause = 0;
-      fromDepotsInPause = 0;
-      isPaused = false;
-      var _ = applyCeiling();
-      taken.forEach(this::take);
-    }
-  }
-
   ReadWindow readWindow() {
     return readWindow;
   }
@@ -489,7 +434,7 @@ final class Evaluation implements InputOwner {
   /** Gives its engines the ceiling of its {@link #readWindow}, and says whether that has risen. */
   boolean applyCeiling() {
     long before = ceiling;
-    ceiling = takenInPause == null ? readWindow.ceiling() : Time.NEVER;
+    ceiling = readWindow.ceiling();
     if (ceiling != before) {
       // Earlier stages wait for the links, so those are never left in the store.
       stages
@@ -590,9 +535,9 @@ final class Evaluation implements InputOwner {
     return depotBacklog;
   }
 
-  /** About how many of the depots' tuples wait on the heap, also for the end of a pause. */
+  /** About how many of the depots' tuples wait. */
   long queuedFromDepots() {
-    return Math.min(queuedTuples(), depotBacklog) + fromDepotsInPause;
+    return Math.min(queuedTuples(), depotBacklog);
   }
 
   RunawayGuard guard() {
@@ -649,7 +594,7 @@ final class Evaluation implements InputOwner {
     return savedBytes;
   }
 
-  /** At rest: whether its engines hold just what {@link #lastSave} has. */
+  /** Whether its engines hold just what {@link #lastSave} has. */
   boolean isAsLastSaved() {
     return !hasWorkedSinceSave && !lastSave.isEmpty();
   }
@@ -684,7 +629,11 @@ final class Evaluation implements InputOwner {
 
   private void chargeForMemory(long ownBytes) {
     unweighedInputBytes = 0;
-    long excused = guard.queue(queuedBytes() + bytesTakenInPause) - bytesTakenInPause;
+    long queued = 0;
+    for (TallyStage stage : stages.values()) {
+      queued += stage.engine().unpagedQueuedBytes();
+    }
+    long excused = guard.queue(queued);
     guard.weigh(Math.max(0, ownBytes - excused), () -> unpagedBytes() - excused);
   }
 

@@ -428,11 +428,7 @@ final class Evaluations {
    *     rows that it then sifts ahead delay neither its answers nor their disclosed values.
    */
   boolean work(boolean crowded, LongPredicate backedUp, boolean isPrompt) {
-    LongPredicate mayRun =
-        program ->
-            (!crowded || !mustWait(program))
-                && !backedUp.test(program)
-                && !requireNonNull(running.get(program)).isPaused();
+    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
     boolean isBrief = arePassingOnAClose();
     if (!isBrief && awake.leavesWorkersIdle()) {
       awake.help(() -> arrangements.siftAhead(awake.all().toList()));
@@ -533,11 +529,6 @@ final class Evaluations {
         .filter(one -> !one.guard().strains())
         .mapToLong(one -> isCatchingUp(one.id()) ? one.queuedTuples() : one.backlog())
         .sum();
-  }
-
-  /** Only a program that is at rest or has paused can be saved. */
-  Optional<Evaluation> savable(long program) {
-    return atRest(program).or(() -> get(program).filter(Evaluation::isPaused));
   }
 
   /** See {@link RunQueue#putFirst}. */

@@ -1,6 +1,6 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.engine.Page;
+import dev.tallymark.engine.PagedBytes;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
@@ -39,14 +39,18 @@ final class PackedAnswers {
 
   /** Some answers that were packed together. */
   private static final class Bundle {
-    final List<Page> pages = new ArrayList<>();
+    final PagedBytes contents;
 
     /** No answer of it can leave until one of these closes has come. Empty if that is not known. */
     final Map<Gate, Long> awaited = new LinkedHashMap<>();
 
-    int length;
-    long progress;
+    final long progress;
     long heapBytes = BUNDLE_BYTES;
+
+    Bundle(PagedBytes contents, long progress) {
+      this.contents = contents;
+      this.progress = progress;
+    }
 
     boolean mayHaveCovered(Cut cut) {
       return awaited.isEmpty()
@@ -126,9 +130,9 @@ final class PackedAnswers {
       Bundle bundle = all.next();
       if (bundle.mayHaveCovered(cut)) {
         all.remove();
-        var in = new In(bytesOf(bundle));
-        bundle.pages.forEach(pages::give);
-        pagedBytes -= bundle.pages.size() * Pages.pageBytes();
+        var in = new In(bundle.contents.read());
+        bundle.contents.free();
+        pagedBytes -= bundle.contents.bytes();
         heapBytes -= bundle.heapBytes;
         var answers = new ArrayList<Held>();
         Item.readAll(in.bytes())
@@ -144,8 +148,8 @@ final class PackedAnswers {
     out.writeInt(bundles.size());
     for (Bundle bundle : bundles) {
       out.writeLong(bundle.progress);
-      out.writeInt(bundle.length);
-      out.write(bytesOf(bundle));
+      out.writeInt(bundle.contents.length());
+      out.write(bundle.contents.read());
     }
   }
 
@@ -167,29 +171,12 @@ final class PackedAnswers {
   }
 
   private Bundle store(byte[] bytes, long progress) {
-    var bundle = new Bundle();
-    bundle.length = bytes.length;
-    bundle.progress = progress;
-    int pageBytes = (int) Pages.pageBytes();
-    for (int at = 0; at < bytes.length; at += pageBytes) {
-      int number = bundle.pages.size();
-      bundle.pages.add(pages.take(copy -> bundle.pages.set(number, copy)));
-      bundle.pages.getLast().write(bytes, at, Math.min(pageBytes, bytes.length - at));
-    }
+    var bundle = new Bundle(new PagedBytes(bytes, pages), progress);
     bundles.add(bundle);
-    pagedBytes += bundle.pages.size() * Pages.pageBytes();
+    pagedBytes += bundle.contents.bytes();
     heapBytes += BUNDLE_BYTES;
     searchedUnder = null;
     return bundle;
-  }
-
-  private static byte[] bytesOf(Bundle bundle) {
-    byte[] bytes = new byte[bundle.length];
-    int pageBytes = (int) Pages.pageBytes();
-    for (int at = 0; at < bytes.length; at += pageBytes) {
-      bundle.pages.get(at / pageBytes).read(0, bytes, at, Math.min(pageBytes, bytes.length - at));
-    }
-    return bytes;
   }
 
   private static boolean covers(Cut cut, Need.Part part) {

@@ -9,36 +9,38 @@ import dev.tallymark.tally.checkpoint.StageLayers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One program on its way into a checkpoint. All its stages are taken at one moment of rest, and
- * then written a slice at a time while it goes on, so that no size of state holds the twin's
- * thread. It touches only that program, so any worker may do it.
+ * One program on its way into a checkpoint, while it goes on working. Each stage in turn is taken
+ * between two rows, with the work that it has left, and then written a slice at a time. Stages need
+ * no common moment, since all that passes between them goes through the outboxes. It touches only
+ * that program, so any worker may do it.
  */
 final class ProgramSave {
   /** About a millisecond. */
   private static final int ROWS_A_STEP = 4_096;
 
   private final Evaluation evaluation;
+  private final FileStore folder;
   private final long stateBytes;
   private final List<StageLayers> last;
-  private final List<LayerSave> stages = new ArrayList<>();
   private final List<StageLayers> written = new ArrayList<>();
+  private @Nullable LayerSave open;
+  private long bytesOfEnded;
 
-  /** The program must be at rest. */
+  /** Of the open stage's engine, when it was asked. */
+  private long workAtStart;
+
   ProgramSave(Evaluation evaluation, FileStore folder) {
     this.evaluation = evaluation;
+    this.folder = folder;
     stateBytes = evaluation.weighedBytes();
     last = evaluation.lastSave();
     if (evaluation.isAsLastSaved()) {
       written.addAll(last);
-      return;
-    }
-    evaluation.beginSave();
-    boolean isWhole = last.isEmpty() || hasOffsiteLimit();
-    for (int stage = 1; stage <= evaluation.gauge().lastStage(); stage++) {
-      StageLayers before = isWhole ? StageLayers.NONE : last.get(stage - 1);
-      stages.add(new LayerSave(evaluation.engine(stage), before, folder));
+    } else {
+      evaluation.beginSave();
     }
   }
 
@@ -53,7 +55,7 @@ final class ProgramSave {
   }
 
   long bytesWritten() {
-    return stages.stream().mapToLong(LayerSave::bytesWritten).sum();
+    return bytesOfEnded + (open == null ? 0 : open.bytesWritten());
   }
 
   /** What the program held when it was taken. */
@@ -75,22 +77,55 @@ final class ProgramSave {
   }
 
   boolean hasEnded() {
-    return written.size() >= stages.size();
+    return written.size() == evaluation.gauge().lastStage();
+  }
+
+  /** Whether the program must have a turn before any more of it can be written. */
+  boolean awaitsRow() {
+    return open != null && open.awaitsRow();
+  }
+
+  boolean hasTakenStage() {
+    return open != null && !open.awaitsRow();
   }
 
   /** A small program needs only one. */
   void step() {
-    while (!hasEnded()
-        && stages.get(written.size()).write(ROWS_A_STEP).orElse(null) instanceof StageLayers all) {
-      written.add(all);
+    while (!hasEnded() && open == null) {
+      int stage = written.size() + 1;
+      boolean isWhole = last.isEmpty() || hasOffsiteLimit();
+      workAtStart = evaluation.engine(stage).work();
+      open =
+          new LayerSave(
+              evaluation.engine(stage), isWhole ? StageLayers.NONE : last.get(stage - 1), folder);
+      if (!writeOpenStage()) {
+        return;
+      }
     }
+    var _ = writeOpenStage();
     if (hasEnded()) {
       evaluation.endSave(written);
     }
   }
 
+  /** Writes a slice, and says whether no stage is open any more. */
+  boolean writeOpenStage() {
+    if (awaitsRow()) {
+      evaluation
+          .guard()
+          .keepsSaveWaiting(evaluation.engine(written.size() + 1).work() - workAtStart);
+    } else if (open != null && open.write(ROWS_A_STEP).orElse(null) instanceof StageLayers all) {
+      written.add(all);
+      bytesOfEnded += open.bytesWritten();
+      open = null;
+    }
+    return open == null;
+  }
+
   /** Its next save will be a whole one. */
   void abandon(boolean isRunning) {
-    stages.stream().skip(written.size()).forEach(stage -> stage.abandon(isRunning));
+    if (open != null) {
+      open.abandon(isRunning);
+    }
   }
 }

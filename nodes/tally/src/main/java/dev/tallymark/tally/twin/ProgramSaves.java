@@ -15,9 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The programs of one checkpoint. Each is saved when it rests or has paused, on any worker. */
+/** The programs of one checkpoint. Each is saved as it works, on any worker. */
 final class ProgramSaves {
   /** Thousands of small programs are saved in at least so many steps. */
   private static final int STEPS = 50;
@@ -53,8 +54,9 @@ final class ProgramSaves {
     return left.values();
   }
 
-  boolean lacks(long program) {
-    return left.containsKey(program);
+  /** Whether it must get to the end of a row before any more of it can be saved. */
+  boolean awaits(long program) {
+    return writing.get(program) instanceof ProgramSave save && save.awaitsRow();
   }
 
   /** In the order of their sections. */
@@ -83,7 +85,11 @@ final class ProgramSaves {
   }
 
   boolean isWriting() {
-    return !writing.isEmpty();
+    return countWriting() > 0;
+  }
+
+  private long countWriting() {
+    return writing.values().stream().filter(ProgramSave::hasTakenStage).count();
   }
 
   boolean isWriting(long program) {
@@ -96,7 +102,7 @@ final class ProgramSaves {
         .formatted(
             left.size(),
             left.keySet().stream().findFirst().orElse(0L),
-            writing.size(),
+            countWriting(),
             bytesWritten() >> 10);
   }
 
@@ -126,12 +132,9 @@ final class ProgramSaves {
   void step(long untilMillis, long writeUntilMillis) {
     Workers workers = evaluations.arrangements().workers();
     Stream<Evaluation> begun = writing.keySet().stream().map(id -> requireNonNull(left.get(id)));
-    Stream<Evaluation> resting =
-        left.keySet().stream()
-            .filter(program -> !isWriting(program))
-            .flatMap(program -> evaluations.savable(program).stream())
-            .limit(startsPerStep());
-    List<Evaluation> chosen = Stream.concat(begun, resting).toList();
+    Stream<Evaluation> next =
+        left.values().stream().filter(one -> !isWriting(one.id())).limit(startsPerStep());
+    List<Evaluation> chosen = Stream.concat(begun, next).toList();
     List<Optional<ProgramSave>> saves =
         workers.map(
             chosen,
@@ -141,37 +144,27 @@ final class ProgramSaves {
                     ? Optional.of(saveSome(one, writeUntilMillis))
                     : Optional.empty());
     saves.stream().flatMap(Optional::stream).forEach(this::file);
+    // Or it would wait for every other program that is awake.
+    chosen.stream().filter(one -> awaits(one.id())).forEach(evaluations::putFirst);
   }
 
-  /** Of those that have had no rest so far, only as many as the next step can begin to save. */
-  void pauseTheAwake() {
-    if (startsPerStep() == 0) {
-      endPauses();
+  /**
+   * Writes more of the stages that have been taken, and begins no other. Until they are written,
+   * their engines keep the rows that they have forgotten or changed.
+   */
+  void writeOpenStages(long untilMillis) {
+    for (ProgramSave save : writing.values()) {
+      repeatUntil(untilMillis, () -> save.writeOpenStage() || save.awaitsRow());
     }
-    long waiting = left.values().stream().filter(Evaluation::isPaused).count();
-    left.values().stream()
-        .filter(one -> !one.isAtRest() && !one.isPausing() && !isWriting(one.id()))
-        .limit(Math.max(0, startsPerStep() - waiting))
-        .forEach(Evaluation::pause);
-    // One may need a hundred slices to pause, and would wait for every awake program between two.
-    left.values().stream()
-        .filter(one -> one.isPausing() && !one.isPaused())
-        .limit(startsPerStep())
-        .forEach(evaluations::putFirst);
   }
 
   /** None while large programs keep all workers writing. */
   private int startsPerStep() {
-    boolean hasWorker = writing.size() < evaluations.arrangements().workers().count();
+    boolean hasWorker = countWriting() < evaluations.arrangements().workers().count();
     return hasWorker ? 1 + evaluations.all().size() / STEPS : 0;
   }
 
-  void endPauses() {
-    left.values().forEach(Evaluation::endPause);
-  }
-
   void abandon() {
-    endPauses();
     writing.forEach((program, save) -> save.abandon(isRunning(program)));
     writing.clear();
   }
@@ -182,16 +175,23 @@ final class ProgramSaves {
         writing.get(evaluation.id()) instanceof ProgramSave begun
             ? begun
             : new ProgramSave(evaluation, folder);
-    long slices = SLICES_A_MILLI * (untilMillis - clock.steadyMillis());
-    do {
-      save.step();
-    } while (!save.hasEnded() && --slices > 0 && clock.steadyMillis() < untilMillis);
+    repeatUntil(
+        untilMillis,
+        () -> {
+          save.step();
+          return save.hasEnded() || save.awaitsRow();
+        });
     return save;
+  }
+
+  /** Once at least, and no more once the slice says that it is done. */
+  private void repeatUntil(long untilMillis, BooleanSupplier slice) {
+    long slices = SLICES_A_MILLI * (untilMillis - clock.steadyMillis());
+    while (!slice.getAsBoolean() && --slices > 0 && clock.steadyMillis() < untilMillis) {}
   }
 
   private void file(ProgramSave save) {
     long program = save.program().id();
-    requireNonNull(left.get(program)).endPause();
     if (!save.hasEnded()) {
       writing.put(program, save);
       return;

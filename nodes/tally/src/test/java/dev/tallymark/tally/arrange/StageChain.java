@@ -163,13 +163,20 @@ final class StageChain implements InputOwner {
     while (!work(100_000)) {}
   }
 
+  /** Tuples go straight to their stages, so one that gets links back must be at rest. */
   List<byte[]> save() {
-    drain();
+    if (planned.plan().linkStage().isPresent() || passedOn % 3 == 2) {
+      drain();
+    }
     var saved = new ArrayList<byte[]>();
     for (Engine engine : engines) {
       var out = new ByteArrayOutputStream();
       try {
-        engine.save(out);
+        Engine.Saving saving = engine.beginLayer(false);
+        while (saving.awaitsRow()) {
+          var _ = engine.run(1);
+        }
+        var _ = saving.write(out, Integer.MAX_VALUE);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

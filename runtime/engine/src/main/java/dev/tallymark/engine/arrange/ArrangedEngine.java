@@ -590,8 +590,8 @@ public final class ArrangedEngine implements Engine {
     return save(() -> engine.beginLayer(hasLastSave));
   }
 
+  /** The rows that it has yet to hand over lie beyond the settled cut, and are sifted again. */
   private Saving save(Supplier<Saving> begin) {
-    Invariant.check(pending == null, "an arranged engine is saved at rest");
     engine.countUndefined(undefinedInInputs() - undefinedPassedOn);
     undefinedPassedOn = undefinedInInputs();
     Saving begun = begin.get();
@@ -601,6 +601,11 @@ public final class ArrangedEngine implements Engine {
       public boolean write(OutputStream out, int rows) throws IOException {
         saving = !begun.write(out, rows);
         return !saving;
+      }
+
+      @Override
+      public boolean awaitsRow() {
+        return begun.awaitsRow();
       }
 
       @Override
@@ -684,6 +689,11 @@ public final class ArrangedEngine implements Engine {
     return pending;
   }
 
+  @Override
+  public long unjoinedRows() {
+    return engine.unjoinedRows();
+  }
+
   private long inputBytes() {
     long bytes = history.bytes() + wiring.foundKeys.bytes();
     for (ArrangedInput input : inputs) {
@@ -695,6 +705,11 @@ public final class ArrangedEngine implements Engine {
   @Override
   public long queuedBytes() {
     return engine.queuedBytes();
+  }
+
+  @Override
+  public long unpagedQueuedBytes() {
+    return engine.unpagedQueuedBytes();
   }
 
   @Override

@@ -11,11 +11,17 @@ final class Agenda {
   interface Task {
     /** False if the fuel ran out; then no other task runs until this one has returned true. */
     boolean work();
+
+    /** Whether it has begun on a row and not finished that, or its work has no rows. */
+    default boolean isWithinRow() {
+      return true;
+    }
   }
 
   private final List<Task> tasks = new ArrayList<>();
   private final BitSet awake = new BitSet();
   private int current = -1;
+  private boolean isInterrupted;
 
   /** Returns the number to wake it by. */
   int add(Task task) {
@@ -37,6 +43,20 @@ final class Agenda {
 
   boolean isIdle() {
     return current < 0 && awake.isEmpty();
+  }
+
+  boolean isBetweenRows() {
+    return (current < 0 || !tasks.get(current).isWithinRow())
+        && awake.stream().noneMatch(task -> tasks.get(task).isWithinRow());
+  }
+
+  /** While it is, a task begins no further row, as if the fuel had run out. */
+  void setInterrupted(boolean interrupted) {
+    isInterrupted = interrupted;
+  }
+
+  boolean isInterrupted() {
+    return isInterrupted;
   }
 
   /** Runs until no task below {@code limit} is awake, or returns false when the fuel runs out. */

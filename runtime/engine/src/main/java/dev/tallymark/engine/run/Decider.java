@@ -58,13 +58,18 @@ final class Decider implements Agenda.Task {
       turn = deciding.earliest();
       machine.forgetMemos();
     }
-    if (!deciding.decideAll(turn, cut)) {
+    if (!deciding.decideAll(turn, cut, agenda)) {
       return false;
     }
     deciding = null;
     machine.forgetMemos();
     agenda.wake(task);
     return true;
+  }
+
+  @Override
+  public boolean isWithinRow() {
+    return deciding != null && deciding.isWithinRow();
   }
 
   private @Nullable Decision first() {

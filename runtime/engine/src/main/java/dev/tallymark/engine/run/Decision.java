@@ -169,11 +169,15 @@ final class Decision implements Holder {
     return order == null ? Time.NEVER : waiting.earliestTurn();
   }
 
+  boolean isWithinRow() {
+    return open != null;
+  }
+
   /** Decides the ready candidates of one order. False if the fuel ran out. */
-  boolean decideAll(long turn, Cut cut) {
+  boolean decideAll(long turn, Cut cut, Agenda agenda) {
     while (open != null || (hasReady() && earliest() == turn)) {
       if (open == null) {
-        if (machine.exhausted()) {
+        if (machine.exhausted() || agenda.isInterrupted()) {
           return false;
         }
         fetchAhead();

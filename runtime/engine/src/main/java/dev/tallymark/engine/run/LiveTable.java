@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Column;
@@ -191,7 +192,7 @@ final class LiveTable implements Agenda.Task, Holder {
   public boolean work() {
     while (row != NONE || !isIdle()) {
       if (row == NONE) {
-        if (machine.exhausted()) {
+        if (machine.exhausted() || agenda.isInterrupted()) {
           return false;
         }
         if (taken == fresh.size()) {
@@ -219,6 +220,11 @@ final class LiveTable implements Agenda.Task, Holder {
       fetched = 0;
     }
     return true;
+  }
+
+  @Override
+  public boolean isWithinRow() {
+    return row != NONE;
   }
 
   private void takeNext() {
@@ -266,5 +272,28 @@ final class LiveTable implements Agenda.Task, Holder {
       expiry.restore(added);
     }
     noteRecent(added);
+  }
+
+  @Override
+  public Bits unjoined() {
+    var rows = new Bits();
+    staged.forEach(rows::set);
+    fresh.subList(taken, fresh.size()).forEach(rows::set);
+    return rows;
+  }
+
+  @Override
+  public void restoreUnjoined(long[] tuple, long stamp, Need need) {
+    int added = store.append(tuple, stamp, need);
+    store.noteChange(added);
+    (store.isSet() ? staged : fresh).add(added);
+  }
+
+  /** Goes on with the unjoined rows, once all others and the cuts have been restored. */
+  void resume() {
+    if (!isIdle()) {
+      enterStaged();
+      agenda.wake(task);
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.tallymark.engine.run;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,7 @@ final class PostponedTuples {
 
   /** Hands over all that it has, and takes only tuples after this stamp from now on. */
   void release(BiConsumer<String, Tuple> receiver, long newLatestStamp) {
-    entries.forEach(entry -> receiver.accept(entry.relation, entry.tuple));
+    forEach(receiver);
     entries = new ArrayList<>();
     bytes = 0;
     latestStamp = newLatestStamp;
@@ -40,11 +39,11 @@ final class PostponedTuples {
     return bytes;
   }
 
-  /** Ends a snapshot's header. It writes nothing if it has nothing. */
-  void write(Out header) {
-    entries.forEach(entry -> entry.tuple.write(header.text(entry.relation)));
+  void forEach(BiConsumer<String, Tuple> reader) {
+    entries.forEach(entry -> reader.accept(entry.relation, entry.tuple));
   }
 
+  /** Up to formats 10 they ended a snapshot's header. */
   static void read(In header, BiConsumer<String, Tuple> receiver) {
     while (header.hasMore()) {
       receiver.accept(header.text(), Tuple.read(header));

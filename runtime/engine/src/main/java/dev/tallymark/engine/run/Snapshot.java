@@ -35,6 +35,15 @@ final class Snapshot implements Engine.Saving {
 
   static final int BASE = 1;
 
+  /** Some tuples of the {@link InputQueue}. */
+  static final int QUEUED = 2;
+
+  /** The next row is {@linkplain Holder#unjoined unjoined}. */
+  static final int UNJOINED = 3;
+
+  /** The engine was not at rest. */
+  static final int BUSY = 4;
+
   private static final int BLOCK = 1 << 16;
 
   /** So that a slice of long rows has fewer. */
@@ -46,15 +55,20 @@ final class Snapshot implements Engine.Saving {
   private final int magic;
   private final SavedSymbols.Writer encoder;
   private final int olderLayers;
+  private final int holderCount;
+  private final InputQueue.Picture queue;
   private boolean begun;
 
-  /** With a base it is a layer. */
+  /** With a base it is a layer. With a queue, even an empty one, the engine is not at rest. */
   Snapshot(
       Out header,
       List<Holder> holders,
       Codec codec,
       boolean pseudonyms,
-      SnapshotLayers.@Nullable Base base) {
+      SnapshotLayers.@Nullable Base base,
+      InputQueue.@Nullable Picture queue) {
+    this.queue = queue == null ? new InputQueue.Picture() : queue;
+    holderCount = holders.size();
     magic = pseudonyms ? MAGIC_WITH_PSEUDONYMS : MAGIC;
     blocks.add(layout(holders).toBytes());
     blocks.add(header.toBytes());
@@ -68,6 +82,9 @@ final class Snapshot implements Engine.Saving {
           .natural(olderLayers)
           .list(base.rows(), Bits::write);
     }
+    if (queue != null) {
+      block.natural(holders.size() + (long) BUSY);
+    }
     for (int i = 0; i < holders.size(); i++) {
       int number = i;
       Store store = holders.get(i).store();
@@ -78,7 +95,9 @@ final class Snapshot implements Engine.Saving {
         skipped.addAll(base.rows().get(i));
       }
       RowDeltas last = base == null ? null : new RowDeltas(store.types());
-      stills.add(store.still(skipped, row -> add(number, store, row, tuple, last)));
+      Bits unjoined = holders.get(i).unjoined();
+      stills.add(
+          store.still(skipped, row -> add(number, store, row, unjoined.has(row), tuple, last)));
     }
   }
 
@@ -90,15 +109,17 @@ final class Snapshot implements Engine.Saving {
       out.writeInt(magic);
     }
     long left = rows == Integer.MAX_VALUE ? Long.MAX_VALUE : rows;
-    while (left > 0 && !stills.isEmpty()) {
-      if (stills.element().next()) {
+    while (left > 0 && !hasEnded()) {
+      if (!queue.isEmpty()) {
+        blocks.add(block.natural(holderCount + (long) QUEUED).bytes(queue.take()).take());
+      } else if (stills.element().next()) {
         left--;
       } else {
         stills.remove();
       }
       left -= writeBlocks(out) / BYTES_A_ROW;
     }
-    if (stills.isEmpty()) {
+    if (hasEnded()) {
       if (block.size() > 0) {
         blocks.add(block.toBytes());
       }
@@ -107,13 +128,18 @@ final class Snapshot implements Engine.Saving {
       writeBlocks(out);
       out.flush();
     }
-    return stills.isEmpty();
+    return hasEnded();
+  }
+
+  private boolean hasEnded() {
+    return stills.isEmpty() && queue.isEmpty();
   }
 
   @Override
   public void abandon() {
     stills.forEach(Still::abandon);
     stills.clear();
+    queue.abandon();
   }
 
   @Override
@@ -122,7 +148,13 @@ final class Snapshot implements Engine.Saving {
   }
 
   // This may be during a run, where a failing disk must not be taken for a failing program.
-  private void add(int holder, Store store, int row, long[] tuple, @Nullable RowDeltas last) {
+  private void add(
+      int holder,
+      Store store,
+      int row,
+      boolean isUnjoined,
+      long[] tuple,
+      @Nullable RowDeltas last) {
     store.read(row, tuple);
     int rowDelta = last == null ? 0 : row - last.row();
     long stamp = last == null ? store.stamp(row) : store.stamp(row) - last.stamp();
@@ -130,6 +162,9 @@ final class Snapshot implements Engine.Saving {
       last.subtract(row, store.stamp(row), tuple);
     }
     byte[] values = encoder.encode(store.types(), tuple); // Its long symbols come before it.
+    if (isUnjoined) {
+      block.natural(holderCount + (long) UNJOINED);
+    }
     new Tuple(values, stamp, store.need(row)).write(block.natural(holder));
     if (last != null) {
       block.signed(rowDelta);

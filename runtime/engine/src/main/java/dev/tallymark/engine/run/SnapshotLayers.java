@@ -51,10 +51,14 @@ final class SnapshotLayers {
     layers.clear();
   }
 
-  /** Takes note of a layer that is about to be written. */
-  Base addNewest() {
-    List<Bits> live =
-        holders.stream().map(one -> one.store().rows().allBut(one.cancelled())).toList();
+  /** Takes note of a layer that is about to be written, with so many tuples that wait. */
+  Base addNewest(long queued) {
+    List<Bits> unjoined = holders.stream().map(Holder::unjoined).toList();
+    var live = new ArrayList<Bits>();
+    for (int i = 0; i < holders.size(); i++) {
+      Holder holder = holders.get(i);
+      live.add(holder.store().rows().allBut(holder.cancelled()).minus(unjoined.get(i)));
+    }
     for (int i = 0; i < holders.size(); i++) {
       for (Layer layer : layers) {
         layer.rows.get(i).retainAll(holders.get(i).store().unchanged());
@@ -71,7 +75,7 @@ final class SnapshotLayers {
       }
       own.add(live.get(i).minus(base.rows.get(i)));
     }
-    layers.add(new Layer(own, count(own)));
+    layers.add(new Layer(own, count(own) + count(unjoined) + queued));
     return base;
   }
 

@@ -4,16 +4,21 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Need;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one {@link Snapshot}. */
 final class SnapshotReader {
-  private static final int LARGEST_BLOCK = 1 << 28;
+  /** What there is beside the rows and the queue. */
+  record Contents(In header, boolean wasBusy) {}
+
+  private static final int LARGEST_BLOCK = Integer.MAX_VALUE - 8;
 
   private final List<Holder> holders;
   private final SavedSymbols.Reader decoder;
@@ -26,9 +31,13 @@ final class SnapshotReader {
 
   private final List<Bits> restored;
   private SnapshotLayers.@Nullable Base base;
+  private final ToIntFunction<byte[]> queue;
   private long rowsRead;
+  private boolean wasBusy;
 
-  private SnapshotReader(List<Holder> holders, Codec codec, @Nullable List<Bits> wanted) {
+  private SnapshotReader(
+      List<Holder> holders, Codec codec, @Nullable List<Bits> wanted, ToIntFunction<byte[]> queue) {
+    this.queue = queue;
     this.holders = holders;
     this.wanted = wanted;
     decoder = new SavedSymbols.Reader(codec.symbols());
@@ -48,19 +57,24 @@ final class SnapshotReader {
   }
 
   /**
-   * Fills the holders from a snapshot and the layers that it lies on, and returns its header. It
-   * reads no further than what was written.
+   * Fills the holders and the queue from a snapshot and the layers that it lies on. It reads no
+   * further than what was written.
    */
-  static In read(InputStream stream, List<Holder> holders, Codec codec, SnapshotLayers layers)
+  static Contents read(
+      InputStream stream,
+      List<Holder> holders,
+      Codec codec,
+      SnapshotLayers layers,
+      InputQueue queue)
       throws IOException {
     var in = new DataInputStream(stream);
-    var newest = new SnapshotReader(holders, codec, null);
+    var newest = new SnapshotReader(holders, codec, null, queue::addSaved);
     In header = newest.readAll(in);
     if (newest.base instanceof SnapshotLayers.Base base) {
       layers.addOldest(newest.restored, newest.rowsRead);
       for (int left = base.layers(); left > 0; left--) {
         var _ = readHasPseudonyms(in);
-        var older = new SnapshotReader(holders, codec, base.rows());
+        var older = new SnapshotReader(holders, codec, base.rows(), InputQueue::countSaved);
         var _ = older.readAll(in);
         layers.addOldest(older.restored, older.rowsRead);
       }
@@ -68,7 +82,7 @@ final class SnapshotReader {
         throw new IOException("the layers of a saved engine lack a row");
       }
     }
-    return header;
+    return new Contents(header, newest.wasBusy);
   }
 
   private In readAll(DataInputStream in) throws IOException {
@@ -83,21 +97,27 @@ final class SnapshotReader {
           decoder.add(block.bytes());
         } else if (kind == holders.size() + Snapshot.BASE) {
           base = new SnapshotLayers.Base(block.index(), block.list(Bits::read));
+        } else if (kind == holders.size() + Snapshot.QUEUED) {
+          rowsRead += queue.applyAsInt(block.bytes());
+        } else if (kind == holders.size() + Snapshot.BUSY) {
+          wasBusy = true;
+        } else if (kind == holders.size() + Snapshot.UNJOINED) {
+          readRow(block.index(), true, block);
         } else {
-          readRow(kind, block);
+          readRow(kind, false, block);
         }
       }
     }
     return header;
   }
 
-  private void readRow(int number, In block) {
+  private void readRow(int number, boolean isUnjoined, In block) {
     Holder holder = holders.get(number);
     long[] words = tuples.get(number);
     Tuple tuple = Tuple.read(block);
     decoder.decode(tuple.values(), symbolic.get(number), words);
     if (base == null) {
-      holder.restore(words, tuple.stamp(), tuple.need());
+      restore(holder, isUnjoined, words, tuple.stamp(), tuple.need());
       return;
     }
     rowsRead++;
@@ -105,14 +125,25 @@ final class SnapshotReader {
     last.add(block.signed(), tuple.stamp(), words);
     int row = last.row();
     if (wanted != null) {
-      if (!wanted.get(number).has(row)) {
+      if (isUnjoined || !wanted.get(number).has(row)) {
         return;
       }
       wanted.get(number).clear(row);
     }
-    restored.get(number).set(row);
+    if (!isUnjoined) {
+      restored.get(number).set(row);
+    }
     holder.store().expectSavedRow(row);
-    holder.restore(words, last.stamp(), tuple.need());
+    restore(holder, isUnjoined, words, last.stamp(), tuple.need());
+  }
+
+  private static void restore(
+      Holder holder, boolean isUnjoined, long[] words, long stamp, Need need) {
+    if (isUnjoined) {
+      holder.restoreUnjoined(words, stamp, need);
+    } else {
+      holder.restore(words, stamp, need);
+    }
   }
 
   private static byte[] readBlock(DataInputStream in) throws IOException {

@@ -10,6 +10,10 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.run.InputQueue.Advance;
+import dev.tallymark.engine.run.InputQueue.Fact;
+import dev.tallymark.engine.run.InputQueue.Input;
+import dev.tallymark.engine.run.InputQueue.Received;
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
@@ -27,7 +31,6 @@ import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,10 +47,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes its inputs strictly in the order given. Facts and tuples go in small batches, each worked
  * to the end. A cut goes through three phases: ticks, decisions, and forgetting.
+ *
+ * <p>It can be saved between any two rows. What it has left to do then is in its queue, in the rows
+ * that its tables have yet to join, and in the candidates that its deciding cut covers.
  */
 public final class StageEngine implements Engine {
   private static final int BATCH = 256;
-  private static final int INPUT_BYTES = 48;
   private static final int SENT_BYTES_PER_FUEL = 64;
   private static final int RECHECK_FUEL = 50_000;
 
@@ -58,14 +63,6 @@ public final class StageEngine implements Engine {
   private static final long MAX_RECOMPUTED_WORK = 1_000_000;
 
   private static final long RECOMPUTED_WORK_PER_STATIC_ROW = 8;
-
-  private sealed interface Input {}
-
-  private record Fact(Port port, int stream, byte[] values) implements Input {}
-
-  private record Received(Port port, Tuple tuple) implements Input {}
-
-  private record Advance(Cut cut) implements Input {}
 
   private enum Phase {
     TICK,
@@ -83,12 +80,19 @@ public final class StageEngine implements Engine {
   private final long since;
   private final boolean stateless;
   private final @Nullable Port[] streams;
-  private final Map<String, Port> received = new HashMap<>();
+  private final List<Port> receivers = new ArrayList<>();
+
+  /** Positions among the {@link #receivers}. */
+  private final Map<String, Integer> received = new HashMap<>();
+
   private final List<Ticker> tickers = new ArrayList<>();
   private final PostponedTuples postponed = new PostponedTuples();
-  private ArrayDeque<Input> inbox = new ArrayDeque<>();
-  private int longestInbox;
-  private long inboxBytes;
+  private final InputQueue inbox;
+  private @Nullable DeferredSaving deferred;
+
+  /** Whether it has derived all that follows from no input. Until then it looks at none. */
+  private boolean hasStarted;
+
   private Phase phase = Phase.TICK;
   private boolean muted;
   private long staticRows;
@@ -123,6 +127,7 @@ public final class StageEngine implements Engine {
             setup.inPlace(),
             machine);
     this.machine = machine;
+    inbox = new InputQueue(machine.pages());
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
     codec = new Codec(machine.symbols());
@@ -153,7 +158,16 @@ public final class StageEngine implements Engine {
   public static Restoring restore(Setup setup, Sink sink, Pages pages, InputStream saved)
       throws IOException {
     var in = new PushbackInputStream(saved);
-    boolean hasFixed = FixedFirstSaving.takeMarker(in);
+    if (MarkedSaving.takeMarker(in, MarkedSaving.UNSTARTED)) {
+      var fresh =
+          new StageEngine(
+              setup, sink, new Machine(pages), false, SnapshotReader.readHasPseudonyms(in));
+      return () -> {
+        var _ = fresh.read(in, List.of(), new SnapshotLayers(List.of()));
+        return fresh;
+      };
+    }
+    boolean hasFixed = MarkedSaving.takeMarker(in, MarkedSaving.FIXED_FIRST);
     Setup loaded =
         hasFixed
             ? new Setup(setup.schema(), setup.stage(), Map.of(), setup.since(), setup.inPlace())
@@ -171,7 +185,8 @@ public final class StageEngine implements Engine {
   private void connectInput(Setup setup, LiveTable table) {
     Relation relation = table.table().relation();
     if (table.table().received()) {
-      received.put(relation.name(), new Port(table, codec));
+      received.put(relation.name(), receivers.size());
+      receivers.add(new Port(table, codec));
     } else if (relation.kind() instanceof Relation.Stream) {
       int stream = setup.schema().streamNumber(relation.name());
       streams[stream] = new Port(table, codec, circuit.shape.usedColumns(relation));
@@ -216,7 +231,6 @@ public final class StageEngine implements Engine {
       byte[] seen = port.asPlanned(values);
       byte[] taken = pseudonymized == null ? seen : pseudonymized.fact(stream, seen);
       inbox.add(new Fact(port, stream, taken));
-      inboxBytes += taken.length;
     }
   }
 
@@ -238,8 +252,11 @@ public final class StageEngine implements Engine {
   }
 
   private void enqueue(String relation, Tuple tuple) {
-    inbox.add(new Received(requireNonNull(received.get(relation), relation), tuple));
-    inboxBytes += tuple.values().length;
+    inbox.add(addressed(relation, tuple));
+  }
+
+  private Received addressed(String relation, Tuple tuple) {
+    return new Received(requireNonNull(received.get(relation), relation), tuple);
   }
 
   @Override
@@ -255,13 +272,19 @@ public final class StageEngine implements Engine {
   @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
-    longestInbox = Math.max(longestInbox, inbox.size());
+    boolean isDone = proceed();
+    beginSaveIfBetweenRows();
+    return isDone;
+  }
+
+  private boolean proceed() {
     if (!fixedAreComputed && !computeFixed()) {
       return false;
     }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
+      hasStarted = true;
       if (inbox.isEmpty() && !rivalIsDue && !collectsToTheEnd) {
-        shrinkInbox();
+        inbox.shrink();
         return true;
       }
       if (machine.exhausted()) {
@@ -276,18 +299,10 @@ public final class StageEngine implements Engine {
           }
         }
         case Advance(Cut cut) -> workOn(cut);
-        case Fact _, Received _ -> admitBatch();
+        default -> admitBatch();
       }
     }
     return false;
-  }
-
-  /** An empty queue weighs nothing, so it must not keep the array of a long backlog. */
-  private void shrinkInbox() {
-    if (longestInbox > BATCH) {
-      inbox = new ArrayDeque<>();
-      longestInbox = 0;
-    }
   }
 
   private boolean computeFixed() {
@@ -306,13 +321,11 @@ public final class StageEngine implements Engine {
       switch (inbox.peek()) {
         case Fact(Port port, int stream, byte[] values) -> {
           inbox.remove();
-          inboxBytes -= values.length;
           port.fact(stream, values, since, cuts.chain);
         }
-        case Received(Port port, Tuple tuple) -> {
+        case Received(int port, Tuple tuple) -> {
           inbox.remove();
-          inboxBytes -= tuple.values().length;
-          port.tuple(tuple.values(), tuple.stamp(), tuple.need());
+          receivers.get(port).tuple(tuple.values(), tuple.stamp(), tuple.need());
         }
         case null, default -> {
           return;
@@ -328,8 +341,8 @@ public final class StageEngine implements Engine {
     for (long left = Math.min(BATCH, machine.fuel()); left > 0 && inputs.hasNext(); left--) {
       switch (inputs.next()) {
         case Fact(Port port, int _, byte[] values) -> port.expect(values);
-        case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
-        case Advance _ -> left = 0;
+        case Received(int port, Tuple tuple) -> receivers.get(port).expect(tuple.values());
+        default -> left = 0;
       }
     }
     machine.symbols().fetchExpected();
@@ -558,28 +571,68 @@ public final class StageEngine implements Engine {
 
   @Override
   public Saving beginSave() {
-    return snapshot(null);
+    Invariant.check(isAtRest(), "an engine is copied at rest");
+    return snapshot(null, waitingTuples());
   }
 
   @Override
   public Saving beginLayer(boolean hasLastSave) {
+    var saving = new DeferredSaving(() -> layer(hasLastSave));
+    deferred = saving;
+    beginSaveIfBetweenRows();
+    return saving;
+  }
+
+  private void beginSaveIfBetweenRows() {
+    if (deferred != null) {
+      if (deferred.awaitsRow() && (!hasStarted || circuit.agenda.isBetweenRows())) {
+        deferred.begin();
+      }
+      circuit.agenda.setInterrupted(deferred.awaitsRow());
+      deferred = deferred.awaitsRow() ? deferred : null;
+    }
+  }
+
+  private boolean isAtRest() {
+    return inbox.isEmpty() && circuit.agenda.isIdle();
+  }
+
+  private Saving layer(boolean hasLastSave) {
+    InputQueue.Picture queue = waitingTuples();
+    if (!hasStarted && queue != null) {
+      return new MarkedSaving(
+          MarkedSaving.UNSTARTED,
+          List.of(new Snapshot(new Out(), List.of(), codec, pseudonymized != null, null, queue)));
+    }
     boolean isLayered = !savesFixed && !circuit.erasesRows && layers.areWorthwhile();
     if (!isLayered || !hasLastSave) {
       layers.clear();
     }
-    return snapshot(isLayered ? layers.addNewest() : null);
+    return snapshot(isLayered ? layers.addNewest(queue == null ? 0 : queue.tuples()) : null, queue);
   }
 
-  private Saving snapshot(SnapshotLayers.@Nullable Base base) {
-    Invariant.check(inbox.isEmpty() && circuit.agenda.isIdle(), "an engine is saved at rest");
+  /** Null if it has nothing left to do. */
+  private InputQueue.@Nullable Picture waitingTuples() {
+    if (isAtRest() && !rivalIsDue && !hasPostponed()) {
+      return null;
+    }
+    InputQueue.Picture queue = inbox.picture();
+    postponed.forEach((relation, tuple) -> queue.add(addressed(relation, tuple)));
+    return queue;
+  }
+
+  private Saving snapshot(SnapshotLayers.@Nullable Base base, InputQueue.@Nullable Picture queue) {
     var header = new Out().natural(machine.undefined());
     tickers.forEach(ticker -> header.signed(ticker.next()));
     SavedCuts.write(Arrays.asList(finished, cuts.deciding, cuts.chain, rival), header);
-    postponed.write(header);
-    var changing = new Snapshot(header, circuit.changing, codec, pseudonymized != null, base);
+    var changing =
+        new Snapshot(header, circuit.changing, codec, pseudonymized != null, base, queue);
     return savesFixed
-        ? new FixedFirstSaving(
-            new Snapshot(new Out(), circuit.fixed, codec, pseudonymized != null, null), changing)
+        ? new MarkedSaving(
+            MarkedSaving.FIXED_FIRST,
+            List.of(
+                new Snapshot(new Out(), circuit.fixed, codec, pseudonymized != null, null, null),
+                changing))
         : changing;
   }
 
@@ -588,7 +641,7 @@ public final class StageEngine implements Engine {
     // They came to an end before, or there would be no checkpoint.
     machine.refuel(Long.MAX_VALUE / 2);
     if (areSaved) {
-      SnapshotReader.read(saved, circuit.fixed, codec, new SnapshotLayers(circuit.fixed));
+      var _ = read(saved, circuit.fixed, new SnapshotLayers(circuit.fixed));
       if (SnapshotReader.readHasPseudonyms(saved) != (pseudonymized != null)) {
         throw new IOException("the saved engine is damaged");
       }
@@ -605,7 +658,8 @@ public final class StageEngine implements Engine {
   private void restore(InputStream saved) throws IOException {
     List<Waiting> putOff = circuit.waitsOnSavedRelations();
     putOff.forEach(Waiting::putOffWatching);
-    In header = SnapshotReader.read(saved, circuit.changing, codec, layers);
+    SnapshotReader.Contents contents = read(saved, circuit.changing, layers);
+    In header = contents.header();
     circuit.finishDecidedTier();
     circuit.agenda.drain(circuit.timelessTasks);
     putOff.forEach(Waiting::watchPutOffRows);
@@ -619,9 +673,20 @@ public final class StageEngine implements Engine {
     if (deciding != null) {
       // Each row now watches its first wait; this moves it on to one that is not met.
       decideUnder(deciding);
+    }
+    if (contents.wasBusy()) {
+      circuit.tables.values().forEach(LiveTable::resume);
+      rivalIsDue = rival != null;
+    } else if (deciding != null) {
       circuit.agenda.drain(Integer.MAX_VALUE);
     }
+    hasStarted = true;
     PostponedTuples.read(header, this::enqueue);
+  }
+
+  private SnapshotReader.Contents read(InputStream saved, List<Holder> holders, SnapshotLayers into)
+      throws IOException {
+    return SnapshotReader.read(saved, holders, codec, into, inbox);
   }
 
   @Override
@@ -664,18 +729,28 @@ public final class StageEngine implements Engine {
   }
 
   @Override
+  public long unjoinedRows() {
+    return inbox.size() + circuit.holders.stream().mapToLong(one -> one.unjoined().count()).sum();
+  }
+
+  @Override
   public long stateBytes() {
-    return heldBytes() + machine.bytes() + queuedBytes();
+    return heldBytes() + machine.bytes() + inbox.pagedBytes() + unpagedQueuedBytes();
   }
 
   @Override
   public long queuedBytes() {
-    return inboxBytes + (long) INPUT_BYTES * inbox.size() + postponed.bytes();
+    return inbox.weight() + postponed.bytes();
+  }
+
+  @Override
+  public long unpagedQueuedBytes() {
+    return inbox.unpagedBytes() + postponed.bytes();
   }
 
   @Override
   public long unpagedBytes() {
-    long bytes = machine.unpagedBytes() + queuedBytes();
+    long bytes = machine.unpagedBytes() + unpagedQueuedBytes();
     for (Holder holder : circuit.holders) {
       bytes += holder.unpagedBytes();
     }

@@ -99,6 +99,10 @@ public final class Store {
     }
   }
 
+  public boolean isSet() {
+    return indexes.length > 0;
+  }
+
   /** The new row, or none for a repeat. */
   public int add(long[] tuple, long stamp, Need need) {
     int row = append(tuple, stamp, need);
@@ -206,7 +210,8 @@ public final class Store {
     unchanged.set(row);
   }
 
-  private void noteChange(int row) {
+  /** The row is not, or no longer, as a layer has it. */
+  public void noteChange(int row) {
     if (unchanged.has(row)) {
       unchanged.clear(row);
     }
