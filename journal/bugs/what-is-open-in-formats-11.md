@@ -14,7 +14,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N54 | Disclosures for a background report stall the higher lanes | `UnevenLinesTest.theValuesThatADepotDiscloses…` |
 | N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
 | N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
-| N56 | A node that lacks no answer copies a whole lane's for one gap: 866 kB beside 30,000 answers | `ReturningNodeTest.aGapInOneProgramsLog…` |
 | N57 | A pause of the other tally nodes keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | Four times the scans and voids of one barcode take the complete alert 15 times the work | `WorkOfBusyKeysTest.theCompleteAlert…` |
 | N60 | Four times the facts take a `top` by `hop` 16 times the work | `WorkOfBusyKeysTest.aTopByHop` |

@@ -67,6 +67,33 @@ class CatchUpTest {
   }
 
   @Test
+  void manyTotalsThatHaveWaitedEnterTheLogAFewAtATime() {
+    Deployment program = ann.deploy("p", EVERYWHERE);
+    ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);
+    int parcels = 5_000;
+    fleet.scans(
+        IntStream.range(0, parcels).mapToObj(i -> "P" + i).toList(), "d000", 22 * HOUR, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    assertThat(ann.rowsAt("t0", program)).isEmpty();
+    Tally.Subscription reader =
+        fleet.tally("t0").node().subscribe(program, Optional.empty(), () -> {});
+    var lengths = new ArrayList<>(List.of(0L));
+
+    fleet.member("d001-a").call(depot -> depot.close(50 * HOUR, List.of(0), _ -> {}));
+    fleet.world.runUntil(
+        () -> lengths.add(reader.logLength()) && lengths.getLast() == parcels, 5_000);
+
+    assertThat(fleet.answers("t0", program)).hasSize(parcels).doesNotHaveDuplicates();
+    assertThat(
+            IntStream.range(1, lengths.size())
+                .mapToLong(i -> lengths.get(i) - lengths.get(i - 1))
+                .max()
+                .orElseThrow())
+        .as("the most that came in one step")
+        .isLessThan(parcels / 2);
+  }
+
+  @Test
   void aScheduledChangeGivesNoneBeforeItsTimeAndCanBeOverridden() {
     Deployment program = ann.deploy("p", MISSING.formatted(24));
     fleet.scan("found later", "d000", 10 * HOUR, "arrive");

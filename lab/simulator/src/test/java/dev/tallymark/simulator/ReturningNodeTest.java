@@ -69,7 +69,6 @@ class ReturningNodeTest {
   }
 
   @Test
-  @KnownBug("the bytes that it was sent")
   void aGapInOneProgramsLogBringsNoAnswersOfAnother() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment seen = fleet.deploy("seen", Reviser.hits("arrive"));

@@ -124,6 +124,36 @@ class WriteOffPastTest {
   }
 
   @Test
+  void soDoesOneThatTheirProgressCoversByThen() {
+    Deployment program = admin.deploy("hit", Reviser.hits("damaged"));
+    fleet.close(500, "d000", "d001");
+    fleet.world.run(20_000);
+    var without = fleet.tally("t2").disk().copy();
+    loseWhatOnlyT2Has(() -> fleet.scan("A", "d001", 2_000, "damaged"));
+    var with = fleet.tally("t2").disk().copy();
+    fleet.tally("t2").restore(without);
+    fleet.tally("t2").start();
+    fleet.settle();
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    long begun = fleet.catalog.fleet().version();
+    fleet.world.runUntil(() -> fleet.catalogOf("t2").current().version() == begun, 5_000);
+    fleet.catalog.setCutOff("t2", true);
+    fleet.scan("B", "d000", HOUR, "damaged");
+    fleet.close(3 * HOUR, "d000");
+    fleet.world.run(30_000);
+    assertThat(admin.progressAt("t0", program)).isEqualTo(3 * HOUR);
+    assertThat(admin.rowsAt("t0", program)).containsExactly("B v1");
+
+    fleet.tally("t2").restore(with);
+    fleet.catalog.setCutOff("t2", false);
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+
+    TALLIES.forEach(
+        node -> assertThat(admin.rowsAt(node, program)).containsExactlyInAnyOrder("A v1", "B v1"));
+  }
+
+  @Test
   void aCountThatOnlyASilentNodeHadDeliveredIsTheOnlyOneToo() {
     Deployment program = admin.deploy("scans", COUNT);
     loseWhatOnlyT2Has(
@@ -233,9 +263,12 @@ class WriteOffPastTest {
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
     fleet.tally("t0").restore(first);
     fleet.tally("t1").restore(second);
+    Runnable mend =
+        fleet.world.network().lose(one -> one.topic() == Topic.COPY && one.from().equals("t2"));
     fleet.tally("t0").start();
     fleet.tally("t1").start();
     fleet.settle();
+    mend.run();
   }
 
   private Deployment countBothSitesAndWriteOneOff() {

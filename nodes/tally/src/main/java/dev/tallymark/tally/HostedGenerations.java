@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * What a tally node runs for each generation of shards that the catalog has: a slot for each lane
- * of each shard, and a mender for each lane's answers. When a generation ends they stop, and its
+ * of each shard, and a copier for each lane's answers. When a generation ends they stop, and its
  * keys and files are deleted. A node that was down then does that when it has heard of the end.
  */
 final class HostedGenerations {
@@ -36,10 +36,10 @@ final class HostedGenerations {
   private final Genesis genesis;
   private final Consumer<Change> propose;
   private final Slots newSlot;
-  private final BiFunction<Host, Lane, AnswerMender> newMender;
+  private final BiFunction<Host, Lane, AnswerCopier> newCopier;
   private final ThreadLease.Spares spares;
   private final Map<Generation, ThreadLease> leases = new LinkedHashMap<>();
-  private final Map<Lane, AnswerMender> menders = new LinkedHashMap<>();
+  private final Map<Lane, AnswerCopier> copiers = new LinkedHashMap<>();
 
   /** It is replaced, never changed, so any thread may read it. */
   private volatile Map<LaneShard, ShardThread> slots = Map.of();
@@ -49,12 +49,12 @@ final class HostedGenerations {
       Genesis genesis,
       Consumer<Change> propose,
       Slots newSlot,
-      BiFunction<Host, Lane, AnswerMender> newMender) {
+      BiFunction<Host, Lane, AnswerCopier> newCopier) {
     this.host = host;
     this.genesis = genesis;
     this.propose = propose;
     this.newSlot = newSlot;
-    this.newMender = newMender;
+    this.newCopier = newCopier;
     spares = new ThreadLease.Spares(host.threads());
   }
 
@@ -92,12 +92,12 @@ final class HostedGenerations {
     return slots;
   }
 
-  Optional<AnswerMender> mender(Lane lane) {
-    return Optional.ofNullable(menders.get(lane));
+  Optional<AnswerCopier> copier(Lane lane) {
+    return Optional.ofNullable(copiers.get(lane));
   }
 
-  Collection<AnswerMender> menders() {
-    return menders.values();
+  Collection<AnswerCopier> copiers() {
+    return copiers.values();
   }
 
   private void add(Generation generation) {
@@ -120,12 +120,12 @@ final class HostedGenerations {
     slots = more;
     generation
         .lanes()
-        .forEach(lane -> menders.put(lane, newMender.apply(threads.whileItLasts(host), lane)));
+        .forEach(lane -> copiers.put(lane, newCopier.apply(threads.whileItLasts(host), lane)));
   }
 
   private void retire(Generation generation) {
     Optional.ofNullable(leases.remove(generation)).ifPresent(ThreadLease::end);
-    generation.lanes().forEach(menders::remove);
+    generation.lanes().forEach(copiers::remove);
     var left = new LinkedHashMap<>(slots);
     left.keySet().removeIf(place -> place.lane().generation().equals(generation));
     var running = new AtomicInteger(slots.size() - left.size());

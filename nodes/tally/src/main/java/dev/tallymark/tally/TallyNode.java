@@ -224,7 +224,7 @@ public final class TallyNode implements Tally {
                     refusal -> proveNeedless(place, refusal),
                     answers::disclosureLimits,
                     version -> version >= confirmedVersion),
-            (own, lane) -> new AnswerMender(own, catalog, answers.in(lane), restarts));
+            (own, lane) -> new AnswerCopier(own, catalog, answers.in(lane), restarts));
     hosted.start(catalog.current());
     lookout = new Lookout(host, catalog, sites, new Here());
     resharder =
@@ -461,7 +461,7 @@ public final class TallyNode implements Tally {
   @Override
   public boolean isWhole() {
     return answers.areWhole()
-        && hosted.menders().stream().allMatch(mender -> mender.peers().areAllHere())
+        && hosted.copiers().stream().allMatch(copier -> copier.goals().areAllHere())
         && catalog.current().everyShard().stream()
             .filter(shard -> shard.twins().contains(host.name()))
             .allMatch(shard -> isGood(shard.generation(), shard.number()));
@@ -481,7 +481,7 @@ public final class TallyNode implements Tally {
         }
       }
     }
-    hosted.menders().forEach(mender -> mender.awaited().ifPresent(steps::add));
+    hosted.copiers().forEach(copier -> copier.awaited().ifPresent(steps::add));
     return steps;
   }
 
@@ -568,8 +568,8 @@ public final class TallyNode implements Tally {
       return Optional.empty();
     }
     return hosted
-        .mender(lane.lane())
-        .flatMap(AnswerMender::lender)
+        .copier(lane.lane())
+        .flatMap(AnswerCopier::lender)
         .map(node -> "copying answers from " + node)
         .or(() -> Optional.of("catching up with shard " + behind.getAsInt()));
   }
@@ -666,8 +666,8 @@ public final class TallyNode implements Tally {
   private void resume(Deployment program) {
     if (answers.progress(program) > program.requestedStart().start()
         || hosted
-            .mender(program.lane())
-            .filter(mender -> mender.peers().haveMoreOf(program.origin()))
+            .copier(program.lane())
+            .filter(copier -> copier.goals().haveMoreOf(program.origin()))
             .isEmpty()) {
       restarts.resume(program);
     }
@@ -796,7 +796,7 @@ public final class TallyNode implements Tally {
     var in = new In(body);
     LaneShard part = LaneShard.read(in);
     if (part.isAnswers()) {
-      hosted.mender(part.lane()).ifPresent(mender -> mender.receive(from, Note.read(in)));
+      hosted.copier(part.lane()).ifPresent(copier -> copier.receive(from, Note.read(in)));
     } else {
       Note note = Note.read(in);
       hosted.slot(part).ifPresent(thread -> thread.handToSlot(slot -> slot.receive(from, note)));

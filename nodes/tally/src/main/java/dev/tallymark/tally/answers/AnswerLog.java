@@ -98,6 +98,7 @@ final class AnswerLog {
   static final long NO_SUM = 0;
 
   private static final int BYTES_A_READ = 256 << 10;
+  private static final int SKIPS_A_STEP = 256;
 
   // The kinds of key.
   static final int LENGTH = 0;
@@ -120,6 +121,7 @@ final class AnswerLog {
   private final long name;
 
   private final Tail tail;
+  private final LogClaim.Prefix whenOpened;
 
   /** The answers that follow from tables alone, and whose versions have not begun. */
   private final ParkedAnswers early;
@@ -181,6 +183,7 @@ final class AnswerLog {
     this.plan = plan;
     this.name = name;
     tail = new Tail(writer, this::keyOf, name);
+    whenOpened = new LogClaim.Prefix(tail.length(), tail.sum());
     early = new ParkedAnswers(disk, keyOf(EARLY).toBytes());
     gate = new VersionGate(this, disk, this::keyOf);
     differences = new StateDifferences(this, disk, this::keyOf);
@@ -286,6 +289,15 @@ final class AnswerLog {
   /** The one whose rows this run gives again, if any. */
   Optional<Overrun> overrunOf(Deployment run) {
     return Overrun.of(run, overruns);
+  }
+
+  /** A log that is intact only up to that version may lack rows that are stamped after this. */
+  long firstOverrunAfter(int version) {
+    return overruns.stream()
+        .filter(one -> one.stoppedBy() > version)
+        .mapToLong(Overrun::after)
+        .min()
+        .orElse(Time.FOR_EVER);
   }
 
   int intact() {
@@ -408,8 +420,30 @@ final class AnswerLog {
 
   /** The least progress that promises a subscriber has had this answer. */
   long coveredAt(Stored answer) {
-    long stamp = answer.tuple.stamp();
-    return stamp == Time.NEVER ? starts.firstInstant(answer.version) : stamp;
+    return coveredAt(answer.tuple.stamp(), answer.version);
+  }
+
+  long coveredAt(Entry answer) {
+    return coveredAt(answer.tuple.stamp(), answer.version);
+  }
+
+  private long coveredAt(long stamp, int version) {
+    return stamp == Time.NEVER ? starts.firstInstant(version) : stamp;
+  }
+
+  /** Passes some whole stretches that a progress covers, and returns the position after them. */
+  long skipCovered(long from, long had) {
+    long position = from;
+    for (int i = 0; i < SKIPS_A_STEP; i++) {
+      if (had == Time.NEVER
+          || !(milestoneAfter(position).orElse(null) instanceof Tail.Milestone next)
+          || next.from() > position
+          || next.coveredAt() > had) {
+        break;
+      }
+      position = next.length();
+    }
+    return position;
   }
 
   /** No subscriber of this log has had an answer or a progress past this time. */
@@ -495,7 +529,17 @@ final class AnswerLog {
 
   /** Whether it has had all the rows that another log has had, up to that answer. */
   private boolean beginsLike(Entry theirs) {
-    return theirs.sum != NO_SUM && sumOfFirst(theirs.position + 1) == theirs.sum && !hasState();
+    return beginsWith(theirs.position + 1, theirs.sum);
+  }
+
+  /** Whether its first so many rows are those that add up to this in another log. */
+  boolean beginsWith(long rows, long sum) {
+    return sum != NO_SUM && sumOfFirst(rows) == sum && !hasState();
+  }
+
+  /** All of it, and what it had when this node started. The twins may have added some since. */
+  List<LogClaim.Prefix> prefixes() {
+    return Stream.of(new LogClaim.Prefix(length(), tail.sum()), whenOpened).distinct().toList();
   }
 
   private boolean mayAdopt(List<Entry> copies) {
@@ -906,11 +950,15 @@ final class AnswerLog {
    * again, but not if a site that they rest on has been put back to an old copy meanwhile.
    */
   List<Stored> read(long from, long to, int max) {
+    return writtenEntries(from, to, max).stream().map(this::stored).toList();
+  }
+
+  List<Entry> writtenEntries(long from, long to, int max) {
     List<Entry> entries = entries(from, to, max);
     if (!entries.isEmpty() && entries.getLast().position >= tail.written()) {
       tail.write();
     }
-    return entries.stream().map(this::stored).toList();
+    return entries;
   }
 
   /** The same, for a subscriber that would pass them all on. Others may be given them too. */

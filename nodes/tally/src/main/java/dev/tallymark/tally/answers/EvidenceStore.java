@@ -85,6 +85,35 @@ final class EvidenceStore {
     return disk.scan(from, Space.after(all), max, BYTES_A_READ);
   }
 
+  /**
+   * The same, for a node that lacks no answer up to a time. Of a series' closes up to then it gives
+   * only the newest, which covers whatever the others did.
+   */
+  List<Disk.Item> neededAfter(byte[] key, long time, int max) {
+    if (!(after(key, 1).stream().findFirst().orElse(null) instanceof Disk.Item next)) {
+      return List.of();
+    }
+    return throughOf(next.key()) <= time
+        ? List.of(newestThrough(time, next))
+        : after(key, max).stream().takeWhile(close -> throughOf(close.key()) > time).toList();
+  }
+
+  /** In the series of a close that is not later. The disk cannot scan backwards, so it bisects. */
+  private Disk.Item newestThrough(long time, Disk.Item earlier) {
+    byte[] series = Arrays.copyOf(earlier.key(), earlier.key().length - Long.BYTES);
+    Disk.Item newest = earlier;
+    for (long most = time; throughOf(newest.key()) < most; ) {
+      long middle = most - ((most - throughOf(newest.key())) >>> 1);
+      if (firstFrom(series, middle).orElse(null) instanceof Disk.Item later
+          && throughOf(later.key()) <= time) {
+        newest = later;
+      } else {
+        most = middle - 1;
+      }
+    }
+    return newest;
+  }
+
   void addAll(List<Disk.Item> closes) {
     var batch = new Batch();
     closes.forEach(close -> batch.put(close.key(), close.value()));

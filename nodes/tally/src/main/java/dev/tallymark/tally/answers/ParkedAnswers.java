@@ -6,7 +6,9 @@ import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -23,6 +25,9 @@ final class ParkedAnswers {
   private final Disk disk;
   private final byte[] prefix;
   private final SortedSet<Integer> versions = new TreeSet<>();
+
+  /** By version, a key before which none waits. A read would pass over all that were deleted. */
+  private final Map<Integer, byte[]> takenUpTo = new HashMap<>();
 
   ParkedAnswers(Disk disk, byte[] prefix) {
     this.disk = disk;
@@ -45,7 +50,10 @@ final class ParkedAnswers {
     if (!has(answer)) {
       var value = new Out();
       answer.writeCopy(value);
-      disk.write(new Batch().put(keyOf(answer), value.toBytes()));
+      byte[] key = keyOf(answer);
+      disk.write(new Batch().put(key, value.toBytes()));
+      takenUpTo.computeIfPresent(
+          answer.version(), (_, old) -> Arrays.compareUnsigned(key, old) < 0 ? key : old);
     }
   }
 
@@ -65,6 +73,23 @@ final class ParkedAnswers {
     }
   }
 
+  /** Hands on the first few of a version, and forgets them. Says whether they were its last. */
+  boolean takeSome(int version, Consumer<List<AnswerLog.Entry>> taker) {
+    byte[] end = keyOf(version + 1).toBytes();
+    byte[] start = takenUpTo.getOrDefault(version, keyOf(version).toBytes());
+    List<Disk.Item> items = scan(start, end, ITEMS_A_READ);
+    taker.accept(items.stream().map(ParkedAnswers::entryOf).toList());
+    if (items.isEmpty() || scan(after(items.getLast().key()), end, 1).isEmpty()) {
+      remove(version);
+      return true;
+    }
+    var batch = new Batch();
+    items.forEach(item -> batch.delete(item.key()));
+    disk.write(batch);
+    takenUpTo.put(version, items.getLast().key());
+    return false;
+  }
+
   /** The next of any version, after a key that an earlier call gave, or after an empty one. */
   List<Disk.Item> itemsAfter(byte[] key) {
     return versions.isEmpty() || Arrays.compareUnsigned(key, Space.after(prefix)) >= 0
@@ -77,6 +102,7 @@ final class ParkedAnswers {
 
   void remove(int version) {
     versions.remove(version);
+    takenUpTo.remove(version);
     disk.write(new Batch().deletePrefix(keyOf(version).toBytes()));
   }
 

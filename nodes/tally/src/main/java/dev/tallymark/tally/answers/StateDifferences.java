@@ -76,6 +76,14 @@ final class StateDifferences {
     nextDue = Time.NEVER;
   }
 
+  int done() {
+    return done;
+  }
+
+  boolean hasVersionAfter(int version) {
+    return !successors.isEmpty() && successors.getLast().version().number() > version;
+  }
+
   BackdatedChanges backdated() {
     return backdated;
   }

@@ -34,7 +34,6 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private static final int ANSWERS_A_LONG_CURSOR = 1024;
 
   private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
-  private static final int SKIPS_A_POLL = 256;
 
   private final long fleet;
   private final AnswerLog log;
@@ -300,16 +299,9 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   /** Passes whole stretches that its first progress covered. False if there may be more of them. */
   private boolean skipWhatItHad() {
-    for (int i = 0; i < SKIPS_A_POLL; i++) {
-      if (had == Time.NEVER
-          || !(log.milestoneAfter(position).orElse(null) instanceof Tail.Milestone next)
-          || next.from() > position
-          || next.coveredAt() > had) {
-        return true;
-      }
-      position = next.length();
-    }
-    return false;
+    long before = position;
+    position = log.skipCovered(position, had);
+    return position == before || log.skipCovered(position, had) == position;
   }
 
   private Goal nextGoal() {

@@ -120,21 +120,24 @@ final class VersionGate {
       if (period.tenure().from() > through) {
         break;
       }
-      isPreparing = !isFenced && !prepare(period);
+      isPreparing = !isFenced && !(prepare(period) && releaseSome(period, taker));
       if (isFenced || isPreparing) {
         return period.tenure().from();
       }
-      waiting.read(
-          version,
-          entries ->
-              taker.accept(
-                  entries.stream()
-                      .filter(one -> one.tuple().stamp() <= period.replacedAt())
-                      .filter(one -> !hasCome(one, period))
-                      .toList()));
-      waiting.remove(version);
     }
     return through;
+  }
+
+  /** Says whether those were the last. */
+  private boolean releaseSome(Timeline.Period period, Consumer<List<Entry>> taker) {
+    return waiting.takeSome(
+        period.version().number(),
+        entries ->
+            taker.accept(
+                entries.stream()
+                    .filter(one -> one.tuple().stamp() <= period.replacedAt())
+                    .filter(one -> !hasCome(one, period))
+                    .toList()));
   }
 
   /** For a version whose answers wait here or at a peer: whether it gave way before it began. */

@@ -21,9 +21,9 @@ public final class Fetch {
       return false;
     }
 
-    /** What it asks for first. With nothing, that is the start of everything. */
-    default byte[] firstCursor() {
-      return new byte[0];
+    /** What it sends to get the piece at a cursor. The first cursor has no bytes. */
+    default byte[] requestAt(byte[] cursor) {
+      return cursor;
     }
   }
 
@@ -38,14 +38,14 @@ public final class Fetch {
   private final long since;
   private final Patience patience;
   private long waitMillis;
-  private byte[] cursor;
+  private byte[] cursor = new byte[0];
   private long name;
+  private long lastName;
   private int tries;
   private long bytes;
   private boolean over;
 
   public Fetch(Host host, LaneShard part, String lender, Patience patience, Taker taker) {
-    cursor = taker.firstCursor();
     this.patience = patience;
     waitMillis = patience.millisAfter(0);
     this.host = host;
@@ -53,6 +53,7 @@ public final class Fetch {
     this.lender = lender;
     this.taker = taker;
     name = host.random().nextLong();
+    lastName = name;
     since = host.clock().steadyMillis();
     pull = new Alarm(host.clock(), this::pull);
     pull.within(0);
@@ -70,16 +71,18 @@ public final class Fetch {
     if (over || piece.name() != name) {
       return;
     }
+    // Two replies to one pull may end at different cursors, so each gets a successor of its own.
+    long nextName = ++lastName;
     if (taker.asksAhead() && piece.next().length > 0) {
-      new Note.Pull(name + 1, piece.next()).send(host, lender, part);
+      new Note.Pull(nextName, taker.requestAt(piece.next())).send(host, lender, part);
     }
+    tries = 0; // The lender is there, even if this node cannot use its piece yet.
     if (!taker.take(piece.body())) {
       return;
     }
     bytes += piece.body().length;
     cursor = piece.next();
-    name++;
-    tries = 0;
+    name = nextName;
     waitMillis = patience.millisAfter(host.clock().steadyMillis() - since);
     if (cursor.length == 0) {
       patience.copyIsWhole();
@@ -109,7 +112,7 @@ public final class Fetch {
       patience.gaveUp(name, waitMillis);
       end(false);
     } else {
-      new Note.Pull(name, cursor).send(host, lender, part);
+      new Note.Pull(name, taker.requestAt(cursor)).send(host, lender, part);
       pull.within(RETRY_MILLIS);
     }
   }

@@ -17,6 +17,7 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -79,6 +80,25 @@ class EvidenceStoreTest {
     store.addAmong(shown);
 
     assertThat(store.after(new byte[0], 100)).isEmpty();
+  }
+
+  @Test
+  void aCopyHasOnlyTheNewestOfTheClosesUpToItsTime() {
+    for (long through = -500; through <= 500; through += 10) {
+      store.addAmong(List.of(close("a", through), close("b", through - 1_000), close("c", 900)));
+    }
+    var copy = new ArrayList<Disk.Item>();
+    for (byte[] key = {}; copy.addAll(store.neededAfter(key, 475, 2)); ) {
+      key = copy.getLast().key();
+    }
+    var wipe = new Batch();
+    store.after(new byte[0], 1_000).forEach(item -> wipe.delete(item.key()));
+    disk.write(wipe);
+
+    store.addAll(copy);
+
+    assertThat(copy).hasSize(4 + 1 + 1);
+    assertThat(closesFor(-600)).containsExactly("a 470", "b -500", "c 900");
   }
 
   private List<String> closesFor(long through) {

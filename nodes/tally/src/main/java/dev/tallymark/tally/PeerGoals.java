@@ -2,13 +2,11 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.tally.AnswerCopier.Copy;
+import dev.tallymark.tally.AnswerCopier.Offer;
+import dev.tallymark.tally.answers.AnswerBorrower;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.LogContents;
-import dev.tallymark.tally.copy.Fetch;
-import dev.tallymark.tally.copy.Note;
-import dev.tallymark.tally.copy.Patience;
-import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.twin.Lacks;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,29 +16,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Compares a lane's answer logs with those of the other tally nodes, and copies the logs whose
- * answers no twin brings (I8). Twins that have lost their disks refuse nobody, so their outboxes do
- * not show what a node lacks.
+ * Compares a lane's answer logs with those of the other tally nodes, and finds those whose answers
+ * no twin brings (I8). Twins that have lost their disks refuse nobody, so their outboxes do not
+ * show what a node lacks.
  *
  * <p>A running program's log must come as far as each peer's had when that peer was first heard. A
  * suspended program's must have the same rows, and is compared for as long as it is suspended.
  */
-final class PeerAnswers {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerAnswers.class);
-
+final class PeerGoals {
   /** A peer that is down delays a node's being whole only so long, unless some state is lost. */
   private static final long SILENT_MILLIS = 2_000;
 
   private static final long ASK_AGAIN_MILLIS = 5_000;
 
-  // A log is copied once the twins have added nothing to it for so long.
-  private static final long SUSPENDED_STILL_MILLIS = 2_000;
-  private static final long RUNNING_STILL_MILLIS = 20_000;
+  /** A log is copied once the twins have added nothing to it for so long. */
+  private static final long STILL_MILLIS = 2_000;
 
   /** Its maps are by the programs' origins. */
   private static final class Peer {
@@ -63,21 +55,18 @@ final class PeerAnswers {
   private final Host host;
   private final Catalog catalog;
   private final AnswerLane answers;
-  private final LaneShard place;
-  private final Search search;
-  private final Patience patience;
   private final long startedAt;
   private final Map<String, Peer> peers = new TreeMap<>();
   private Set<Long> suspendedWhenAsked = Set.of();
-  private @Nullable Fetch fetch;
+  private long askedAt;
 
-  PeerAnswers(Host host, Catalog catalog, AnswerLane answers) {
+  /** The nodes that have made an offer since then. */
+  private final Set<String> heard = new HashSet<>();
+
+  PeerGoals(Host host, Catalog catalog, AnswerLane answers) {
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
-    place = LaneShard.answersOf(answers.lane());
-    search = new Search(host, place);
-    patience = new Patience(host.clock());
     startedAt = host.clock().steadyMillis();
   }
 
@@ -111,51 +100,43 @@ final class PeerAnswers {
     return peers.values().stream().anyMatch(peer -> lacking(peer).containsKey(origin));
   }
 
-  /** To be called now and then. */
-  void look(boolean mayCopy) {
+  /** To be called now and then. It returns the nodes to ask. */
+  List<String> look(boolean mayCopy) {
     List<String> tallies = catalog.current().tallies();
     peers.keySet().retainAll(tallies);
+    long now = host.clock().steadyMillis();
     Set<Long> suspended = answers.suspended().keySet();
     if (!suspendedWhenAsked.containsAll(suspended)
-        || (!suspended.isEmpty() && search.millis() > ASK_AGAIN_MILLIS)) {
-      search.restart();
+        || (!suspended.isEmpty() && now - askedAt > ASK_AGAIN_MILLIS)) {
+      askedAt = now;
+      heard.clear();
     }
     suspendedWhenAsked = suspended;
-    if (answers.hasPrograms()) {
-      search.ask(tallies.stream().filter(node -> !search.offers().containsKey(node)).toList());
+    for (Peer peer : peers.values()) {
+      Map<Long, LogContents> lacking = lacking(peer);
+      if (!mayCopy || !lacking.equals(peer.lacking)) {
+        peer.lacking = lacking;
+        peer.lackingSince = now;
+      }
     }
-    long now = host.clock().steadyMillis();
-    peers.forEach(
-        (node, peer) -> {
-          Map<Long, LogContents> lacking = lacking(peer);
-          long wait =
-              suspended.containsAll(lacking.keySet())
-                  ? SUSPENDED_STILL_MILLIS
-                  : RUNNING_STILL_MILLIS;
-          if (!mayCopy || !lacking.equals(peer.lacking)) {
-            peer.lacking = lacking;
-            peer.lackingSince = now;
-          } else if (fetch == null && !lacking.isEmpty() && now - peer.lackingSince > wait) {
-            copy(node, peer);
-          }
-        });
+    return tallies.stream()
+        .filter(node -> answers.hasPrograms() && (!heard.contains(node) || isDueFrom(node)))
+        .toList();
   }
 
-  void receive(String from, Note note) {
-    switch (note) {
-      case Note.Offer offer -> {
-        if (search.heard(from, offer)) {
-          Map<Long, LogContents> logs = AnswerSummary.read(offer.summary()).logs();
-          peers.computeIfAbsent(from, _ -> new Peer(logs)).latest = logs;
-        }
-      }
-      case Note.Piece piece -> {
-        patience.heard(piece);
-        Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
-      }
-      case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
-      case Note.Ask _, Note.Pull _, Note.Damaged _, Note.AboutFiles _ -> {}
-    }
+  void heard(String node, Map<Long, LogContents> logs) {
+    heard.add(node);
+    peers.computeIfAbsent(node, _ -> new Peer(logs)).latest = logs;
+  }
+
+  boolean isCopyDue() {
+    return peers.keySet().stream().anyMatch(this::isDueFrom);
+  }
+
+  private boolean isDueFrom(String node) {
+    return peers.get(node) instanceof Peer peer
+        && !peer.lacking.isEmpty()
+        && host.clock().steadyMillis() - peer.lackingSince > STILL_MILLIS;
   }
 
   /** This node's logs of which the peer may have more. It forgets the goals that are reached. */
@@ -197,30 +178,26 @@ final class PeerAnswers {
         && (own.progress() < theirs.progress() || (theirs.sum() != 0 && own.sum() != theirs.sum()));
   }
 
-  private void copy(String lender, Peer peer) {
-    List<Long> origins = List.copyOf(peer.lacking.keySet());
+  Optional<Copy> copyOf(Offer offer) {
+    if (!isDueFrom(offer.lender()) || !(peers.get(offer.lender()) instanceof Peer peer)) {
+      return Optional.empty();
+    }
+    Set<Long> origins = Set.copyOf(peer.lacking.keySet());
     var offered = new HashMap<>(peer.latest);
-    offered.keySet().retainAll(peer.lacking.keySet());
-    LOG.info("copying the answers of {} programs from {}, which has more", origins.size(), lender);
-    Fetch.Taker taker =
-        answers
-            .loan()
-            .merger(
-                origins,
-                whole -> {
-                  peer.lacking = Map.of();
-                  if (whole) {
-                    host.disk().sync(() -> noteCopied(peer, origins, offered));
-                  } else {
-                    fetch = null;
-                  }
-                });
-    fetch = new Fetch(host, place, lender, patience, taker);
+    offered.keySet().retainAll(origins);
+    return Optional.of(
+        new Copy(
+            offer,
+            new AnswerBorrower.Logs(origins),
+            "it has more of %d programs".formatted(origins.size()),
+            () -> {
+              peer.lacking = Map.of();
+              host.disk().sync(() -> noteCopied(peer, origins, offered));
+            }));
   }
 
-  private void noteCopied(Peer peer, List<Long> origins, Map<Long, LogContents> offered) {
-    fetch = null;
-    origins.forEach(peer.unreached::remove);
+  private static void noteCopied(Peer peer, Set<Long> origins, Map<Long, LogContents> offered) {
+    peer.unreached.keySet().removeAll(origins);
     peer.copied.putAll(offered);
   }
 }
