@@ -325,8 +325,15 @@ public final class FakeDisk {
       }
 
       @Override
-      public void eraseDeleted() {
+      public void eraseDeleted(boolean alsoSingleAnswers) {
         erasures++;
+      }
+
+      @Override
+      public long bytes() {
+        return items.entrySet().stream()
+            .mapToLong(item -> item.getKey().length + item.getValue().length)
+            .sum();
       }
 
       @Override

@@ -4,8 +4,17 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.fakes.Machine;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A purge needs room for a copy of what it rewrites, so it should rewrite little, and once. */
@@ -24,7 +33,6 @@ class RoomForPurgesTest {
   }
 
   @Test
-  @KnownBug("the rewrites of its store")
   void anExpiryThatEndsNoRowOfAReferenceRewritesNoTallyNodesStore() {
     fleet.change("account", false, "C", 1L, "gold", 1L);
     fleet.send("booked", "P", "d000", HOUR, "C");
@@ -41,7 +49,6 @@ class RoomForPurgesTest {
   }
 
   @Test
-  @KnownBug("the office's store after three restarts")
   void aPurgeThatIsBrokenOffLeavesNoCopyBehind() {
     List<byte[]> rows =
         IntStream.range(0, 2_000)
@@ -66,6 +73,72 @@ class RoomForPurgesTest {
     assertThat(bytesAtOffice())
         .as("the office's store after three restarts")
         .isLessThan(withOneCopy + (withOneCopy - unpurged) / 2);
+  }
+
+  @Test
+  void andNoneBeginsWithoutRoomForItsCopy() {
+    fleet.change("account", false, "C", 1L, "a secret tier", 1L);
+    fleet.change("account", false, "C", HOUR, "silver", 0L);
+    close(HOUR);
+    office().forEach(node -> node.disk().setFreeBytes(bytesAtOffice() / 2));
+    close(10 * HOUR);
+
+    assertThat(fleet.nodesWith("a secret tier")).contains("office-a");
+    assertThat(office()).anyMatch(node -> node.node().warning().orElse("").contains("MiB more"));
+
+    office().forEach(node -> node.disk().setFreeBytes(Long.MAX_VALUE));
+    close(11 * HOUR);
+    assertThat(fleet.nodesWith("a secret tier")).isEmpty();
+    assertThat(office()).allMatch(node -> node.node().warning().isEmpty());
+  }
+
+  @Test
+  void aPurgeGoesOnFromAnyPageAndKeepsEachRowOnce() {
+    for (int batch = 0; batch < 10; batch++) {
+      var rows = new ArrayList<byte[]>();
+      for (int i = 0; i < 1_000; i++) {
+        rows.add(OfficeFleet.row(false, "customer " + batch + "." + i, 1L, "gold", (long) i));
+      }
+      assertThat(fleet.append(OfficeFleet.OFFICE, "account", rows)).isInstanceOf(Depot.Acked.class);
+    }
+    fleet.change("account", false, "customer 0.0", HOUR, "silver", 0L);
+    close(HOUR);
+    fleet.nodes.world.setWallMillis(10 * HOUR);
+    fleet.close(10 * HOUR, "d000", "d001", OfficeFleet.OFFICE);
+
+    int breaks = 0;
+    for (int kept = 0; kept < 10_000 && breaks < 20; kept = keptRows().size(), breaks++) {
+      long before = officeLog().length();
+      assertThat(
+              fleet.nodes.world.runUntil(
+                  () -> office().stream().allMatch(it -> it.node().log().length() > before),
+                  60_000))
+          .isTrue();
+      office().forEach(Machine::crash);
+      office().forEach(Machine::start);
+    }
+    fleet.nodes.world.run(60_000);
+
+    assertThat(breaks).isBetween(3, 19);
+    assertThat(officeLog().start()).isPositive();
+    assertThat(keptRows()).hasSize(10_000).doesNotHaveDuplicates();
+  }
+
+  private List<ByteBuffer> keptRows() {
+    Log log = officeLog();
+    return LongStream.range(log.start(), log.length())
+        .mapToObj(log::read)
+        .flatMap(entry -> entry instanceof Entry.Kept it ? it.facts().rows().stream() : Stream.of())
+        .map(ByteBuffer::wrap)
+        .toList();
+  }
+
+  private Log officeLog() {
+    return new Log(office().getFirst().disk().durableView(), new Streams(OfficeFleet.SCHEMA));
+  }
+
+  private List<Machine<DepotNode>> office() {
+    return ScriptedFleet.site(OfficeFleet.OFFICE).stream().map(fleet.nodes::member).toList();
   }
 
   private void close(long through) {

@@ -166,6 +166,7 @@ final class AgedPrefix implements Reaper.Ripe {
           Entry.Sources _,
           Entry.State _,
           Entry.Kept _,
+          Entry.PurgeBegun _,
           Entry.StandIn _,
           Entry.OpenChanges _,
           Entry.Freeze _,

@@ -23,10 +23,31 @@ final class CarriedChanges {
   private Optional<ChangeReceipt> lastReceipt = Optional.empty();
 
   /** {@code purged} is by stream. */
-  CarriedChanges(Log log, List<Long> purged) {
+  CarriedChanges(Log log, List<Integer> streams, List<Long> purged) {
     this.log = log;
     this.purged = purged;
-    streamsLeft = new ArrayDeque<>(KeptRows.referencesOf(log.streams()));
+    streamsLeft = new ArrayDeque<>(streams);
+  }
+
+  /** An earlier owner wrote these, and all that comes before them. */
+  void skip(Entry.OpenChanges carried) {
+    while (!isDone() && streamsLeft.getFirst() < carried.stream()) {
+      nextStream();
+    }
+    if (!carried.rows().isEmpty()) {
+      lastRow =
+          Optional.of(
+              log.streams().referenceRows(carried.stream()).apply(carried.rows().getLast()));
+    }
+    if (!carried.receipts().isEmpty()) {
+      lastReceipt = Optional.of(carried.receipts().getLast());
+    }
+  }
+
+  private void nextStream() {
+    streamsLeft.removeFirst();
+    lastRow = Optional.empty();
+    lastReceipt = Optional.empty();
   }
 
   boolean isDone() {
@@ -48,9 +69,7 @@ final class CarriedChanges {
       lastReceipt = Optional.of(receipts.getLast());
       return List.of(new Entry.OpenChanges(stream, List.of(), List.of(), receipts, true, salt));
     }
-    streamsLeft.removeFirst();
-    lastRow = Optional.empty();
-    lastReceipt = Optional.empty();
+    nextStream();
     long frozen = index.open().frozenThrough(stream);
     return frozen > closed ? List.of(new Entry.Freeze(stream, frozen, frozen)) : List.of();
   }

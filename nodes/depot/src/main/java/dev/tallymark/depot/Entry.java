@@ -209,6 +209,12 @@ public sealed interface Entry {
   record Kept(Facts facts) implements Entry {}
 
   /**
+   * The first entry of a purge, from which a later owner can go on with it. It has what the purge's
+   * {@link Expire} will say.
+   */
+  record PurgeBegun(long through, List<Long> forgotten, List<Long> facts) implements Entry {}
+
+  /**
    * Takes the place of an entry of a purge, in a log that was restored from before that purge. It
    * does nothing but give the log the digest that the tally nodes have seen.
    *

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * that is no later itself.
  */
 final class KeptRows implements Reaper.Ripe {
+  /** As a change's number, it is past the start, so that the change is not repeated. */
+  private static final long KEPT_ALREADY = Long.MAX_VALUE;
+
   private final Log log;
   private final long start;
   private final long through;
@@ -41,22 +44,46 @@ final class KeptRows implements Reaper.Ripe {
 
   private final CarriedChanges openChanges;
   private long end = Long.MAX_VALUE;
+  private boolean mayEndARow;
 
-  /** The index must have been swept of the last purge's rows. */
-  KeptRows(Log log, long through, List<Long> purged) {
+  /**
+   * The index must have been swept of the last purge's rows.
+   *
+   * @param start the position of that entry
+   */
+  KeptRows(Log log, Entry.PurgeBegun begun, long start) {
     this.log = log;
-    this.through = through;
-    this.purged = purged;
-    start = log.length();
-    openChanges = new CarriedChanges(log, purged);
-    totals = log.index().totals();
-    streamsLeft.addAll(referencesOf(log.streams()));
+    this.start = start;
+    through = begun.through();
+    purged = begun.forgotten();
+    totals = begun.facts();
+    List<Integer> streams =
+        referencesOf(log.streams()).stream().filter(stream -> stream < purged.size()).toList();
+    streamsLeft.addAll(streams);
+    openChanges = new CarriedChanges(log, streams, purged);
+  }
+
+  /** Takes the next entry of the log as written, if an earlier owner wrote it for this purge. */
+  void skip(Entry entry) {
+    mayEndARow = true;
+    if (entry instanceof Entry.Kept(Entry.Facts(int stream, List<byte[]> rows))) {
+      streamsLeft.removeIf(earlier -> earlier < stream);
+      undecided = new ReferenceIndex.Indexed(KEPT_ALREADY, rows.getLast());
+    } else if (entry instanceof Entry.OpenChanges changes && changes.isCarried()) {
+      streamsLeft.clear();
+      openChanges.skip(changes);
+    }
   }
 
   static List<Integer> referencesOf(Streams streams) {
     return streams.all().stream()
         .filter(stream -> streams.isReference(stream) && !Streams.isCompanion(stream))
         .toList();
+  }
+
+  /** False if it has kept every change so far. */
+  boolean mayEndARow() {
+    return mayEndARow;
   }
 
   boolean isWritten() {
@@ -79,8 +106,11 @@ final class KeptRows implements Reaper.Ripe {
     var kept = new ArrayList<byte[]>();
     for (ReferenceIndex.Indexed next : page) {
       ReferenceRow row = reader.apply(next.row());
-      last.filter(earlier -> !isEndedBy(earlier, row, stream))
-          .ifPresent(earlier -> keep(earlier, stream, kept));
+      if (last.filter(earlier -> isEndedBy(earlier, row, stream)).isPresent()) {
+        mayEndARow = true;
+      } else {
+        last.ifPresent(earlier -> keep(earlier, stream, kept));
+      }
       undecided = next;
       last = Optional.of(row);
     }
@@ -99,9 +129,10 @@ final class KeptRows implements Reaper.Ripe {
   }
 
   private void keep(ReferenceRow row, int stream, List<byte[]> kept) {
-    if (undecided instanceof ReferenceIndex.Indexed(long earlier, byte[] stored)
-        && earlier < totals.get(stream)
-        && !(row.isDeletion() && row.clock() <= purged.get(stream))) {
+    if (row.isDeletion() && row.clock() <= purged.get(stream)) {
+      mayEndARow = true;
+    } else if (undecided instanceof ReferenceIndex.Indexed(long earlier, byte[] stored)
+        && earlier < totals.get(stream)) {
       kept.add(stored);
     }
   }

@@ -133,7 +133,7 @@ final class Owner {
     reaper =
         new Reaper(
             host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
-    purger = new ReferencePurger(catalog, log, lead, reaper, limits, host.random());
+    purger = new ReferencePurger(host, catalog, log, lead, reaper, limits);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -246,7 +246,7 @@ final class Owner {
   }
 
   Optional<String> warning() {
-    return closer == null ? Optional.empty() : closer.warning();
+    return Optional.ofNullable(closer).flatMap(Closer::warning).or(purger::warning);
   }
 
   boolean holdsFeeds() {

@@ -152,7 +152,7 @@ final class TailReporter {
   /** Whether it only says again what the log before it does, so that a purge can drop that. */
   private boolean isOfAPurge(Entry entry, long at) {
     return switch (entry) {
-      case Entry.Kept _, Entry.Expire _ -> true;
+      case Entry.PurgeBegun _, Entry.Kept _, Entry.Expire _ -> true;
       case Entry.State state -> !Format3SourceNotes.areIn(state);
       case Entry.OpenChanges changes -> changes.isCarried();
       case Entry.Close close -> close.marks().equals(log.prefix(at).marks());
@@ -195,6 +195,7 @@ final class TailReporter {
           Entry.Receipt _,
           Entry.Carried _,
           Entry.Kept _,
+          Entry.PurgeBegun _,
           Entry.OpenChanges _,
           Entry.Freeze _,
           Entry.Close _ ->

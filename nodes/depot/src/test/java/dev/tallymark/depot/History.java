@@ -89,6 +89,7 @@ final class History {
           Entry.State _,
           Entry.Carried _,
           Entry.Kept _,
+          Entry.PurgeBegun _,
           Entry.StandIn _,
           Entry.OpenChanges _,
           Entry.Freeze _,

@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.Time;
 
@@ -10,21 +11,20 @@ import dev.tallymark.seal.Time;
  */
 final class ErasureWithoutTwins {
   private final String node;
-  private final Runnable erase;
+  private final Disk disk;
   private long erasedThrough = Time.NEVER;
 
-  ErasureWithoutTwins(String node, Runnable erase) {
+  ErasureWithoutTwins(String node, Disk disk) {
     this.node = node;
-    this.erase = erase;
+    this.disk = disk;
   }
 
   void follow(Fleet fleet) {
-    long purged = fleet.retention().purgedThrough();
+    long purged = fleet.retention().erasableThrough();
     if (purged > erasedThrough
-        && fleet.office().isPresent()
         && fleet.everyShard().stream().noneMatch(shard -> shard.twins().contains(node))) {
       erasedThrough = purged;
-      erase.run();
+      disk.eraseDeleted(fleet.retention().answersMillis().isPresent());
     }
   }
 }

@@ -203,7 +203,7 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
-    erasure = new ErasureWithoutTwins(host.name(), host.disk()::eraseDeleted);
+    erasure = new ErasureWithoutTwins(host.name(), host.disk());
     hosted =
         new HostedGenerations(
             host,

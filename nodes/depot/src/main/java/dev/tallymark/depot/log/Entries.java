@@ -30,6 +30,7 @@ public final class Entries {
   private static final int PURGE = 61;
   private static final int OPEN_CHANGES = 62;
   private static final int FREEZE = 63;
+  private static final int PURGE_BEGUN = 64;
   private static final int STAND_IN = 68;
   private static final int QUORUM = 70;
 
@@ -68,6 +69,11 @@ public final class Entries {
       case Entry.OpenChanges changes -> changes.write(out.octet(OPEN_CHANGES));
       case Entry.Freeze(int stream, long before, long through) ->
           out.octet(FREEZE).natural(stream).signed(before).signed(through);
+      case Entry.PurgeBegun(long through, List<Long> forgotten, List<Long> facts) ->
+          out.octet(PURGE_BEGUN)
+              .signed(through)
+              .list(forgotten, (time, o) -> o.signed(time))
+              .list(facts, (count, o) -> o.natural(count));
       case Entry.Expire expiry -> write(expiry, out);
       case Entry.StandIn(long before, long digest) ->
           out.octet(STAND_IN).fixed(before).fixed(digest);
@@ -133,6 +139,8 @@ public final class Entries {
       case OPEN_CHANGES -> Entry.OpenChanges.read(in);
       case FREEZE -> new Entry.Freeze(in.index(), in.signed(), in.signed());
       case EXPIRE -> expiry(in);
+      case PURGE_BEGUN ->
+          new Entry.PurgeBegun(in.signed(), in.list(In::signed), in.list(In::natural));
       case PURGE -> purge(in);
       case STAND_IN -> new Entry.StandIn(in.fixed(), in.fixed());
       default -> throw new In.Malformed("not an entry");
@@ -221,6 +229,7 @@ public final class Entries {
           case Entry.State state -> state.piece().length;
           case Entry.Carried carried -> weight(carried.facts().rows());
           case Entry.Kept kept -> weight(kept.facts().rows());
+          case Entry.PurgeBegun begun -> 2L * OVERHEAD * begun.facts().size();
           case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();
         };
   }

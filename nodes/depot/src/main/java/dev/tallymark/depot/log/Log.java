@@ -384,7 +384,7 @@ public final class Log {
 
   private void rebase(Base next, Batch batch) {
     if (next.wholeFrom() > next.prefix().position()) {
-      disk.eraseDeleted();
+      disk.eraseDeleted(true);
     }
     base = next;
     recent.clear();

@@ -268,7 +268,7 @@ public final class ReferenceIndex {
         }
         byte[] counts = IndexKeys.REFERENCE_COUNTS.key(stream).toBytes();
         boolean isLast = unpurged(stream, through, due.size() + 1).size() == due.size();
-        disk.eraseDeleted();
+        disk.eraseDeleted(true);
         disk.write(
             isLast
                 ? batch.deleteRange(counts, Space.after(countPrefix(stream, through).toBytes()))

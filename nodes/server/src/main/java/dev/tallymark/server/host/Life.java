@@ -55,5 +55,6 @@ public final class Life {
   private void end() {
     ended = true;
     List.copyOf(mourners).forEach(Runnable::run);
+    mourners.clear();
   }
 }

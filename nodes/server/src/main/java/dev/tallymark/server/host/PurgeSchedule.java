@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says when a node must rid its files of all that it has deleted. RocksDB alone may keep deleted
@@ -16,6 +18,10 @@ final class PurgeSchedule {
 
   private static final String ORDER = "to-purge";
 
+  private static final String ALL = "Deleted rows are to be purged from the files.\n";
+  private static final String BUT_SINGLE_ANSWERS =
+      "Deleted rows are to be purged from the files, but for single answers.\n";
+
   /** Deletions that come in a row share a purge, which waits until they have paused this long. */
   private static final long QUIET_MILLIS = 3_000;
 
@@ -26,8 +32,11 @@ final class PurgeSchedule {
 
   private long orderedAt;
   private final Supplier<OptionalLong> periodMillis;
+  private final LongSupplier freeBytes;
+  private long wantedBytes;
 
-  PurgeSchedule(Path directory, Supplier<OptionalLong> periodMillis) {
+  PurgeSchedule(Path directory, Supplier<OptionalLong> periodMillis, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     marker = directory.resolve(MARKER);
     order = directory.resolve(ORDER);
     this.periodMillis = periodMillis;
@@ -39,25 +48,54 @@ final class PurgeSchedule {
     return period.isPresent() && System.currentTimeMillis() - wallMillis >= period.getAsLong();
   }
 
-  synchronized void order() throws IOException {
-    Files.writeString(order, "Deleted rows are to be purged from the files.\n");
+  /** A later order takes nothing back of an earlier one. */
+  synchronized void order(boolean alsoSingleAnswers) throws IOException {
+    Files.writeString(order, alsoSingleAnswers || isAllOrdered() ? ALL : BUT_SINGLE_ANSWERS);
+    wantedBytes = 0;
   }
 
   synchronized boolean isDue() {
     orderedAt = order.toFile().lastModified();
-    if (orderedAt != 0 && Math.abs(System.currentTimeMillis() - orderedAt) >= QUIET_MILLIS) {
-      return true;
-    }
+    boolean isOrdered =
+        orderedAt != 0 && Math.abs(System.currentTimeMillis() - orderedAt) >= QUIET_MILLIS;
+    return (isOrdered || isPeriodOver()) && freeBytes.getAsLong() >= wantedBytes;
+  }
+
+  /** Of the purge that is due. */
+  synchronized boolean isOfSingleAnswers() {
+    return isPeriodOver() || isAllOrdered();
+  }
+
+  private boolean isAllOrdered() {
+    return order.toFile().exists() && order.toFile().length() != BUT_SINGLE_ANSWERS.length();
+  }
+
+  private boolean isPeriodOver() {
     OptionalLong period = periodMillis.get();
     return period.isPresent()
         && Math.abs(System.currentTimeMillis() - marker.toFile().lastModified())
             >= period.getAsLong();
   }
 
-  synchronized void done() throws IOException {
+  /** The purge is still owed, and goes on once so much is free. */
+  synchronized void awaitRoom(long bytes) {
+    wantedBytes = bytes;
+    if (bytes > 0) {
+      LoggerFactory.getLogger(PurgeSchedule.class)
+          .warn(
+              "deleted rows stay in {} until its disk has {} MiB free",
+              order.getParent(),
+              (bytes >> 20) + 1);
+    }
+  }
+
+  synchronized void done(boolean wasOfSingleAnswers) throws IOException {
+    wantedBytes = 0;
     if (order.toFile().lastModified() == orderedAt) {
       Files.deleteIfExists(order);
     }
-    Files.writeString(marker, "Deleted rows were last purged when this file was written.\n");
+    if (wasOfSingleAnswers) {
+      Files.writeString(marker, "Deleted rows were last purged when this file was written.\n");
+    }
   }
 }

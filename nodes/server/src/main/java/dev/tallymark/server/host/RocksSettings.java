@@ -95,7 +95,16 @@ public record RocksSettings(
               .setKeepLogFileNum(2)
               .setStatsDumpPeriodSec(0)
               .setStatsPersistPeriodSec(0);
-      return equals(DEPOT) || equals(OFFICE) ? forAppendOnlyLog(options) : options;
+      return equals(DEPOT) || equals(OFFICE) ? forAppendOnlyLog(options) : withSpacesApart(options);
+    }
+  }
+
+  /**
+   * No file below the first level has both answers and states, so a purge can spare the answers.
+   */
+  private static Options withSpacesApart(Options options) {
+    try (var bySpace = new SstPartitionerFixedPrefixFactory(1)) {
+      return options.setSstPartitionerFactory(bySpace);
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
@@ -58,6 +59,7 @@ final class RocksStore implements Store {
   private final WriteCounter counter;
   private final MappedScratch scratch;
   private final MappedFiles files;
+  private final LongSupplier freeBytes;
   private final PurgeSchedule purges;
   private final Pace pace = new Pace();
   private final DeletedRanges deletedRanges = new DeletedRanges();
@@ -80,7 +82,8 @@ final class RocksStore implements Store {
     this.settings = settings;
     scratch = new MappedScratch(directory);
     files = new MappedFiles(directory);
-    purges = new PurgeSchedule(directory, settings.purgeMillis());
+    freeBytes = directory.toFile()::getUsableSpace;
+    purges = new PurgeSchedule(directory, settings.purgeMillis(), freeBytes);
     this.options = options;
     this.db = db;
     counter = new WriteCounter(db);
@@ -451,29 +454,35 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void eraseDeleted() {
+  public void eraseDeleted(boolean alsoSingleAnswers) {
     try {
-      purges.order();
+      purges.order(alsoSingleAnswers);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
     }
   }
 
   private void purge() throws RocksDBException {
-    try (var all =
+    boolean isOfSingleAnswers = purges.isOfSingleAnswers();
+    var purge = new StorePurge(db, freeBytes, isOfSingleAnswers);
+    flush();
+    boolean isDone = purge.run();
+    try (var force =
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
-            // A file that only moves down keeps the keys of its tombstones.
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-      db.compactRange(db.getDefaultColumnFamily(), null, null, all);
+      if (!isDone) {
+        purges.awaitRoom(purge.wantedBytes());
+        return;
+      }
       // One more change of the files, so that the office begins a manifest without the old ones.
       byte[] head = Space.LOG.key().octet(0).toBytes();
-      db.compactRange(db.getDefaultColumnFamily(), head, head, all);
+      db.compactRange(db.getDefaultColumnFamily(), head, head, force);
       emptySyncMark();
       while (scratch.wipeFreedPage()) {
         // Others may take and give pages in between.
       }
-      purges.done();
+      purges.done(isOfSingleAnswers);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
     }

@@ -83,7 +83,7 @@ public interface Store extends AutoCloseable {
   long bytes();
 
   /** See {@link dev.tallymark.node.Disk#eraseDeleted}. A later {@link #tidy} does it. */
-  default void eraseDeleted() {}
+  default void eraseDeleted(boolean alsoSingleAnswers) {}
 
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}

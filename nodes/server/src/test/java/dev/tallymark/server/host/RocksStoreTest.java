@@ -247,7 +247,7 @@ class RocksStoreTest {
 
   /** As if the deletions had paused. */
   private void purge(Store store) throws IOException {
-    store.eraseDeleted();
+    store.eraseDeleted(true);
     Files.setLastModifiedTime(data.resolve("store/to-purge"), FileTime.fromMillis(1_000));
     store.tidy();
   }

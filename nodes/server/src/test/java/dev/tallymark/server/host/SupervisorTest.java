@@ -18,7 +18,6 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
-import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.wire.Loop;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -86,7 +85,6 @@ class SupervisorTest {
   }
 
   @Test
-  @KnownBug("what a timer of the old life holds")
   void andItsTimersKeepNothingOfItOnTheHeap() throws Exception {
     Host first = started();
     WeakReference<Object> state = heldByATimer(first.clock());

@@ -314,7 +314,7 @@ final class Checkpoints {
       }
       return;
     }
-    unsaved |= saving == null && evaluations.purgedThrough() > erasedThrough;
+    unsaved |= saving == null && evaluations.retention().erasableThrough() > erasedThrough;
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
       step.within(RETRY_MILLIS);
@@ -442,7 +442,7 @@ final class Checkpoints {
         given.toBytes(),
         places.pledge(),
         evaluations.version(),
-        evaluations.purgedThrough(),
+        evaluations.retention().erasableThrough(),
         draft,
         new ProgramSaves(evaluations, store.files().folder(), draft, host.clock()));
   }
@@ -472,7 +472,7 @@ final class Checkpoints {
         store.naming(rows.files()));
     if (saving.purgedThrough > erasedThrough) {
       erasedThrough = saving.purgedThrough;
-      host.disk().eraseDeleted();
+      host.disk().eraseDeleted(evaluations.retention().answersMillis().isPresent());
     }
     spentMillis += saving.draft.bytes() / PIECE_BYTES_PER_MILLI;
     room.saved(saves.savedBytes(), saves.savedStateBytes());

@@ -10,6 +10,7 @@ import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
@@ -192,8 +193,12 @@ final class Evaluations {
     return ProgramSet.of(oldestFirst.keySet());
   }
 
+  Retention retention() {
+    return followed == null ? Retention.FOR_EVER : followed.retention();
+  }
+
   /** {@link Time#NEVER} unless the fleet has references, and has purged them. */
-  long purgedThrough() {
+  private long purgedThrough() {
     return followed == null || followed.office().isEmpty()
         ? Time.NEVER
         : followed.retention().purgedThrough();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -36,8 +37,11 @@ public final class Reservations {
   /** It has been accepted here, and catalogs before that version do not have it. */
   private record Hold(Priority lane, Footprint footprint, long since, long untilVersion) {}
 
-  /** The claims of the programs that count in this room. */
-  private record Counted(TallyRoom room, ClaimTotals totals) {}
+  /**
+   * The claims of the programs that count in a room, which it must not hold: see {@link
+   * StoredRows}.
+   */
+  private record Counted(Fleet fleet, Set<Long> suspended, ClaimTotals totals) {}
 
   private final CostConstants costs;
   private final LongSupplier steadyMillis;
@@ -98,7 +102,7 @@ public final class Reservations {
     }
     Counted counted = count(room, measure);
     countedByLane.put(room.lane(), counted);
-    Fleet fleet = counted.room.fleet();
+    Fleet fleet = counted.fleet;
     ClaimTotals totals = counted.totals.copy();
     holds.values().removeIf(hold -> steadyMillis.getAsLong() - hold.since > HOLD_MILLIS);
     holds.forEach(
@@ -116,31 +120,32 @@ public final class Reservations {
   /** Goes on from the last count if programs have only been added. A maximum cannot be undone. */
   private Counted count(TallyRoom room, Function<Planned, Footprint> measure) {
     if (countedByLane.remove(room.lane()) instanceof Counted last
-        && last.room.suspended().equals(room.suspended())) {
-      if (last.room.fleet().version() > room.fleet().version()) {
+        && last.suspended.equals(room.suspended())) {
+      if (last.fleet.version() > room.fleet().version()) {
         return last; // another thread has overtaken this one
       }
-      if (last.room.fleet().programsNotIn(room.fleet()).isEmpty()) {
-        return add(
-            room.fleet().programsNotIn(last.room.fleet()), new Counted(room, last.totals), measure);
+      if (last.fleet.programsNotIn(room.fleet()).isEmpty()) {
+        return add(room.fleet().programsNotIn(last.fleet), room, last.totals, measure);
       }
     }
     deployed.keySet().removeIf(room.fleet().removed()::test);
-    return add(room.fleet().programs().values(), new Counted(room, new ClaimTotals()), measure);
+    return add(room.fleet().programs().values(), room, new ClaimTotals(), measure);
   }
 
   private Counted add(
-      Collection<Deployment> programs, Counted counted, Function<Planned, Footprint> measure) {
-    TallyRoom room = counted.room;
+      Collection<Deployment> programs,
+      TallyRoom room,
+      ClaimTotals totals,
+      Function<Planned, Footprint> measure) {
     for (Deployment program : programs) {
       if (room.counts(program.priority()) && !room.suspended().contains(program.id())) {
-        counted.totals.add(
+        totals.add(
             program.priority(),
             deployed.computeIfAbsent(
                 program.id(), _ -> measure.apply(room.plans().apply(program))));
       }
     }
-    return counted;
+    return new Counted(room.fleet(), room.suspended(), totals);
   }
 
   private static Optional<String> check(

@@ -1,16 +1,19 @@
 package dev.tallymark.node.estimate;
 
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Priority;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the rows that the deployed programs of a lane have the shards keep. For any thread. */
 public final class StoredRows {
-  private record Counted(TallyRoom room, KeptRows rows) {}
+  /** Not the whole room, whose plans lead to the state machines, which this outlives. */
+  private record Counted(Fleet fleet, Set<Long> suspended, KeptRows rows) {}
 
   private final Map<Long, List<KeptRows.Kept>> byProgram = new HashMap<>();
   private final Map<Priority, Counted> countedByLane = new EnumMap<>(Priority.class);
@@ -22,13 +25,12 @@ public final class StoredRows {
   /** Goes on from the last count if programs have only been added, as in a burst of deploys. */
   private synchronized KeptRows in(TallyRoom room) {
     if (countedByLane.get(room.lane()) instanceof Counted last
-        && last.room.suspended().equals(room.suspended())) {
-      if (last.room.fleet().onlyAddsProgramsTo(room.fleet())) {
+        && last.suspended.equals(room.suspended())) {
+      if (last.fleet.onlyAddsProgramsTo(room.fleet())) {
         return last.rows; // another thread has overtaken this one
       }
-      if (last.room.fleet().programsNotIn(room.fleet()).isEmpty()) {
-        return count(
-            room, last.rows.with(List.of()), room.fleet().programsNotIn(last.room.fleet()));
+      if (last.fleet.programsNotIn(room.fleet()).isEmpty()) {
+        return count(room, last.rows.with(List.of()), room.fleet().programsNotIn(last.fleet));
       }
     }
     byProgram.keySet().removeIf(room.fleet().removed()::test);
@@ -45,7 +47,7 @@ public final class StoredRows {
             .forEach(kept::add);
       }
     }
-    countedByLane.put(room.lane(), new Counted(room, kept));
+    countedByLane.put(room.lane(), new Counted(room.fleet(), room.suspended(), kept));
     return kept;
   }
 }

@@ -200,6 +200,9 @@ public sealed interface Change {
   /** The office begins its log anew, so no reference can be read as of this time or earlier. */
   record LoseReferences(long through) implements Change {}
 
+  /** A purge at the office has taken a row, so the tally nodes may have such rows too. */
+  record ReportEndedRows() implements Change {}
+
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
   record ReportDeadlines(String depot, SiteDeadlines deadlines) implements Change {}

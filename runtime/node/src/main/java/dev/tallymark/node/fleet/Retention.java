@@ -18,9 +18,14 @@ import java.util.stream.LongStream;
  *     catalog takes no program that would read at or below it, so the two cannot race (I8).
  * @param purgedThrough the same for the rows of references that were replaced or deleted by then,
  *     and for reads as of that time. It is no earlier, and may be later: a purge expires no fact.
+ * @param hasEndedRows whether any purge has had a row to take. Until then no file is rewritten.
  */
 public record Retention(
-    OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough, long purgedThrough) {
+    OptionalLong factsMillis,
+    OptionalLong answersMillis,
+    long expiredThrough,
+    long purgedThrough,
+    boolean hasEndedRows) {
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
 
@@ -32,16 +37,25 @@ public record Retention(
   }
 
   public Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
-    this(factsMillis, answersMillis, expiredThrough, Time.NEVER);
+    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false);
   }
 
   Retention expiring(long through) {
-    return new Retention(factsMillis, answersMillis, through, purgedThrough);
+    return new Retention(factsMillis, answersMillis, through, purgedThrough, hasEndedRows);
   }
 
   Retention purging(long through) {
     return new Retention(
-        factsMillis, answersMillis, expiredThrough, Math.max(purgedThrough, through));
+        factsMillis, answersMillis, expiredThrough, Math.max(purgedThrough, through), hasEndedRows);
+  }
+
+  Retention withEndedRows() {
+    return new Retention(factsMillis, answersMillis, expiredThrough, purgedThrough, true);
+  }
+
+  /** Each rise of this time has the tally nodes rid their files of what they have deleted. */
+  public long erasableThrough() {
+    return hasEndedRows ? purgedThrough : Time.NEVER;
   }
 
   /** The time after which a question finds all that it reads. */
@@ -100,7 +114,7 @@ public record Retention(
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
-    return new Retention(facts, answers, expiredThrough, purgedThrough);
+    return new Retention(facts, answers, expiredThrough, purgedThrough, hasEndedRows);
   }
 
   /**
@@ -133,8 +147,8 @@ public record Retention(
 
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
-    if (purgedThrough > expiredThrough) {
-      out.signed(purgedThrough);
+    if (purgedThrough > expiredThrough || hasEndedRows) {
+      out.signed(purgedThrough).flag(hasEndedRows);
     }
   }
 
@@ -144,7 +158,8 @@ public record Retention(
         span(in.natural()),
         span(in.natural()),
         in.signed(),
-        in.hasMore() ? in.signed() : Time.NEVER);
+        in.hasMore() ? in.signed() : Time.NEVER,
+        in.hasMore() && in.flag());
   }
 
   /** Zero stands for no limit. */

@@ -126,7 +126,13 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.LoseReferences(long through) ->
           through <= fleet.retention().purgedThrough()
               ? unchanged(fleet, true)
-              : changed(fleet.with(fleet.version() + 1, fleet.retention().purging(through)));
+              : changed(
+                  fleet.with(
+                      fleet.version() + 1, fleet.retention().purging(through).withEndedRows()));
+      case Change.ReportEndedRows() ->
+          fleet.retention().hasEndedRows()
+              ? unchanged(fleet, true)
+              : changed(fleet.with(fleet.version() + 1, fleet.retention().withEndedRows()));
       case Change.ReportRestore(String depot, long epoch) ->
           SiteChanges.note(fleet, depot, history -> history.restoredIn(epoch));
       case Change.ReportEndedFacts(String depot, EndedFacts ended) ->
