@@ -120,7 +120,7 @@ class RoomForPurgesTest {
     fleet.nodes.world.run(60_000);
 
     assertThat(breaks).isBetween(3, 19);
-    assertThat(officeLog().start()).isPositive();
+    assertThat(office().getFirst().node().log().start()).isPositive();
     assertThat(keptRows()).hasSize(10_000).doesNotHaveDuplicates();
   }
 
