@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | With an office whose one row never changed, the first expiry of facts had every tally node rewrite 800 MiB of answers | Each rise of `purged_through` ordered that, and an expiry raises it too | The catalog notes when a purge first leaves a row out (`ReportEndedRows`). Until then nothing is ordered | `RoomForPurgesTest`, and a mutant |
 | The rewrite filled the disk, and began again at each start | It was one `compactRange` of the whole store | `StorePurge` merges one file at a time, if that fits in half of the free room. It spares what lies beneath no newer file, and the answers unless some have gone | `StorePurgeTest` |
-| Each full disk added 72 MB to the live heap, until the node ended | The event loop kept the old life's timers, and two caches of the planner kept its first `TallyNode` | `LoopClock` drops their tasks when the life ends. The caches keep only the catalog that they have counted | `SupervisorTest`. The caches have none |
+| Each full disk added 72 MB to the live heap, until the node ended | The event loop kept the old life's timers, and two caches of the planner kept its first `TallyNode` | When a life ends, `LoopClock` drops their tasks, and `Life` its way to the machines. The caches keep only the catalog that they have counted | `SupervisorTest`. The caches have none |
 | Each broken-off purge left its copy in the office's log, so 92 MiB grew to 204 | A purge's plan was only in memory | It is now its first entry, `PurgeBegun`, and any later owner goes on behind the last page. None begins unless as much is free as the store takes | three in `RoomForPurgesTest`, and two mutants |
 
 ## Options for the store
@@ -22,6 +22,7 @@
 
 - We took the office's "a purge would end a row" for exact. It is true of any change that no purge has seen, also of a key's first row. Only the purge itself knows.
 - We expected `Aborted` when RocksDB merges a file itself. If it has just finished, the reply is `InvalidArgument`, which would have ended the node's life. The test with small memtables found that.
+- Dropping the timers' tasks passed the unit test, and the real node still ran out of memory after five times. A heap dump showed that each timer also reached the old listeners, through its `Life`. The test now has one.
 
 ## Cost
 

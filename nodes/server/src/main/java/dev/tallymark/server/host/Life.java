@@ -12,7 +12,9 @@ import java.util.function.Consumer;
  * once it has ended none of their timers, listeners or callbacks runs again.
  */
 public final class Life {
-  private final Consumer<Disk.Failure> diskFailed;
+  /** It reaches all the state machines, so a life that has ended lets go of it. */
+  private Consumer<Disk.Failure> diskFailed;
+
   private final Consumer<Throwable> halt;
   private final Set<Runnable> mourners = new LinkedHashSet<>();
   private volatile boolean ended;
@@ -30,12 +32,9 @@ public final class Life {
     try {
       task.run();
     } catch (Disk.Failure failure) {
-      end();
-      diskFailed.accept(failure);
+      fail(failure);
     } catch (DamagedPage damage) {
-      end();
-      diskFailed.accept(
-          new Disk.Failure(Disk.Failure.Kind.IO_ERROR, String.valueOf(damage.getMessage())));
+      fail(new Disk.Failure(Disk.Failure.Kind.IO_ERROR, String.valueOf(damage.getMessage())));
     } catch (Throwable unexpected) {
       halt.accept(unexpected);
       end();
@@ -52,8 +51,15 @@ public final class Life {
     return () -> mourners.remove(mourner);
   }
 
+  private void fail(Disk.Failure failure) {
+    Consumer<Disk.Failure> listener = diskFailed;
+    end();
+    listener.accept(failure);
+  }
+
   private void end() {
     ended = true;
+    diskFailed = _ -> {};
     List.copyOf(mourners).forEach(Runnable::run);
     mourners.clear();
   }

@@ -86,16 +86,18 @@ class SupervisorTest {
 
   @Test
   void andItsTimersKeepNothingOfItOnTheHeap() throws Exception {
-    Host first = started();
-    WeakReference<Object> state = heldByATimer(first.clock());
+    WeakReference<Object> state = heldByATimerAndAListener(started());
     store.failures.add(Failure.Kind.FULL);
-    first.clock().after(0, () -> commitSomething(first));
+    lives.getFirst().clock().after(0, () -> commitSomething(lives.getFirst()));
     until(() -> lives.size() == 2);
-    for (int collection = 0; collection < 3; collection++) {
-      System.gc();
-    }
+    lives.removeFirst();
 
-    assertThat(state.get()).as("what a timer of the old life holds").isNull();
+    until(
+        () -> {
+          System.gc();
+          return state.get() == null;
+        });
+    assertThat(halts).isEmpty();
   }
 
   private static void commitSomething(Host host) {
@@ -103,9 +105,14 @@ class SupervisorTest {
     host.disk().sync(() -> {});
   }
 
-  private WeakReference<Object> heldByATimer(Clock clock) {
+  private WeakReference<Object> heldByATimerAndAListener(Host host) {
     var state = new Object();
-    CompletableFuture.runAsync(() -> clock.after(3_600_000, () -> heard.add("" + state)), loop)
+    CompletableFuture.runAsync(
+            () -> {
+              host.clock().after(3_600_000, () -> heard.add("" + state));
+              host.network().listen(Topic.SEEN, (_, _) -> heard.add("" + state));
+            },
+            loop)
         .join();
     return new WeakReference<>(state);
   }
