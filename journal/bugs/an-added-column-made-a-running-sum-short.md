@@ -12,11 +12,14 @@
 | refuse the addition, or suspend those programs | most columns tell no facts apart, and a total over all history could never go on |
 | **give each such program a new version** | the machinery for changes keeps one total for each key, and nothing stops |
 
-**Fix.** After an addition, and before its reply, `OutgrownCounts` checks each program's text under both revisions. If its aggregates range over more columns now, it gets a new version with the same text. The reply warns of each that cannot have one, or that would also get another lateness or other outputs.
+**Fix.** `OutgrownCounts` checks each program's text under both revisions. If its aggregates range over more columns now, it gets a new version with the same text. The reply warns of each that cannot have one, or that would also get another lateness or other outputs.
 To send the same schema again repeats this step, also for an addition that an earlier build has made.
 
-**Test.** Two cases in `SchemaGrowthTest`, and a mutant.
+**The first fix left a gap.** It made the addition, and then one version after another. A total that became final in between was still short, and with a tally node down that lasted until somebody sent the schema again. Now one change of the catalog brings the revision and all the versions, as it does for a table (`NewColumns`).
+That was not enough: the old version went on up to the change, and a depot that was behind could still take new facts for those times. So it stops at its progress, and the new one catches up from there.
 
-**Cost.** One change for each such program, one after another. The reply comes after 15 s at most, and names those that are left.
+**Tests.** Four cases in `SchemaGrowthTest`, and two mutants.
 
-**What is left.** A total that becomes final between the addition and its program's new version is still short, if scanners sent such facts that soon. So are the totals of the programs that the reply names.
+**Cost.** An addition that such a program needs gets 503 while a tally node is silent. The totals between that program's progress and the change are marked `catch_up`.
+
+**What is left.** The totals of the programs that the reply names are still short, if scanners send such facts.

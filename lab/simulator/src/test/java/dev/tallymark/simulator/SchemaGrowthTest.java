@@ -19,6 +19,7 @@ import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -101,8 +102,7 @@ class SchemaGrowthTest {
             deploy("other", COUNTED.replace(whole, "count : { dispatch{at: u}, ")));
     fleet.scan("P1", "d000", 5, "arrive");
     fleet.close(4, "d000", "d001");
-    grow();
-    assertThat(followSchema()).isEmpty();
+    assertThat(extend().warnings()).isEmpty();
 
     append("d000-a", SCAN, scan("P1", "side"));
     fleet.close(2 * HOUR, "d000", "d001");
@@ -120,17 +120,65 @@ class SchemaGrowthTest {
     fleet.close(9 * HOUR, "d000", "d001");
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
-    grow();
 
-    assertThat(followSchema()).singleElement().asString().contains("`all`", "expired");
+    assertThat(extend().warnings()).singleElement().asString().contains("`all`", "expired");
   }
 
-  private List<String> followSchema() {
-    var replies = new ArrayList<List<String>>();
-    fleet.tally("t0").call(node -> node.replacements().followSchema(replies::add));
-    fleet.world.run(60_000);
-    assertThat(replies).hasSize(1);
-    return replies.getFirst();
+  @Test
+  void noDepotTakesTheColumnWhileACountLacksItsVersion() {
+    Deployment counted = deploy("counted", COUNTED);
+    fleet.scan("P1", "d000", 5, "arrive");
+    fleet.tally("t1").crash();
+
+    assertThat(tryToExtend()).isEqualTo(new ReplaceOutcome.Silent(List.of("t1")));
+    assertThat(fleet.catalog.fleet().schema().revision()).isZero();
+    fleet.tally("t1").start();
+    fleet.world.run(30_000);
+    extend();
+
+    append("d000-a", SCAN, scan("P1", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+    assertThat(fleet.answers("t0", counted)).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void aDepotThatIsBehindHasItsNewFactsCountedByTheNewVersion() {
+    Deployment counted =
+        deploy(
+            "counted",
+            """
+            .decl o(depot: symbol, n: number) .output o
+            o(d, n) :- scan{depot: d, at: t}, h = bucket(t, 1h), n = count : { scan{depot: d, at: u}, h <= u, u < h + 1h }.
+            """);
+    fleet.world.setWallMillis(2 * HOUR);
+    fleet.scan("P1", "d000", 5, "arrive");
+    fleet.scan("P2", "d001", HOUR + 5, "arrive");
+    fleet.close(2 * HOUR, "d001");
+    extend();
+
+    append("d000-a", SCAN, scan("P1", "side"));
+    fleet.close(3 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+    assertThat(fleet.answers("t0", counted))
+        .containsExactly(List.of("d001", 1L), List.of("d000", 2L));
+  }
+
+  private ReplaceOutcome.Done extend() {
+    var done = (ReplaceOutcome.Done) tryToExtend();
+    known.learn(next(GROWN));
+    assertThat(fleet.catalog.fleet().schema()).isEqualTo(known.changes());
+    return done;
+  }
+
+  private ReplaceOutcome tryToExtend() {
+    var replies = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(
+            node ->
+                node.replacements().extendSchema(fleet.catalogOf("t0"), next(GROWN), replies::add));
+    return new Reviser(fleet, "t0").finish(replies);
   }
 
   @Test

@@ -114,11 +114,12 @@ final class Forms {
           out.octet(131).list(c.relations(), (name, o) -> o.text(name)).signed(c.through());
       case Change.LiftFence c -> out.octet(101).fixed(c.token());
       case Change.ScheduleRuns c -> {
-        out.octet(c.keepsMoves() ? 202 : 102)
+        out.octet(c.schema().isPresent() ? 203 : c.keepsMoves() ? 202 : 102)
             .list(c.fence().stream().toList(), AnswerFence::write)
             .list(c.table().stream().toList(), StaticTable::write)
             .list(c.schedules(), (one, o) -> one.draft().write(o.natural(one.basis())));
         writeIds(c.unaffected(), out);
+        c.schema().ifPresent(next -> next.write(out));
       }
       case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.ShrinkTables c -> out.octet(120).list(c.smaller(), StaticTable::write);
@@ -308,8 +309,9 @@ final class Forms {
       case 100 -> new Change.FenceAnswers(in.fixed(), in.text(), readIds(in), in.signed());
       case 131 -> new Change.NoteQuestionEnd(List.copyOf(in.list(In::text)), in.signed());
       case 101 -> new Change.LiftFence(in.fixed());
-      case 102 -> readSchedule(in, false);
-      case 202 -> readSchedule(in, true);
+      case 102 -> readSchedule(in, false, false);
+      case 202 -> readSchedule(in, true, false);
+      case 203 -> readSchedule(in, true, true);
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
       case 121 -> new Change.SkipVersions(in.natural(), false);
@@ -421,13 +423,14 @@ final class Forms {
     return in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
   }
 
-  private static Change readSchedule(In in, boolean keepsMoves) {
+  private static Change readSchedule(In in, boolean keepsMoves, boolean hasSchema) {
     return new Change.ScheduleRuns(
         in.list(AnswerFence::read).stream().findFirst(),
         in.list(StaticTable::read).stream().findFirst(),
         in.list(_ -> new Change.Schedule(in.natural(), Deployment.read(in))),
         readIds(in),
-        keepsMoves);
+        keepsMoves,
+        hasSchema ? Optional.of(SchemaChanges.read(in)) : Optional.empty());
   }
 
   private static Out writeShard(Change.OfShard change, Out out) {

@@ -11,8 +11,6 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Blinding;
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -21,6 +19,7 @@ import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.LostAdditions;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -79,7 +78,7 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                 "Nothing was changed. References need the name `office` for their site, and a depot of this fleet has it.");
           }
           if (next.equals(before)) {
-            reply(session);
+            propose(session, next, () -> compare(session, source, tries - 1));
           } else {
             session.exchange().conditional().requireCurrent();
             checkDepots(session, next, () -> compare(session, source, tries - 1));
@@ -139,23 +138,19 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   private void propose(Session<Tally> session, SchemaChanges next, Runnable overtaken) {
     session.exchange().remarks().put("revision", next.revision());
-    session.<Catalog.Outcome>await(
-        (machines, done) -> machines.catalog().propose(new Change.ExtendSchema(next), done),
+    session.<ReplaceOutcome>await(
+        (machines, done) ->
+            machines.role().replacements().extendSchema(machines.catalog(), next, done),
         outcome -> {
-          switch (outcome) {
-            case CHANGED, ALREADY_SO -> reply(session);
-            case UNKNOWN -> throw Problem.noQuorum();
-            case REFUSED -> overtaken.run();
+          if (outcome instanceof ReplaceOutcome.Refused) {
+            session.exchange().requireAccess();
+            overtaken.run();
+            return;
           }
-        });
-  }
-
-  private void reply(Session<Tally> session) {
-    session.<List<String>>await(
-        (machines, done) -> machines.role().replacements().followSchema(done),
-        warnings -> {
+          ReplaceOutcome.Done done =
+              ReplaceProblems.requireDone(session.exchange(), outcome, "start");
           ObjectNode schema = ClockCalls.fleetSchemaJson(session.exchange(), genesis, supervisor);
-          warnings.forEach(schema.putArray("warnings")::add);
+          done.warnings().forEach(schema.putArray("warnings")::add);
           session.exchange().reply(200, schema);
         });
   }

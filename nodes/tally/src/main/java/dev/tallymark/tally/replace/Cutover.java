@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
@@ -73,7 +74,24 @@ final class Cutover {
       WaitsPoll.Shards shards,
       Workers workers,
       ReservedWorkers reservedWorkers,
-      RecentPlans plans) {}
+      RecentPlans plans) {
+    /** For planning under the next revision of the schema, which no node may learn as yet. */
+    Context supposing(SchemaChanges next) {
+      Genesis supposed = genesis.snapshot();
+      supposed.schemas().learn(next);
+      return new Context(
+          host,
+          supposed,
+          answers,
+          poll,
+          witnesses,
+          depots,
+          shards,
+          workers,
+          reservedWorkers,
+          new RecentPlans());
+    }
+  }
 
   private record Finding(
       Deployment program,
@@ -809,7 +827,12 @@ final class Cutover {
     proposedAt = OptionalLong.of(at);
     catalog.propose(
         new Change.ScheduleRuns(
-            Optional.of(fence), revision.table(at, fleet), schedules, unaffected),
+            Optional.of(fence),
+            revision.table(at, fleet),
+            schedules,
+            unaffected,
+            true,
+            revision.schema()),
         outcome -> {
           if (outcome == Catalog.Outcome.CHANGED) {
             token = OptionalLong.empty();

@@ -5,46 +5,50 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.QuestionName;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a new version to each program that counts the rows of a relation which has gained a column.
- * Under the schema that it was deployed with, it takes rows that differ only there for one.
+ * Adds to the schema, and in the same step gives a new version to each program that counts the rows
+ * of a relation which gains a column. Under the schema that it was deployed with, it would take
+ * rows that differ only there for one.
  */
 final class OutgrownCounts {
   private record Outgrown(Deployment program, Optional<String> obstacle) {}
 
-  /** The caller hears of the rest as unfinished, and the work goes on. */
-  private static final long REPLY_MILLIS = 15_000;
-
-  private static final String UNFINISHED =
-      "Its new version has not been made yet. Send the schema again to see whether it has";
-
   private final Cutover.Context context;
   private final Catalog catalog;
+  private final SchemaChanges next;
   private final int revision;
-  private final Deque<Deployment> waiting = new ArrayDeque<>();
+  private final Consumer<ReplaceOutcome> done;
 
-  /** By the name of each program that has no such version, the reason. */
+  /** By their names, the programs that are to have such a version. */
+  private final SortedMap<String, Long> origins = new TreeMap<>();
+
+  /** By the name of each program that can have none, the reason. */
   private final SortedMap<String, String> behind = new TreeMap<>();
 
-  private Consumer<List<String>> done;
-
-  /** {@code done} is called once, with a warning for each program that is left as it was. */
-  OutgrownCounts(Cutover.Context context, Catalog catalog, Consumer<List<String>> done) {
-    this.context = context;
+  /** {@code done} is called once. It has a warning for each program that is left as it was. */
+  OutgrownCounts(
+      Cutover.Context context, Catalog catalog, SchemaChanges next, Consumer<ReplaceOutcome> done) {
+    this.context = context.supposing(next);
     this.catalog = catalog;
+    this.next = next;
     this.done = done;
-    revision = catalog.current().schema().revision();
+    revision = next.revision();
   }
 
   void start() {
@@ -62,8 +66,7 @@ final class OutgrownCounts {
                     .map(one -> new Outgrown(one, obstacle(one))),
             found -> {
               found.stream().flatMap(Optional::stream).forEach(this::add);
-              context.host().clock().after(REPLY_MILLIS, this::reply);
-              next();
+              attempt();
             });
   }
 
@@ -85,40 +88,68 @@ final class OutgrownCounts {
   }
 
   private void add(Outgrown one) {
-    behind.put(one.program.name(), one.obstacle.orElse(UNFINISHED));
-    if (one.obstacle.isEmpty()) {
-      waiting.add(one.program);
+    one.obstacle.ifPresentOrElse(
+        reason -> behind.put(one.program.name(), reason),
+        () -> origins.put(one.program.name(), one.program.origin()));
+  }
+
+  private void attempt() {
+    if (!origins.isEmpty()) {
+      var change =
+          new NewColumns(next, List.copyOf(origins.values()), context.host().clock().wallMillis());
+      new Cutover(context, catalog, change, this::goOn).start();
+    } else if (catalog.current().schema().equals(next)) {
+      reply(List.of());
+    } else {
+      catalog.propose(
+          new Change.ExtendSchema(next),
+          outcome -> {
+            switch (outcome) {
+              case CHANGED, ALREADY_SO -> reply(List.of());
+              case UNKNOWN -> done.accept(new ReplaceOutcome.Unknown());
+              case REFUSED -> done.accept(new ReplaceOutcome.Refused());
+            }
+          });
     }
   }
 
-  private void next() {
-    if (!(waiting.poll() instanceof Deployment program)) {
-      reply();
-      return;
+  /** No program bars the addition for longer than a node is silent. */
+  private void goOn(ReplaceOutcome outcome) {
+    switch (outcome) {
+      case ReplaceOutcome.Done made -> reply(made.warnings());
+      case ReplaceOutcome.CannotStart(var reasons) -> without(reasons.keySet(), reasons::get);
+      case ReplaceOutcome.FarAhead(var reached) ->
+          without(reached.keySet(), name -> "it has had an answer at " + reached.get(name));
+      case ReplaceOutcome.TooLate(var reached) ->
+          without(reached.keySet(), _ -> "every depot has closed for ever");
+      case ReplaceOutcome.SwitchedOff(var depots) ->
+          without(
+              Set.copyOf(origins.keySet()),
+              _ ->
+                  "it needs %s, which is off. Send the schema again once that is back"
+                      .formatted(String.join(" and ", depots)));
+      default -> done.accept(outcome);
     }
-    long now = context.host().clock().wallMillis();
-    Consumer<ReplaceOutcome> then =
-        outcome -> {
-          if (outcome instanceof ReplaceOutcome.Done || outcome instanceof ReplaceOutcome.Gone) {
-            behind.remove(program.name());
-          } else if (outcome instanceof ReplaceOutcome.CannotStart(var reasons)) {
-            reasons.forEach(
-                (name, why) -> behind.put(name, "It cannot have a new version: " + why));
-          }
-          next();
-        };
-    new Cutover(context, catalog, Restart.underSchema(program, revision, now), then).start();
   }
 
-  private void reply() {
-    done.accept(
+  private void without(Set<String> names, Function<String, @Nullable String> reason) {
+    names.forEach(name -> behind.put(name, "It cannot have a new version: " + reason.apply(name)));
+    origins.keySet().removeAll(names);
+    attempt();
+  }
+
+  private void reply(List<String> ofThePlans) {
+    Stream<String> own =
         behind.entrySet().stream()
             .map(
                 one ->
                     "`%s` counts rows once if they differ only in an added column. %s"
-                        .formatted(one.getKey(), one.getValue()))
-            .toList());
-    done = _ -> {};
+                        .formatted(one.getKey(), one.getValue()));
+    done.accept(
+        new ReplaceOutcome.Done(
+            Time.NEVER,
+            List.copyOf(origins.keySet()),
+            Stream.concat(own, ofThePlans.stream()).toList()));
   }
 
   /** Of the streams whose late facts it counts. */

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.UnknownPast;
@@ -296,9 +297,9 @@ public final class Replacements {
     new Cutover(context, asCaller, new Restart(program, priority, now), done).start();
   }
 
-  /** See {@link OutgrownCounts}. Calls back once, with warnings. */
-  public void followSchema(Consumer<List<String>> done) {
-    new OutgrownCounts(context, catalog, done).start();
+  /** See {@link OutgrownCounts}. The revision may be the one in force. Calls back once. */
+  public void extendSchema(Catalog asCaller, SchemaChanges next, Consumer<ReplaceOutcome> done) {
+    new OutgrownCounts(context, asCaller, next, done).start();
   }
 
   /**

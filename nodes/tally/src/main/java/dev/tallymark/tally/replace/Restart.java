@@ -24,18 +24,14 @@ import java.util.OptionalLong;
  * @param priority present if the new version is to be in another lane: that of this priority, on
  *     the current shards. The old runs then go on in their lane up to its time. Otherwise they all
  *     stop, and it catches up from their progress.
- * @param schemaRevision present if the new version is to read by that revision. The old runs then
- *     go on too.
+ * @param schemaRevision present if the new version is to read by that revision. The old runs stop
+ *     then too, since a depot that is behind may yet take facts that they would count as one.
  */
 record Restart(
     Deployment asked, Optional<Priority> priority, OptionalInt schemaRevision, long madeAt)
     implements Revision {
   Restart(Deployment asked, Optional<Priority> priority, long madeAt) {
     this(asked, priority, OptionalInt.empty(), madeAt);
-  }
-
-  static Restart underSchema(Deployment asked, int revision, long madeAt) {
-    return new Restart(asked, Optional.empty(), OptionalInt.of(revision), madeAt);
   }
 
   @Override
@@ -61,10 +57,7 @@ record Restart(
     }
     return priority
             .map(wanted -> !fleet.generation().lane(wanted).equals(program.lane()))
-            .orElse(
-                schemaRevision.isPresent()
-                    ? program.schemaRevision() < schemaRevision.getAsInt()
-                    : program.tenure().version() == asked.tenure().version())
+            .orElse(program.tenure().version() == asked.tenure().version())
         ? Optional.empty()
         : Optional.of(new ReplaceOutcome.Done(Time.NEVER, List.of(asked.name())));
   }
@@ -94,8 +87,7 @@ record Restart(
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner) {
-    boolean goesOn =
-        (priority.isPresent() || schemaRevision.isPresent()) && !subject.isSuspendedBefore(at);
+    boolean goesOn = priority.isPresent() && !subject.isSuspendedBefore(at);
     return goesOn && plan(subject, at, fleet, planner, true) instanceof RunPlanner.Draft draft
         ? draft
         : plan(subject, at, fleet, planner, false);

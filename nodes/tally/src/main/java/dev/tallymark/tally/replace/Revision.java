@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.StaticTable;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +61,11 @@ interface Revision {
   }
 
   Optional<StaticTable> table(long at, Fleet fleet);
+
+  /** The revision of the schema that comes with it. */
+  default Optional<SchemaChanges> schema() {
+    return Optional.empty();
+  }
 
   /** The program's runs, if it is revised at that time. On a worker's thread. */
   RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner);

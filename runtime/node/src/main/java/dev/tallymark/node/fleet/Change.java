@@ -131,20 +131,22 @@ public sealed interface Change {
    *     boundary between versions may do without one.
    * @param unaffected the ids of the programs that name the table's relation but do not read it
    * @param keepsMoves as for {@link SetPriority}
+   * @param schema as for {@link ExtendSchema}. The new runs may read by it.
    */
   record ScheduleRuns(
       Optional<AnswerFence> fence,
       Optional<StaticTable> table,
       List<Schedule> schedules,
       List<Long> unaffected,
-      boolean keepsMoves)
+      boolean keepsMoves,
+      Optional<SchemaChanges> schema)
       implements Change {
     public ScheduleRuns(
         Optional<AnswerFence> fence,
         Optional<StaticTable> table,
         List<Schedule> schedules,
         List<Long> unaffected) {
-      this(fence, table, schedules, unaffected, true);
+      this(fence, table, schedules, unaffected, true, Optional.empty());
     }
   }
 

@@ -66,7 +66,9 @@ public record Resource(String key) {
       case Change.ScheduleRuns runs when runs.fence().isPresent() ->
           Stream.concat(
                   programs(after, before).stream(),
-                  runs.table().stream().map(table -> table(table.relation())))
+                  Stream.concat(
+                      runs.table().stream().map(table -> table(table.relation())),
+                      Stream.of(SCHEMA).filter(_ -> !after.schema().equals(before.schema()))))
               .toList();
       case Change.PutModule put -> List.of(module(put.name()));
       case Change.RemoveModule _ -> List.of(FREE_MODULE_NAMES);

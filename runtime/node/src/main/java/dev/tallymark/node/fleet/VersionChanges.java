@@ -66,13 +66,19 @@ final class VersionChanges {
                       ids,
                       reign)
                   .orElse(null)
-              instanceof Deployment next)) {
+              instanceof Deployment made)) {
         return Transition.unchanged(fleet, false);
       }
-      programs = programs.with(next.name(), next);
+      programs = programs.with(made.name(), made);
     }
-    return Transition.changed(
-        fleet.with(Math.max(ids.get(), fleet.version() + 1), programs, revisions));
+    Fleet next = fleet.with(Math.max(ids.get(), fleet.version() + 1), programs, revisions);
+    SchemaChanges schema = change.schema().orElse(fleet.schema());
+    if (schema.equals(fleet.schema())) {
+      return Transition.changed(next);
+    }
+    return schema.revision() == fleet.schema().revision() + 1
+        ? Transition.changed(next.withSchema(schema))
+        : Transition.unchanged(fleet, false);
   }
 
   /** Adds a program whose runs have yet to be given their ids. */
