@@ -33,12 +33,10 @@ The fixes of W58, W66 and W67 left these. Their author listed them, the last two
 
 | what happens | its test |
 | --- | --- |
-| A table gives two totals to a day that shows only its weekday or its start, and to a hidden group | the oracle's `LocalDaysTest.aDayThatShowsItsWeekdayAlone…`, for the first |
 | A change beneath the room's waits catches up on about 16 days | none |
 | `why` calls a withheld total derived, if its label has no year | none |
 | A newly listed order whose facts have expired gets no row, and is not named | none |
 | An edit and its undoing repeat an alert that has expired | none |
-| A table that lengthens windows leaves the rest of one uncounted | none |
 
 ## For whoever fixes them
 

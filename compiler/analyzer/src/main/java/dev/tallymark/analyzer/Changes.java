@@ -8,6 +8,8 @@ import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.FirstFact;
+import dev.tallymark.analyzer.lookback.Forerunner;
+import dev.tallymark.analyzer.lookback.Forerunners;
 import dev.tallymark.analyzer.lookback.KeptGuards;
 import dev.tallymark.analyzer.lookback.LastWaits;
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -62,6 +64,9 @@ public final class Changes {
    */
   private static final int MOST_EARLIER_TEXTS = 4;
 
+  /** Each is evaluated beside the run, for the groups that are open when that begins. */
+  private static final int MOST_FORERUNNERS = 4;
+
   private static final long STEPS_FOR_THE_TESTS = 6 * CompileBudget.STEPS;
   private static final String WIDE =
       "its rules cannot be tested row by row, so every row within the old version's look-back catches up";
@@ -109,6 +114,42 @@ public final class Changes {
                         ended ->
                             Compiler.planToStore(
                                 new Compiler.Run(own, ended, false), layout, marked)));
+  }
+
+  /**
+   * Those earlier versions that may have given a group its total while this one has it open at a
+   * time. There are none if it could not be planned with them.
+   *
+   * @param earlier newest first
+   */
+  public static List<Forerunner> forerunners(
+      VersionRules next,
+      long at,
+      List<VersionRules.Ended> earlier,
+      TableReader tables,
+      Layout layout) {
+    var found = new ArrayList<Forerunner>();
+    for (VersionRules.Ended old : earlier) {
+      if (found.size() < MOST_FORERUNNERS
+          && Forerunners.of(old, next, tables).orElse(null) instanceof Forerunner one) {
+        if (old.until() < firstFactOfChange(next, at, tables)) {
+          break;
+        }
+        found.add(one);
+      }
+    }
+    var run =
+        new StartPoint(
+            at,
+            OptionalLong.empty(),
+            new RunScope(Time.FOR_EVER, next.tables(), List.of()).after(found));
+    return !found.isEmpty()
+            && Compiler.analyze(next.rules(), layout, run)
+                .then(rules -> Compiler.planToStore(rules, layout, run))
+                .value()
+                .isPresent()
+        ? List.copyOf(found)
+        : List.of();
   }
 
   /** What the version's reports take for their keys, for a change at this time. */

@@ -11,6 +11,16 @@ class ChangesOfReportsTest {
   }
 
   @Test
+  void aGroupThatItsRowDoesNotShowHasOneTotal() {
+    ChangeChecker.run(15, seed -> Optional.of(ReportChanges.withNoKey(seed)), "changes");
+  }
+
+  @Test
+  void alsoIfTheLatenessHasShrunkSince() {
+    ChangeChecker.rowsOf(ReportChanges.withNoKey(55));
+  }
+
+  @Test
   void aChangeThatAltersNoRuleAltersNoAnswer() {
     ChangeChecker.run(42, seed -> Optional.of(ReportChanges.thatAlterNoRule(seed)), "changes");
   }

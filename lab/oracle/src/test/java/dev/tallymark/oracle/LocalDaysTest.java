@@ -28,6 +28,8 @@ class LocalDaysTest {
     assertOneRowForEachDay("America/New_York", "UTC", 108);
     assertOneRowForEachDay("America/New_York", "UTC", 98);
     assertOneRowForEachDay("UTC", "Asia/Dubai", 94);
+    assertOneRowForEachDay("UTC", "America/New_York", 98);
+    assertOneRowForEachDay("Asia/Dubai", "UTC", 94);
   }
 
   private static void assertOneRowForEachDay(String from, String to, long hour) {
@@ -49,7 +51,6 @@ class LocalDaysTest {
   }
 
   @Test
-  @KnownBug("Expected size: 1 but was: 2")
   void aDayThatShowsItsWeekdayAloneHasOneTotalWhenItsZoneMoves() {
     String weekdays = DAILY.formatted("symbol", "format_time(w, \"%a\", z)");
     var onSundayInUtcAlone =
@@ -73,6 +74,19 @@ class LocalDaysTest {
   }
 
   @Test
+  void soDoesOneThatIsNowFinalBeforeTheProgramsStart() {
+    var byDepot = new Reading(List::getFirst, false);
+    ChangeChain chain =
+        ChangeChain.of("days", byDepot, version(BY_DATE + ".late scan 30h", "UTC"), 68 * HOUR)
+            .then(version(BY_DATE, "UTC"), Beginning.at(70 * HOUR));
+
+    assertThat(ChangeChecker.rowsOf(chain))
+        .map(row -> row.values().get(1))
+        .contains("1970-01-02")
+        .doesNotContain("1970-01-01");
+  }
+
+  @Test
   void aDeadlineAmongManyTicksThatMovesIntoThePastKeepsItsRow() {
     String rules =
         """
@@ -92,7 +106,7 @@ class LocalDaysTest {
     history.add(new Event.Close("scan_late", "d0", 239 * HOUR));
     return new Case(
         ReportChanges.SCHEMA,
-        Map.of("zone", List.of(List.of("d0", zone)), "stop", List.of()),
+        Map.of("zone", List.of(List.of("d0", zone)), "stop", List.of(), "patience", List.of()),
         List.of("d0"),
         text,
         0,

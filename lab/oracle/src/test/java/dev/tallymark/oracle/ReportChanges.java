@@ -20,6 +20,7 @@ final class ReportChanges {
       """
       .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, grams: number)
       .static zone(depot: symbol, name: symbol)
+      .static patience(depot: symbol, hours: number)
       .static stop(route: symbol, depot: symbol)
       """;
   private static final List<String> DEPOTS = List.of("d0", "d1");
@@ -96,7 +97,7 @@ final class ReportChanges {
           new Shape(
               "a local day's start",
               "symbol time number",
-              new Reading(NEAREST_MIDNIGHT, false),
+              new Reading(NEAREST_MIDNIGHT, true),
               "o(d, w, n) :- %s, n = count : %s.".formatted(LOCAL_DAY, IN_THE_DAY)),
           new Shape(
               "a quiet local day",
@@ -108,6 +109,38 @@ final class ReportChanges {
               "time symbol number",
               new Reading(List::getFirst, true),
               DAILY + "o(w, d, n) :- daily(w, d, n), n = max m : { daily(w, _, m) }."));
+
+  /** No key tells the log which group a row of these is. */
+  private static final List<Shape> UNKEYED =
+      List.of(
+          new Shape(
+              "the start of a scan's day, with zeros",
+              "symbol time number",
+              new Reading(NEAREST_MIDNIGHT, true),
+              "o(d, w, n) :- %s, n = count : %s. o(d, w, 0) :- %s, !%2$s."
+                  .formatted(OF_A_SCAN, IN_THE_DAY, LOCAL_DAY)),
+          labelled(
+              "a day of any month",
+              "o(d, format_time(w, \"%%d\", z), n) :- %s, n = count : %s.",
+              LOCAL_DAY,
+              IN_THE_DAY),
+          labelled(
+              "a scan's day of any month",
+              "o(d, format_time(t, \"%%d\", z), n) :- %s, n = count : %s.",
+              OF_A_SCAN,
+              IN_THE_DAY),
+          new Shape(
+              "a parcel's first hours",
+              "symbol number",
+              new Reading(List::getFirst, true),
+              "o(p, n) :- scan{parcel: p, depot: d, status: \"new\", at: t}, patience(d, h), x = t + h * 1h,"
+                  + " n = count : { scan{parcel: p, at: u}, t < u, u <= x }."),
+          new Shape(
+              "a busy parcel's first hours",
+              "symbol number",
+              new Reading(List::getFirst, true),
+              "o(p, n) :- scan{parcel: p, depot: d, status: \"new\", at: t}, patience(d, h),"
+                  + " n = count : { scan{parcel: p, at: u}, t < u, u <= t + h * 1h }, n > 1."));
 
   /** Rows of these share columns, and are no answers to one question. */
   private static final List<Shape> LOOKALIKES =
@@ -172,8 +205,11 @@ final class ReportChanges {
   private String added = "";
 
   private ReportChanges(long seed) {
+    this(seed, Stream.concat(REPORTS.stream(), LOOKALIKES.stream()).toList());
+  }
+
+  private ReportChanges(long seed, List<Shape> shapes) {
     random = new SplittableRandom(seed);
-    List<Shape> shapes = Stream.concat(REPORTS.stream(), LOOKALIKES.stream()).toList();
     shape = shapes.get((int) (seed % shapes.size()));
     label = any(LABELS);
     status = any(STATUSES);
@@ -182,6 +218,11 @@ final class ReportChanges {
 
   static ChangeChain of(long seed) {
     var changes = new ReportChanges(seed);
+    return changes.chain(changes::changed);
+  }
+
+  static ChangeChain withNoKey(long seed) {
+    var changes = new ReportChanges(seed, UNKEYED);
     return changes.chain(changes::changed);
   }
 
@@ -195,7 +236,13 @@ final class ReportChanges {
     List<List<Object>> zones = DEPOTS.stream().map(d -> List.<Object>of(d, any(ZONES))).toList();
     List<List<Object>> stops = DEPOTS.stream().map(d -> List.<Object>of("r", d)).toList();
     var version =
-        new Case(SCHEMA, Map.of("zone", zones, "stop", stops), DEPOTS, text(), 0, history());
+        new Case(
+            SCHEMA,
+            Map.of("zone", zones, "stop", stops, "patience", patience()),
+            DEPOTS,
+            text(),
+            0,
+            history());
     long start = random.nextInt(3) == 0 ? random.nextLong(50, 70) * HOUR : Event.NEVER;
     ChangeChain chain = ChangeChain.of(shape.name, shape.reading, version, start);
     // Most changes come in the hours around midnight, where versions disagree on what is past.
@@ -203,16 +250,23 @@ final class ReportChanges {
       long hour = random.nextInt(4) == 0 ? random.nextLong(8, 18) : random.nextLong(-2, 8);
       version = change.apply(version);
       chain = chain.then(version, (24 * day + hour) * HOUR + 1_000, random);
+      if (UNKEYED.contains(shape) && random.nextBoolean()) {
+        version = change.apply(version);
+        chain = chain.then(version, (24 * day + hour + random.nextLong(1, 4)) * HOUR, random);
+      }
     }
     return chain;
   }
 
   private Case changed(Case version) {
-    switch (random.nextInt(5)) {
+    // An edit of the filter and then of the wait would be refused.
+    switch (random.nextInt(UNKEYED.contains(shape) ? 1 : 0, 5)) {
       case 0 -> status = any(STATUSES);
       case 1, 2 -> lateness = any(LATENESSES);
       default -> {
-        return withZones(version, DEPOTS.stream().map(d -> List.<Object>of(d, any(ZONES))));
+        return shape.rules.contains("patience")
+            ? with(version, "patience", patience())
+            : withZones(version, DEPOTS.stream().map(d -> List.<Object>of(d, any(ZONES))));
       }
     }
     return version.withProgram(text());
@@ -231,8 +285,19 @@ final class ReportChanges {
   }
 
   private static Case withZones(Case version, Stream<List<Object>> zones) {
+    return with(version, "zone", zones.toList());
+  }
+
+  private List<List<Object>> patience() {
+    return DEPOTS.stream()
+        .filter(_ -> shape.rules.contains("patience"))
+        .map(d -> List.<Object>of(d, random.nextLong(4, 40)))
+        .toList();
+  }
+
+  private static Case with(Case version, String relation, List<List<Object>> rows) {
     var tables = new LinkedHashMap<>(version.statics());
-    tables.put("zone", zones.toList());
+    tables.put(relation, rows);
     return version.withStatics(tables);
   }
 

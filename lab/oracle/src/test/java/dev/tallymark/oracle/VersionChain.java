@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ColumnRange;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
+import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -136,6 +137,8 @@ final class VersionChain {
     if (Changes.sameRules(old.rules(), program) && old.tables().equals(rules.tables())) {
       return;
     }
+    start =
+        new StartPoint(beginning.from(), since, scope.after(forerunners(rules, beginning.from())));
     long firstKept = beginning.from() - chain.retention().orElse(beginning.from());
     if (firstKept <= 0) {
       versions.add(plan(step, rules, start));
@@ -147,6 +150,20 @@ final class VersionChain {
             new Refusal(step, versions.getLast().step, String.valueOf(refusal.getMessage())));
       }
     }
+  }
+
+  private List<Forerunner> forerunners(VersionRules next, long at) {
+    var earlier = new ArrayList<VersionRules.Ended>();
+    for (int place = versions.size() - 1; place >= 0; place--) {
+      Version old = versions.get(place);
+      long until = earlier.isEmpty() ? at : earlier.getLast().from();
+      Optional<VersionRules> predecessor =
+          place > 0 && old.step.beginning().catchesUp()
+              ? Optional.of(versions.get(place - 1).rules)
+              : Optional.empty();
+      earlier.add(new VersionRules.Ended(old.rules, old.start.start(), until, predecessor));
+    }
+    return Changes.forerunners(next, at, earlier, this::answers, layout);
   }
 
   /**

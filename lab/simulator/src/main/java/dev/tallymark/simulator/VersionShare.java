@@ -136,15 +136,19 @@ record VersionShare(Chain chain, int place) {
 
   /** {@code own} is this version's place in {@code versions}. */
   private boolean mayGiveWay(Row row, Succession versions, int own, Stream<Row> earlier) {
-    return versions.mayBeLeftOut(own, row.values())
-        || (mayMeetAnEarlierTotal(row)
-            && versions.mayYieldTo(
-                own,
-                row.values(),
-                earlier
-                    .filter(other -> other.relation().equals(row.relation()) && !other.equals(row))
-                    .map(Row::values)
-                    .toList()));
+    if (versions.mayBeLeftOut(own, row.values())) {
+      return true;
+    }
+    if (!mayMeetAnEarlierTotal(row)) {
+      return false;
+    }
+    List<List<Object>> others =
+        earlier
+            .filter(other -> other.relation().equals(row.relation()) && !other.equals(row))
+            .map(Row::values)
+            .toList();
+    return versions.mayYieldTo(own, row.values(), others)
+        || succession(row).mayBeASecondTotal(placeFor(row), row.values(), others);
   }
 
   private boolean mayMeetAnEarlierTotal(Row row) {

@@ -103,11 +103,8 @@ class EditsOfReportsTest {
     Deployment program = ann.deploy("p", HIDDEN.formatted("arrive", 5));
     close(10);
 
-    for (String longer :
-        List.of(HIDDEN.formatted("arrive", 9), ".late scan 1h\n" + HIDDEN.formatted("arrive", 5))) {
-      assertThat(ann.replace(program, longer).toString())
-          .contains("could get a second", "handover=false");
-    }
+    assertThat(ann.replace(program, HIDDEN.formatted("arrive", 9)).toString())
+        .contains("could get a second", "handover=false");
     assertThat(
             ann.replaceWithoutHandover(
                 program, HIDDEN.formatted("arrive", 9), OptionalLong.empty()))

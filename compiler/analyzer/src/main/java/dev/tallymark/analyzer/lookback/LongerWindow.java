@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /**
- * An edit that gives a report fewer and longer windows. A start that has a total gets no second
- * one, so the edit must begin where a window of each version does, or facts would go uncounted.
+ * A change that gives a report fewer and longer windows. A start that has a total gets no second
+ * one, so the change must begin where a window of each version does, or facts would go uncounted.
  */
 public record LongerWindow(String output, Starts before, Starts after) {
   private static final int MOST_TRIES = 100_000;
@@ -20,6 +21,25 @@ public record LongerWindow(String output, Starts before, Starts after) {
    * @param finalAt when the row of the window with that start is final
    */
   record Starts(long length, Optional<LongUnaryOperator> floor, LongUnaryOperator finalAt) {}
+
+  /** Why a change cannot begin at that time, which its caller gives as {@code parameter}. */
+  public static Optional<String> objection(
+      List<LongerWindow> windows, long time, String parameter) {
+    OptionalLong common = firstOfAll(windows, time);
+    if (common.equals(OptionalLong.of(time))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the windows of `%s` would become longer, and the rest of one whose start has had its total would go uncounted. %s, or accept that with `handover=false`"
+            .formatted(
+                windows.stream()
+                    .map(LongerWindow::output)
+                    .distinct()
+                    .collect(Collectors.joining("` and `")),
+                common.isPresent()
+                    ? "Give the `%s` %d, where both begin".formatted(parameter, common.getAsLong())
+                    : "They never all begin together, so give the longer ones an output of their own"));
+  }
 
   /** The first time from this one on that suits them all, if one can be found. */
   public static OptionalLong firstOfAll(List<LongerWindow> windows, long from) {

@@ -180,11 +180,18 @@ final class OpenDeadlines {
   }
 
   /**
-   * Holds unless the old version had decided, on its own ticks, the very row that these columns of
-   * a new way show. A local day is the same day in any zone, so its start or end counts as its
-   * date. Empty if the ticks are too many to list.
+   * Tests of a new row by the old version's own ticks.
+   *
+   * @param undecided holds unless they had decided that very row
+   * @param open holds if they were waiting for it
    */
-  Optional<Literal> undecided(Way own, Set<Integer> columns) {
+  record OnTicks(Literal undecided, List<Literal> open) {}
+
+  /**
+   * For the row that these columns of a new way show. A local day is the same day in any zone, so
+   * its start or end counts as its date. Empty if the ticks are too many to list.
+   */
+  Optional<OnTicks> testsOf(Way own, Set<Integer> columns) {
     Set<Integer> dated = datedIn(own, columns);
     String decided = "%sdecided by date %s".formatted(prefix, dated);
     String open = "%sopen by date %s".formatted(prefix, dated);
@@ -213,11 +220,15 @@ final class OpenDeadlines {
             .toList();
     var body = new ArrayList<Literal>();
     IntStream.range(0, row.size()).forEach(i -> body.add(Literals.equal(given.get(i), row.get(i))));
+    List<Literal> isOpen = List.of(new Literal.Atom(open, given, Span.NOWHERE));
+    List<Literal> waiting = Literals.concat(body, isOpen);
     body.add(new Literal.Atom(decided, given, Span.NOWHERE));
-    body.add(
-        StampTests.none(
-            List.of(new Literal.Atom(open, given, Span.NOWHERE)), Variables.ofTerms(given)));
-    return Optional.of(StampTests.none(body, Variables.of(own.body())));
+    body.add(StampTests.none(isOpen, Variables.ofTerms(given)));
+    Set<Variable> outer = Variables.of(own.body());
+    return Optional.of(
+        new OnTicks(
+            StampTests.none(body, outer),
+            List.of(StampTests.none(List.of(StampTests.none(waiting, outer)), outer))));
   }
 
   /** Those of the columns in which this way and all old ones show the edge of a local period. */
@@ -278,15 +289,19 @@ final class OpenDeadlines {
       // before that.
       long first = at - (isListedInFull(way) ? 2 : 1) * delay - span(ticks, period);
       long last = (isListedInFull(way) ? at : at - delay) + span(ticks, period);
-      body.add(
-          new Literal.Range(
-              tick,
-              new Term.Numeric(Math.floorDiv(first, period) * period, tick.type()),
-              new Term.Numeric(last, tick.type()),
-              Optional.of(new Term.Numeric(period, tick.type())),
-              Span.NOWHERE));
+      body.add(ticks(tick, period, first, last));
     }
     return body;
+  }
+
+  /** The ticks from the last that is not after one time, and before another. */
+  static Literal ticks(Variable tick, long period, long first, long end) {
+    return new Literal.Range(
+        tick,
+        new Term.Numeric(Math.floorDiv(first, period) * period, tick.type()),
+        new Term.Numeric(end, tick.type()),
+        Optional.of(new Term.Numeric(period, tick.type())),
+        Span.NOWHERE);
   }
 
   private boolean isListedInFull(Way way) {

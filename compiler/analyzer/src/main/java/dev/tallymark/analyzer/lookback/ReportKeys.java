@@ -106,7 +106,22 @@ public final class ReportKeys {
   }
 
   private Optional<List<Integer>> columnsOfKey(String output) {
-    List<Way> ways = waysOf(output);
+    return columnsOfKey(waysOf(output));
+  }
+
+  /** For ways that {@link TotalGroup} has extended: the columns that are no part of their key. */
+  Optional<List<Integer>> totalsOfGroups(List<Way> ways) {
+    return columnsOfKey(ways)
+        .map(key -> List.copyOf(without(columnsOf(ways.getFirst()), Set.copyOf(key))));
+  }
+
+  /** Whether its row is final just when its waits say. A minimum of times can be so sooner. */
+  boolean waitsAsWritten(Way way) {
+    return way.waits().stream().noneMatch(List::isEmpty)
+        && foldsIn(way.body()).stream().noneMatch(ReportKeys::isEarliest);
+  }
+
+  private Optional<List<Integer>> columnsOfKey(List<Way> ways) {
     List<Set<Integer>> ofEach = ways.stream().map(this::totalsOf).toList();
     var totals = new TreeSet<Integer>();
     ofEach.forEach(totals::addAll);
@@ -156,27 +171,35 @@ public final class ReportKeys {
   /** Where the windows of an output with this key begin, if its rules agree on their length. */
   Optional<LongerWindow.Starts> startsOf(String output, List<Integer> key) {
     List<Optional<LongerWindow.Starts>> ofEach =
-        waysOf(output).stream()
-            .map(
-                way ->
-                    withinAYear
-                        .orElse(this)
-                        .fixedBy(way, new TreeSet<>(key))
-                        .windows()
-                        .startsIn(way, version))
-            .toList();
+        waysOf(output).stream().map(way -> startsOf(way, new TreeSet<>(key))).toList();
     return ofEach.stream().map(one -> one.map(LongerWindow.Starts::length)).distinct().count() == 1
         ? ofEach.getFirst()
         : Optional.empty();
   }
 
+  /** The same for one way, whose whole row but for its aggregates tells its window. */
+  Optional<LongerWindow.Starts> startsOf(Way way) {
+    return startsOf(way, without(columnsOf(way), aggregatesOf(way)));
+  }
+
+  private Optional<LongerWindow.Starts> startsOf(Way way, Set<Integer> key) {
+    return withinAYear.orElse(this).fixedBy(way, key).windows().startsIn(way, version);
+  }
+
   private List<Way> waysOf(String output) {
+    return waysOf(version, output);
+  }
+
+  /** There are none unless the output may be a report. */
+  static List<Way> waysOf(Derivations version, String output) {
+    Needs needs = version.needs();
     boolean mayBeAReport =
         !needs.timeless(output)
             && !StateOutput.is(version.program().relation(output))
             && needs.dependencies().beneath(List.of(output), needs::timeless).stream()
                 .flatMap(name -> needs.dependencies().rules(name).stream())
-                .anyMatch(rule -> !foldsIn(rule.body()).isEmpty());
+                .flatMap(rule -> rule.body().stream())
+                .anyMatch(one -> one instanceof Literal.Aggregate && !needs.timeless(one));
     return mayBeAReport ? version.fewWaysOf(output, MOST_WAYS) : List.of();
   }
 

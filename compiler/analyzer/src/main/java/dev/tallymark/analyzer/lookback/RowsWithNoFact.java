@@ -41,7 +41,9 @@ record RowsWithNoFact(
       var lastPast = new Literal.Atom(last, arguments, Span.NOWHERE);
       var tests = new ArrayList<List<Literal>>();
       boolean ticks = !OpenDeadlines.freeTicks(way, catchUp.next()).isEmpty();
-      List<Literal> undecided = hadDeadlines && ticks ? undecided(way) : List.of();
+      Optional<OpenDeadlines.OnTicks> byTicks =
+          hadDeadlines && ticks ? testsOf(way) : Optional.empty();
+      List<Literal> undecided = byTicks.map(OpenDeadlines.OnTicks::undecided).stream().toList();
       for (List<Term> wait : catchUp.latestWaits(way)) {
         List<Literal> started = CatchUpDraft.after(wait, catchUp.times().requestedStart());
         rowTests.forEach(
@@ -50,6 +52,13 @@ record RowsWithNoFact(
           List<Literal> later = afterLast(lastPast, way, wait);
           tests.add(
               Literals.concat(Literals.concat(catchUp.anyOf(isOpen, way.row()), later), undecided));
+        }
+        // The old version owed a row that it had open, even if it is now final before the start.
+        if (byTicks.isPresent()
+            && Time.NEVER < firstRecent()
+            && firstRecent() <= catchUp.times().requestedStart()) {
+          tests.add(
+              Literals.concat(CatchUpDraft.after(wait, firstRecent() - 1), byTicks.get().open()));
         }
         if (hadDeadlines && ticks) {
           recent(lastPast, way, wait).ifPresent(it -> tests.add(Literals.concat(it, undecided)));
@@ -66,8 +75,7 @@ record RowsWithNoFact(
    * final within the time for which the old version could wait after a tick.
    */
   private Optional<List<Literal>> recent(Literal.Atom lastPast, Way way, List<Term> wait) {
-    long delay = deadlines.longestDelay().orElse(Time.FOR_EVER);
-    long first = delay < Time.FOR_EVER ? catchUp.times().stoppedAt() + 1 - delay : old.firstFact();
+    long first = firstRecent();
     if (first > catchUp.times().stoppedAt()
         || (first == Time.NEVER && deadlines.longestDelay().isEmpty())) {
       return Optional.empty();
@@ -86,11 +94,15 @@ record RowsWithNoFact(
                 test, List.of(StampTests.none(List.of(lastPast), Variables.of(way.body())))));
   }
 
-  /** Unless the old version's ticks had decided the row. */
-  private List<Literal> undecided(Way way) {
+  private long firstRecent() {
+    long delay = deadlines.longestDelay().orElse(Time.FOR_EVER);
+    return delay < Time.FOR_EVER ? catchUp.times().stoppedAt() + 1 - delay : old.firstFact();
+  }
+
+  /** Empty if the row does not say which tick it is for. */
+  private Optional<OpenDeadlines.OnTicks> testsOf(Way way) {
     var shown = new TreeSet<>(shownTimes);
     shown.addAll(shownNames);
-    // With no time among them, the columns say nothing of which tick a row is for.
     if (shown.stream().noneMatch(deadlines::isLabel)
         || !Variables.bound(
                 way.body().stream()
@@ -100,9 +112,9 @@ record RowsWithNoFact(
                     .toList(),
                 Set.of())
             .containsAll(Variables.ofTerms(shown.stream().map(way.row()::get).toList()))) {
-      return List.of();
+      return Optional.empty();
     }
-    return deadlines.undecided(way, shown).stream().toList();
+    return deadlines.testsOf(way, shown);
   }
 
   /** Ticks have no beginning, so a row on one needs a past deadline to be later than. */

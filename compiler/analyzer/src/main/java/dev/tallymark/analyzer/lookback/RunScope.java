@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  *     that the run reads.
  * @param statesAfter the start of its version, if that is not its own and it may have a state as an
  *     output. That gives the tuples that hold then.
+ * @param forerunners the earlier versions whose groups it gives no second total
  * @param division present only for a stored plan of formats 3 to 9
  */
 public record RunScope(
@@ -43,6 +44,7 @@ public record RunScope(
     Optional<List<String>> catchUp,
     OptionalLong statesAfter,
     StateStart states,
+    List<Forerunner> forerunners,
     Optional<StoredDivision> division) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
@@ -61,6 +63,7 @@ public record RunScope(
         Optional.empty(),
         OptionalLong.empty(),
         StateStart.FIRST,
+        List.of(),
         Optional.empty());
   }
 
@@ -95,7 +98,17 @@ public record RunScope(
 
   public RunScope endingAt(long time) {
     return new RunScope(
-        time, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, states, division);
+        time,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        taken,
+        catchUp,
+        statesAfter,
+        states,
+        forerunners,
+        division);
   }
 
   public RunScope withStatesAfter(long start) {
@@ -109,17 +122,53 @@ public record RunScope(
         catchUp,
         OptionalLong.of(start),
         states,
+        forerunners,
         division);
   }
 
   public RunScope withStates(StateStart how) {
     return new RunScope(
-        until, tables, outputs, ranges, keptFrom, taken, catchUp, statesAfter, how, division);
+        until,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        taken,
+        catchUp,
+        statesAfter,
+        how,
+        forerunners,
+        division);
+  }
+
+  public RunScope after(List<Forerunner> earlier) {
+    return new RunScope(
+        until,
+        tables,
+        outputs,
+        ranges,
+        keptFrom,
+        taken,
+        catchUp,
+        statesAfter,
+        states,
+        earlier,
+        division);
   }
 
   public RunScope keepingFrom(long firstKept) {
     return new RunScope(
-        until, tables, outputs, ranges, firstKept, taken, catchUp, statesAfter, states, division);
+        until,
+        tables,
+        outputs,
+        ranges,
+        firstKept,
+        taken,
+        catchUp,
+        statesAfter,
+        states,
+        forerunners,
+        division);
   }
 
   public RunScope taking(TakenWaits waits) {
@@ -133,6 +182,7 @@ public record RunScope(
         catchUp,
         statesAfter,
         states,
+        forerunners,
         division);
   }
 
@@ -157,6 +207,7 @@ public record RunScope(
         Optional.of(oldTables),
         statesAfter,
         states,
+        forerunners,
         division);
   }
 
@@ -170,7 +221,17 @@ public record RunScope(
 
   public RunScope with(List<ColumnRange> known) {
     return new RunScope(
-        until, tables, outputs, known, keptFrom, taken, catchUp, statesAfter, states, division);
+        until,
+        tables,
+        outputs,
+        known,
+        keptFrom,
+        taken,
+        catchUp,
+        statesAfter,
+        states,
+        forerunners,
+        division);
   }
 
   /** The names of the later tables that the run reads. */
@@ -178,6 +239,7 @@ public record RunScope(
     return Stream.of(
             tables.values().stream(),
             catchUp.stream().flatMap(List::stream),
+            forerunners.stream().flatMap(Forerunner::tables),
             division.stream().flatMap(old -> old.tables().stream()))
         .flatMap(names -> names)
         .distinct()

@@ -27,7 +27,10 @@ public final class ScopedProgram {
   public static Program of(Program program, StartPoint startPoint) {
     long start = startPoint.scope().statesAfter().orElse(startPoint.start());
     Program own = StateBeginnings.after(program, start, startPoint.scope().states());
-    return of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
+    Program scoped = of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
+    return startPoint.scope().forerunners().isEmpty()
+        ? scoped
+        : GivenTotals.leftOut(own, scoped, startPoint);
   }
 
   /**

@@ -30,6 +30,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int TAKEN_WAITS_TAG = 10;
   private static final int STATES_AFTER_TAG = 12;
   private static final int STATES_TAG = 20;
+  private static final int FORERUNNERS_TAG = 21;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -103,7 +104,11 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
               .putIfPresent(
                   STATES_TAG,
                   Optional.of(scope.states()).filter(how -> !how.equals(StateStart.FIRST)),
-                  StateStart::write);
+                  StateStart::write)
+              .putIfPresent(
+                  FORERUNNERS_TAG,
+                  Optional.of(scope.forerunners()).filter(all -> !all.isEmpty()),
+                  (all, o) -> o.list(all, Forerunner::write));
       scope
           .statesAfter()
           .ifPresent(time -> fields.put(STATES_AFTER_TAG, time, (it, o) -> o.signed(it)));
@@ -144,6 +149,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
                 .map(OptionalLong::of)
                 .orElse(OptionalLong.empty()),
             fields.get(STATES_TAG, StateStart::read).orElse(StateStart.FIRST),
+            fields
+                .get(FORERUNNERS_TAG, all -> List.copyOf(all.list(Forerunner::read)))
+                .orElse(List.of()),
             StoredDivision.read(fields)));
   }
 }

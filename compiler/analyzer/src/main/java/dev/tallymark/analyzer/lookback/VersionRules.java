@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.language.core.Program;
+import java.util.Optional;
 import java.util.SortedMap;
 
 /**
@@ -10,6 +11,13 @@ import java.util.SortedMap;
  * @param tables as in {@link RunScope}
  */
 public record VersionRules(Program rules, SortedMap<String, String> tables) {
+  /**
+   * A version that has given the rows which became final after one time, and by another. It has
+   * also caught up on those that its {@code predecessor} had open.
+   */
+  public record Ended(
+      VersionRules version, long from, long until, Optional<VersionRules> predecessor) {}
+
   /**
    * A version that a change has stopped, or now stops.
    *

@@ -164,8 +164,16 @@ final class Windows {
   Optional<LongerWindow.Starts> startsIn(Way way, Derivations version) {
     var found = new ArrayList<Rounding>();
     for (Literal literal : way.body()) {
-      if (literal instanceof Literal.Comparison(_, var left, var right, _)) {
+      if (literal instanceof Literal.Comparison(var operator, var left, var right, _)) {
         List.of(left, right).forEach(side -> addRoundingsIn(side, found));
+        if (operator == Literal.Operator.EQUAL
+            && left instanceof Term.Call(var functor, var parts, _)
+            && functor == Functor.MODULO
+            && right instanceof Term.Numeric(long rest, _)
+            && rest == 0) {
+          rounding(parts.getFirst(), Mark.START, parts.getFirst(), parts.getLast())
+              .ifPresent(found::add);
+        }
       } else if (version.tickOf(literal).orElse(null) instanceof Relation.Tick tick) {
         Term time = ((Literal.Atom) literal).arguments().getFirst();
         found.add(

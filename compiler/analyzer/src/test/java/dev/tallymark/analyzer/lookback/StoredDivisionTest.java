@@ -64,6 +64,7 @@ class StoredDivisionTest {
             Optional.empty(),
             OptionalLong.empty(),
             StateStart.FIRST,
+            List.of(),
             StartPoint.read(new In(STORED)).scope().division());
     var source = new Source("program", ".decl o(d: symbol) .output o o(d) :- s(d, _).");
     assertThat(

@@ -90,6 +90,11 @@ public final class LateUnions {
     return with(program, Collections.unmodifiableMap(relations), rules);
   }
 
+  /** The same rules under another lateness. */
+  public static Program with(Program program, SortedMap<String, Long> lateness) {
+    return expand(asWritten(program), lateness);
+  }
+
   /** Whether the relation is such a union, or a copy that a later pass has made of one. */
   public static boolean isUnion(String relation) {
     return relation.contains(UNION);

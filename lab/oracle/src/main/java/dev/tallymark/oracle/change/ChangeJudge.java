@@ -148,7 +148,11 @@ public final class ChangeJudge {
 
   private boolean mayYield(int place, List<List<Object>> rows) {
     List<List<Object>> earlier = given.subList(0, place).stream().flatMap(Set::stream).toList();
-    return rows.stream().allMatch(row -> chain.mayYieldTo(place, row, earlier));
+    return rows.stream()
+        .allMatch(
+            row ->
+                chain.mayYieldTo(place, row, earlier)
+                    || chain.mayBeASecondTotal(place, row, earlier));
   }
 
   /** One version may have several rows for a key, such as tied winners. */

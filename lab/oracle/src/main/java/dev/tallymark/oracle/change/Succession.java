@@ -6,10 +6,12 @@ import dev.tallymark.oracle.FinalTime;
 import dev.tallymark.oracle.naive.WaitBounds;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
  */
 public record Succession(List<Version> versions, String output) {
   private static final int MOST_VERSIONS_BACK = 5;
+  private static final long HALF_A_DAY = Duration.ofHours(12).toMillis();
   private static final long LONGEST_DAY = Duration.ofHours(49).toMillis();
 
   public long from(int place) {
@@ -337,6 +340,48 @@ public record Succession(List<Version> versions, String output) {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether an earlier version with the same rules has given the row's group its total, since its
+   * tables or its lateness let that be final sooner.
+   */
+  public boolean mayBeASecondTotal(int place, List<Object> row, Collection<List<Object>> earlier) {
+    return IntStream.range(0, place)
+        .filter(
+            old ->
+                !waitsOf(place).totals().isEmpty()
+                    && versions.get(old).differsAtMostInItsLateness(versions.get(place)))
+        .anyMatch(old -> earlier.stream().anyMatch(first -> mayBeOneGroup(place, row, old, first)));
+  }
+
+  private boolean mayBeOneGroup(int place, List<Object> row, int old, List<Object> first) {
+    Version own = versions.get(place);
+    Set<Integer> totals = waitsOf(place).totals();
+    boolean isByDay = own.readsTheCalendar();
+    IntPredicate isTheSameDay =
+        column ->
+            isByDay
+                && waitsOf(place).timeColumns().contains(column)
+                && Math.abs((Long) row.get(column) - (Long) first.get(column)) < HALF_A_DAY;
+    BiPredicate<Derivation, Derivation> areOneGroup =
+        (way, earlier) -> {
+          double later = (double) way.finalTime().earliest() - earlier.finalTime().latest();
+          boolean hasFacts = !way.possibleFacts().isEmpty();
+          return (hasFacts && !Collections.disjoint(way.possibleFacts(), earlier.possibleFacts()))
+              || (isByDay
+                  && (Math.abs(later) < HALF_A_DAY || !totals.containsAll(differences(row, first))))
+              || (!hasFacts && 0 < later && later < waitsOf(place).longestWaitAfterATick());
+        };
+    return !ways(place, row).isEmpty()
+        && differences(row, first).stream()
+            .allMatch(one -> totals.contains(one) || isTheSameDay.test(one))
+        && ways(place, row).stream()
+            .allMatch(
+                way ->
+                    ways(old, first).stream()
+                        .filter(earlier -> !ways(place, first).contains(earlier))
+                        .anyMatch(earlier -> areOneGroup.test(way, earlier)));
   }
 
   private static Set<Integer> differences(List<Object> one, List<Object> other) {

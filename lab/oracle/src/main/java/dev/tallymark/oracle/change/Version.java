@@ -3,6 +3,7 @@ package dev.tallymark.oracle.change;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.naive.Derivations;
+import java.util.regex.Pattern;
 
 /**
  * One text with one set of tables.
@@ -10,6 +11,9 @@ import dev.tallymark.oracle.naive.Derivations;
  * @param model what it derives alone, from all the facts
  */
 public record Version(String text, Derivations model, Beginning beginning) {
+  private static final Pattern LATENESS = Pattern.compile("\\.late \\w+ \\w+");
+  private static final Pattern CALENDAR = Pattern.compile("\\b(start|end)_of\\(");
+
   public static Version of(Case alone, Beginning beginning) {
     Derivations model = alone.oracle().derivations(alone.facts(), Event.horizon(alone.history()));
     return new Version(alone.program(), model, beginning);
@@ -18,6 +22,15 @@ public record Version(String text, Derivations model, Beginning beginning) {
   /** Comments and layout are no edit. */
   boolean hasTheRulesOf(Version other) {
     return bare(text).equals(bare(other.text));
+  }
+
+  boolean differsAtMostInItsLateness(Version other) {
+    return bare(LATENESS.matcher(text).replaceAll(""))
+        .equals(bare(LATENESS.matcher(other.text).replaceAll("")));
+  }
+
+  boolean readsTheCalendar() {
+    return CALENDAR.matcher(text).find();
   }
 
   private static String bare(String text) {

@@ -72,7 +72,7 @@ record TrialPeriods(
       if (one.tenure().from() != Time.NEVER && one.tenure().from() <= through) {
         periods.add(() -> catchUp(analyses, timeline, one, since));
       }
-      periods.add(() -> Optional.of(plan(one, since)));
+      periods.add(() -> Optional.of(plan(analyses, timeline, one, since)));
     }
     return new Planned(periods, analyses.keysUnderEachTable(timeline));
   }
@@ -81,8 +81,11 @@ record TrialPeriods(
     return ProgramVersion.ofText(source.text(), schema.revision());
   }
 
-  private Trial.Period plan(Timeline.Period period, long since) {
-    StartPoint start = startOf(period, since, period.tenure().until());
+  private Trial.Period plan(
+      VersionAnalyses analyses, Timeline timeline, Timeline.Period period, long since) {
+    StartPoint start =
+        startOf(
+            period, since, analyses.scopeOf(timeline, period.version(), period.tenure().until()));
     Compiler.Compiled compiled =
         within(3, () -> Compiler.compile(schema, source, new Layout.OneProcess(), start));
     long reads =
@@ -92,7 +95,8 @@ record TrialPeriods(
 
   private Optional<Trial.Period> catchUp(
       VersionAnalyses analyses, Timeline timeline, Timeline.Period period, long since) {
-    StartPoint start = startOf(period, since, Time.FOR_EVER);
+    StartPoint start =
+        startOf(period, since, analyses.scopeOf(timeline, period.version(), Time.FOR_EVER));
     var earlier = new Tenure(period.tenure().version(), Time.NEVER, period.tenure().from());
     return within(
             8,
@@ -105,8 +109,7 @@ record TrialPeriods(
                     made.plan(), Math.max(since, made.lookBack().earliest()), earlier, true));
   }
 
-  private StartPoint startOf(Timeline.Period period, long since, long until) {
-    var scope = new RunScope(until, period.version().tables(), List.of());
+  private StartPoint startOf(Timeline.Period period, long since, RunScope scope) {
     if (revisions.hasDroppedAny(scope.allTables())) {
       throw new Problem(
           422,

@@ -470,7 +470,7 @@ public final class Ask {
 
   private Function<Layout, Result<Optional<Compiler.Compiled>>> catchUpOf(
       Timeline.Period period, StartPoint start) {
-    var scope = new RunScope(Time.FOR_EVER, period.version().tables(), List.of());
+    RunScope scope = analyses.scopeOf(timeline, period.version(), Time.FOR_EVER);
     var own = new StartPoint(period.tenure().from(), start.since(), scope);
     return layout -> analyses.catchUp(timeline, period.version(), own, Time.NEVER, layout);
   }
@@ -573,7 +573,7 @@ public final class Ask {
   private StartPoint startOf(Timeline.Period version, StartPoint first) {
     long from = Math.max(first.start(), version.tenure().from());
     long until = Math.max(tenureOf(version).until(), -LookBack.LAST_CLOCK - 1);
-    var scope = new RunScope(until, version.version().tables(), List.of());
+    RunScope scope = analyses.scopeOf(timeline, version.version(), until);
     return new StartPoint(from, first.since(), scope);
   }
 

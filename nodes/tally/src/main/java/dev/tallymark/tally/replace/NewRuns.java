@@ -1,6 +1,7 @@
 package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -27,6 +28,7 @@ import dev.tallymark.tally.twin.PendingRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -82,7 +84,40 @@ record NewRuns(
   }
 
   /** The run that gives a version's answers after a time. */
-  Deployment ofVersion(Timeline.Period period, long from) {
+  Deployment ofVersion(Timeline timeline, Timeline.Period period, long from) {
+    return guarded(
+        timeline, period.version(), (runs, earlier) -> runs.ofVersion(period, from, earlier));
+  }
+
+  /**
+   * Plans a run that gives no group a second total. If it lacks the facts to find the first ones, a
+   * second total is less harm than no run.
+   */
+  private <T> T guarded(
+      Timeline timeline, ProgramVersion version, BiFunction<NewRuns, List<Forerunner>, T> planner) {
+    List<Forerunner> earlier =
+        analyses.forerunners(
+            timeline, version, program.requestedStart().start(), layoutOf(version));
+    if (earlier.isEmpty()) {
+      return planner.apply(this, earlier);
+    }
+    try {
+      return planner.apply(
+          new NewRuns(
+              genesis, fleet, program, outputs, analyses, recent, Stranding.NEVER, waits, warnings),
+          earlier);
+    } catch (Refused _) {
+      T plain = planner.apply(this, List.of());
+      if (stranding == Stranding.NEVER) {
+        warnings.add(
+            "`%s` may give a second total to a group that is open, since the facts of its first are gone"
+                .formatted(program.name()));
+      }
+      return plain;
+    }
+  }
+
+  private Deployment ofVersion(Timeline.Period period, long from, List<Forerunner> earlier) {
     ProgramVersion version = period.version();
     long until = period.tenure().until();
     String subject =
@@ -101,7 +136,7 @@ record NewRuns(
                     layoutOf(version),
                     start)
                 .then(made -> Result.of(Optional.of(made), List.of()));
-    StartPoint start = startOf(version, from, until);
+    StartPoint start = startOf(version, from, until, earlier);
     // A wait for each fact's own deadline has no bound, but needs no fact from before that one.
     BooleanSupplier mayLeaveOut =
         () ->
@@ -125,6 +160,11 @@ record NewRuns(
 
   /** The run that gives what the earlier versions were waiting on, unless that can be nothing. */
   Optional<Deployment> catchUp(Timeline timeline, ProgramVersion version) {
+    return guarded(timeline, version, (runs, earlier) -> runs.catchUp(timeline, version, earlier));
+  }
+
+  private Optional<Deployment> catchUp(
+      Timeline timeline, ProgramVersion version, List<Forerunner> earlier) {
     long requested = program.requestedStart().start();
     long stop = version.stoppedAt();
     ProgramVersion old = timeline.inForceAfter(version.from() - 1);
@@ -137,7 +177,7 @@ record NewRuns(
     Optional<Deployment> run =
         plan(
             version,
-            startOf(version, version.from(), Time.FOR_EVER),
+            startOf(version, version.from(), Time.FOR_EVER, earlier),
             compiler(
                 version,
                 List.of(timeline.versions().stream().map(this::basisOf).toList(), requested),
@@ -172,7 +212,7 @@ record NewRuns(
             ? catchUp(timeline, version)
             : plan(
                 version,
-                startOf(version, overrun.after(), overrun.through()),
+                startOf(version, overrun.after(), overrun.through(), List.of()),
                 compiler(
                     version,
                     List.of(Overrun.class),
@@ -296,9 +336,12 @@ record NewRuns(
     return MissingFacts.firstKept(fleet, program);
   }
 
-  private StartPoint startOf(ProgramVersion version, long from, long until) {
+  private StartPoint startOf(
+      ProgramVersion version, long from, long until, List<Forerunner> earlier) {
     return new StartPoint(
-            from, program.requestedStart().since(), new RunScope(until, version.tables(), outputs))
+            from,
+            program.requestedStart().since(),
+            new RunScope(until, version.tables(), outputs).after(earlier))
         .inVersionFrom(
             Math.max(version.from(), program.requestedStart().start()),
             analyses.stateStart(version, program),
@@ -381,7 +424,9 @@ record NewRuns(
         new TableBounds(genesis)
             .withRanges(start, version.source(), version.schemaRevision(), fleet.revisions());
     whole = later(whole, bounded.equals(start) ? whole : compile.apply(bounded));
-    if (firstRead(whole) >= kept || !mayLeaveOut.getAsBoolean()) {
+    if (firstRead(whole) >= kept
+        || !start.scope().forerunners().isEmpty()
+        || !mayLeaveOut.getAsBoolean()) {
       return whole;
     }
     RunScope scope = bounded.scope().keepingFrom(kept);

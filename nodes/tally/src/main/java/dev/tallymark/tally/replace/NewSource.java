@@ -3,6 +3,7 @@ package dev.tallymark.tally.replace;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.EditedReports;
+import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -15,6 +16,7 @@ import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -159,8 +161,11 @@ public record NewSource(
               : verdict;
     }
     if (handover
-        && verdict instanceof RunPlanner.Draft
-        && planner.reports(program, next, time, fleet).flatMap(it -> harmTo(it, time)).orElse(null)
+        && verdict instanceof RunPlanner.Draft(Deployment draft, _)
+        && planner
+                .reports(program, next, time, fleet)
+                .flatMap(it -> harmTo(it, draft, time))
+                .orElse(null)
             instanceof String harm) {
       return new RunPlanner.Failure(harm);
     }
@@ -180,27 +185,24 @@ public record NewSource(
         : verdict;
   }
 
-  private static Optional<String> harmTo(EditedReports reports, long time) {
-    if (!reports.countedAgain().isEmpty()) {
-      return Optional.of(
-          ("the totals of `%s` would wait for longer, and its rows do not show all that groups them, so a"
-                  + " group that has had its total could get a second. Add an output that shows the whole"
-                  + " group, or accept that with `handover=false`")
-              .formatted(String.join("` and `", reports.countedAgain())));
-    }
-    OptionalLong common = LongerWindow.firstOfAll(reports.longerWindows(), time);
-    if (common.equals(OptionalLong.of(time))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "the windows of `%s` would become longer, and the rest of one whose start has had its total would go uncounted. %s, or accept that with `handover=false`"
-            .formatted(
-                reports.longerWindows().stream()
-                    .map(LongerWindow::output)
-                    .collect(Collectors.joining("` and `")),
-                common.isPresent()
-                    ? "Give the `start` %d, where both begin".formatted(common.getAsLong())
-                    : "They never all begin together, so give the longer ones an output of their own"));
+  private static Optional<String> harmTo(EditedReports reports, Deployment draft, long time) {
+    List<Forerunner> guards =
+        draft.versionRuns().stream()
+            .filter(run -> !run.isCatchUp() && run.tenure().from() == time)
+            .flatMap(run -> run.startPoint().scope().forerunners().stream().limit(1))
+            .filter(
+                last ->
+                    last.until() >= new Timeline(draft.history()).inForceAfter(time).stoppedAt())
+            .toList();
+    var again = new ArrayList<>(reports.countedAgain());
+    again.removeIf(output -> guards.stream().anyMatch(one -> one.guards(output)));
+    return again.isEmpty()
+        ? LongerWindow.objection(reports.longerWindows(), time, "start")
+        : Optional.of(
+            ("the totals of `%s` would wait for longer, and its rows do not show all that groups them, so a"
+                    + " group that has had its total could get a second. Add an output that shows the whole"
+                    + " group, or accept that with `handover=false`")
+                .formatted(String.join("` and `", again)));
   }
 
   @Override

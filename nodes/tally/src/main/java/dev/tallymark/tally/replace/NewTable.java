@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -96,12 +97,34 @@ public record NewTable(
     return Optional.of(new StaticTable(version, time, author, madeAt, rows));
   }
 
+  @Override
+  public List<LongerWindow> longerWindows(
+      Deployment program, long time, Fleet fleet, RunPlanner planner) {
+    return at.isEmpty() ? windowsAt(time, program, fleet, planner) : List.of();
+  }
+
+  private List<LongerWindow> windowsAt(
+      long time, Deployment program, Fleet fleet, RunPlanner planner) {
+    StaticTable table = table(time, fleet).orElseThrow();
+    return handover ? planner.longerWindows(program, table, with(table, fleet)) : List.of();
+  }
+
+  private static Fleet with(StaticTable table, Fleet fleet) {
+    return fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table));
+  }
+
   /**
-   * No reader may bar a table. One that needs all facts, of which some are gone, is suspended. One
-   * that is suspended and cannot take the table stays so until it is replaced.
+   * No reader may bar a table, though one may put it off until its longer windows begin. One that
+   * needs all facts, of which some are gone, is suspended. One that is suspended and cannot take
+   * the table stays so until it is replaced.
    */
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
+    if (LongerWindow.objection(windowsAt(time, subject.program(), fleet, planner), time, "from")
+            .orElse(null)
+        instanceof String harm) {
+      return new RunPlanner.Failure(harm);
+    }
     // A suspended reader may yet be resumed, and go on up to a table that is only scheduled.
     boolean mayStop =
         subject.isProgressKnown()
@@ -162,7 +185,6 @@ public record NewTable(
       Subject subject, long time, Fleet fleet, RunPlanner planner, boolean stopsAtProgress) {
     StaticTable table = table(time, fleet).orElseThrow();
     Deployment program = subject.program();
-    Fleet with = fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table));
     var timeline = new Timeline(program.history());
     var made =
         new ArrayList<>(
@@ -181,7 +203,7 @@ public record NewTable(
         timeline.with(made),
         subject.healthy(),
         Math.min(stopsAtProgress ? progress : subject.covered(), time),
-        with);
+        with(table, fleet));
   }
 
   private boolean isReadBy(Deployment run) {

@@ -5,7 +5,9 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.Language;
@@ -23,6 +25,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Invariant;
@@ -361,6 +364,17 @@ final class RunPlanner {
             .reports(new Timeline(program.history()).inForceAfter(at - 1), next, at);
   }
 
+  /** Those that a table would make of the windows in force at its time. The fleet has the table. */
+  List<LongerWindow> longerWindows(Deployment program, StaticTable table, Fleet fleet) {
+    if (table.from() <= program.requestedStart().start()) {
+      return List.of();
+    }
+    ProgramVersion old = new Timeline(program.history()).inForceAfter(table.from() - 1);
+    var tables = new TreeMap<>(old.tables());
+    tables.put(RunScope.relationOf(table.rows().name()), table.rows().name());
+    return new VersionAnalyses(genesis, fleet.revisions()).longerWindows(old, tables, table.from());
+  }
+
   /** Why the program cannot have this next version, if that could give an expired answer again. */
   Optional<Failure> repeatsExpiredAnswers(
       Deployment program, ProgramVersion next, long expiredThrough) {
@@ -476,7 +490,7 @@ final class RunPlanner {
                 .filter(run -> mayGoOn(run, period, from))
                 .findFirst()
                 .map(run -> run.forDepots().withTenure(period.tenure()))
-                .orElseGet(() -> fresh.ofVersion(period, from));
+                .orElseGet(() -> fresh.ofVersion(timeline, period, from));
         if (own.isStranded() && version.stoppedAt() == version.from()) {
           withoutCatchUp.add(version.number());
         } else if (period.hasCatchUpRun() && start <= version.from()) {

@@ -4,8 +4,12 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
+import dev.tallymark.analyzer.lookback.Forerunner;
+import dev.tallymark.analyzer.lookback.ListedLengths;
+import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.Respellings;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.lookback.TakenWaits;
@@ -16,6 +20,7 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.StateOutput;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -49,6 +54,7 @@ public final class VersionAnalyses {
   private final TableProbe tables;
   private final Map<Text, Result<Program>> checked = new HashMap<>();
   private final Map<List<Object>, Map<String, ReportKeys.Key>> provedKeys = new HashMap<>();
+  private final Map<List<Object>, List<Forerunner>> forerunners = new HashMap<>();
 
   public VersionAnalyses(Genesis genesis, Revisions revisions) {
     this.genesis = genesis;
@@ -83,6 +89,84 @@ public final class VersionAnalyses {
     return earlier.isEmpty()
         ? Result.of(Optional.empty(), List.of())
         : check(version).then(next -> Changes.catchUp(next, run, earlier, start, tables, layout));
+  }
+
+  /**
+   * See {@link Changes#forerunners}.
+   *
+   * @param start of the program
+   */
+  List<Forerunner> forerunners(
+      Timeline timeline, ProgramVersion version, long start, Layout layout) {
+    List<Timeline.Period> before =
+        timeline.periods().reversed().stream()
+            .filter(old -> old.version().from() < version.from())
+            .filter(old -> Math.max(start, old.tenure().from()) < old.tenure().until())
+            .filter(old -> !revisions.hasDroppedAny(old.version().tables().values()))
+            .limit(MOST_TEXTS)
+            .toList();
+    if (before.isEmpty()) {
+      return List.of();
+    }
+    return forerunners.computeIfAbsent(
+        List.of(before, version, start, layout),
+        _ ->
+            ask(
+                    version,
+                    rules ->
+                        Changes.forerunners(
+                            rules,
+                            version.from(),
+                            ended(before, start, version.schemaRevision()),
+                            tables,
+                            layout))
+                .orElse(List.of()));
+  }
+
+  /** Of a run in a question or a trial, which have one text and no start. */
+  public RunScope scopeOf(Timeline timeline, ProgramVersion version, long until) {
+    return new RunScope(until, version.tables(), List.of())
+        .after(forerunners(timeline, version, Time.NEVER, Compiler.SEVERAL_SHARDS));
+  }
+
+  /** A version that catches up gives all that is final since the one before it stopped. */
+  private List<VersionRules.Ended> ended(
+      List<Timeline.Period> newestFirst, long start, int revision) {
+    var ended = new ArrayList<VersionRules.Ended>();
+    Optional<VersionRules> predecessor = Optional.empty();
+    long stopped = Time.NEVER;
+    for (Timeline.Period period : newestFirst.reversed()) {
+      ProgramVersion old = period.version();
+      Optional<VersionRules> rules = underRevision(old, revision);
+      boolean hasCaughtUp =
+          predecessor.isPresent()
+              && old.handover().catchesUp()
+              && stopped == Math.min(old.from(), old.stoppedAt());
+      if (rules.isPresent()) {
+        ended.addFirst(
+            new VersionRules.Ended(
+                rules.get(),
+                Math.max(start, hasCaughtUp ? stopped : old.from()),
+                period.tenure().until(),
+                predecessor.filter(_ -> hasCaughtUp)));
+      }
+      predecessor = rules;
+      stopped = period.tenure().until();
+    }
+    return ended;
+  }
+
+  /** With the lateness that it had, and the columns that have been added since. */
+  private Optional<VersionRules> underRevision(ProgramVersion old, int revision) {
+    return check(old)
+        .value()
+        .map(LateUnions::latenessIn)
+        .flatMap(
+            lateness ->
+                check(new Text(old.source(), revision))
+                    .value()
+                    .map(it -> LateUnions.with(it, lateness)))
+        .map(rules -> new VersionRules(rules, old.tables()));
   }
 
   /** Plans the rerun of an {@link Overrun}, within the caller's budget. */
@@ -176,6 +260,15 @@ public final class VersionAnalyses {
         .flatMap(
             before ->
                 ask(next, rules -> new EditedReports(before, Changes.keys(rules, at, tables))));
+  }
+
+  /** Those that other tables would make of the version's windows, at about this time. */
+  List<LongerWindow> longerWindows(ProgramVersion old, SortedMap<String, String> next, long at) {
+    return ask(
+            old,
+            rules ->
+                ListedLengths.longerIn(rules, new VersionRules(rules.rules(), next), at, tables))
+        .orElse(List.of());
   }
 
   private Map<String, ReportKeys.Key> foundKeys(ProgramVersion version, long at) {
@@ -277,8 +370,12 @@ public final class VersionAnalyses {
   }
 
   private Result<Program> check(ProgramVersion version) {
+    return check(new Text(version.source(), version.schemaRevision()));
+  }
+
+  private Result<Program> check(Text written) {
     return checked.computeIfAbsent(
-        new Text(version.source(), version.schemaRevision()),
+        written,
         text ->
             Language.check(
                 genesis.atRevision(text.schemaRevision).schema(),

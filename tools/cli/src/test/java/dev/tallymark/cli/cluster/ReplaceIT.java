@@ -181,7 +181,7 @@ class ReplaceIT {
       for (int again = 0; again < 2; again++) {
         assertThat(
                 tally
-                    .insist("PUT", "/v1/programs/scans?replace=true&handover=false", count)
+                    .insist("PUT", "/v1/programs/scans?replace=true", count)
                     .is(200)
                     .json()
                     .get("version")

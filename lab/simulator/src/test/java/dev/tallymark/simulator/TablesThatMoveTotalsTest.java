@@ -1,0 +1,198 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table or a lateness puts the end of a window off. Each group still gets one whole total. */
+class TablesThatMoveTotalsTest {
+  private static final long DAY = 24 * HOUR;
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  """
+                  .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, status: symbol)
+                  .static zone(depot: symbol, name: symbol)
+                  .static span(depot: symbol, length: number)
+                  """))
+          .orElseThrow();
+  private static final String FIRST_HOURS =
+      """
+      .decl o(parcel: symbol, scans: number) .output o
+      o(p, n) :- scan{parcel: p, depot: d, at: t, status: "new"}, span(d, h),
+          n = count : { scan{parcel: p, at: u}, t < u, u <= t + h }, n > 0.
+      """;
+  private static final String WEEKDAYS =
+      """
+      .decl o(day: symbol, scans: number) .output o
+      o(format_time(w, "%a", z), n) :- zone(d, z), scan{depot: d, at: t}, w = start_of(t, "day", z),
+          n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }.
+      """;
+
+  private final OfficeFleet fleet = new OfficeFleet(SCHEMA, 1, 2, 2, 2);
+  private final Reviser ann = new Reviser(fleet.nodes, "t0");
+
+  @Test
+  void aHiddenGroupKeepsItsTotalAndOneThatHadNoneGetsIt() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("counted", 1, 2, 9);
+    scans("passed over", 1, 9);
+    scans("open", 7, 8, 15);
+    close(10);
+
+    put("span", 12 * HOUR);
+    close(11);
+    put("span", 13 * HOUR);
+    fleet.nodes.tally("t0").crash();
+    fleet.nodes.tally("t0").start();
+    close(40);
+
+    assertThat(fleet.rows(program))
+        .containsExactlyInAnyOrder(
+            List.of("counted", 1L), List.of("passed over", 1L), List.of("open", 2L));
+  }
+
+  @Test
+  void soDoesOneThatCaughtUpWhenTheTableIsUndone() {
+    put("span", 12 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    close(10);
+
+    put("span", 5 * HOUR);
+    close(11);
+    put("span", 12 * HOUR);
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void aLongerLatenessPassesAndCountsNoGroupAgain() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("counted", 1, 2);
+    scans("passed over", 1);
+    close(7);
+    fleet.nodes.world.setWallMillis(7 * HOUR);
+
+    assertThat(ann.replace(program, ".late scan 6h\n" + FIRST_HOURS))
+        .isEqualTo(Reviser.done(7 * HOUR, "p"));
+    for (String parcel : List.of("counted", "passed over")) {
+      List<byte[]> late = List.of(Values.encode(List.of(parcel, "d000", 4 * HOUR, "mid")));
+      assertThat(fleet.call("d000", (node, done) -> node.append(0, late, true, done)))
+          .isInstanceOf(Depot.Acked.class);
+    }
+    close(40);
+
+    assertThat(fleet.rows(program))
+        .containsExactlyInAnyOrder(List.of("counted", 1L), List.of("passed over", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {26, 34})
+  void aWeekdayKeepsItsTotalWhenItsZoneMovesWestAlsoUnderARetention(int hour) {
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(7 * DAY), OptionalLong.empty()));
+    put("zone", "UTC");
+    Deployment program = ann.deploy("p", WEEKDAYS);
+    scans("old", 6);
+    fleet.nodes.world.setWallMillis(22 * DAY);
+    scans("P", 21 * 24 + 2, 21 * 24 + 3, 21 * 24 + 12, 22 * 24 + 1, 22 * 24 + 12);
+    close(21 * 24 + hour);
+    fleet.nodes.world.run(60_000);
+    assertThat(fleet.nodes.catalog.fleet().retention().expiredThrough()).isGreaterThan(DAY);
+
+    assertThat(put("zone", "America/New_York").warnings()).isEmpty();
+    close(25 * 24);
+
+    assertThat(fleet.rows(program))
+        .containsExactlyInAnyOrder(List.of("Thu", 1L), List.of("Thu", 3L), List.of("Fri", 1L));
+  }
+
+  @Test
+  void andSoDoesADayThatCaughtUpBeforeItsZoneMovedBack() {
+    put("zone", "UTC");
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(start: time, scans: number) .output o
+            o(w, n) :- zone(d, z), tick(1h, w), w = start_of(w, "day", z),
+                n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }, n > 0.
+            """);
+    scans("P", 30, 45, 60);
+    close(45);
+
+    put("zone", "Asia/Dubai");
+    close(46);
+    put("zone", "UTC");
+    close(100);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of(20 * HOUR, 1L), List.of(48 * HOUR, 1L));
+  }
+
+  @Test
+  void aTableThatLengthensWindowsBeginsWhereBothDo() {
+    lengthen("scan{depot: d, at: t}, w = bucket(t, h)");
+  }
+
+  @Test
+  void alsoThoseOnATick() {
+    lengthen("tick(1h, w), w % h = 0");
+  }
+
+  private void lengthen(String windows) {
+    put("span", 2 * HOUR);
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(depot: symbol, start: time, scans: number) .output o
+            o(d, w, n) :- span(d, h), %s,
+                n = count : { scan{depot: d, at: u}, w <= u, u < w + max(h, 1h) }.
+            """
+                .formatted(windows));
+    scans("P", 1, 5, 11, 15, 23, 25, 40);
+    close(10);
+
+    List<Object> daily = List.of("d000", DAY);
+    assertThat(ann.putRow("span", daily, OptionalLong.of(12 * HOUR), true).toString())
+        .contains("Give the `from` " + (DAY - 1));
+    assertThat(put("span", DAY).at()).isEqualTo(DAY - 1);
+    assertThat(put("span", DAY).at()).isEqualTo(DAY - 1);
+    close(50);
+
+    assertThat(fleet.rows(program).stream().mapToLong(row -> (Long) row.getLast()).sum())
+        .isEqualTo(7);
+  }
+
+  private ReplaceOutcome.Done put(String table, Object value) {
+    return (ReplaceOutcome.Done) ann.putTable(table, List.of(List.of("d000", value)));
+  }
+
+  private void scans(String parcel, int... hours) {
+    for (int hour : hours) {
+      fleet.send("scan", parcel, "d000", hour * HOUR, hour == hours[0] ? "new" : "mid");
+    }
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000", "d001");
+    fleet.nodes.world.run(20_000);
+  }
+}
