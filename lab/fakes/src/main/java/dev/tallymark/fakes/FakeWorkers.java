@@ -44,6 +44,22 @@ public final class FakeWorkers implements Workers {
     return hasSpareThread;
   }
 
+  /** The tasks end by themselves, before the caller's own work begins. */
+  @Override
+  public void runBeside(int tasks, Task task, Runnable own, Runnable endTasks) {
+    run(random.nextInt(tasks + 1), task);
+    try {
+      runMeanwhile(own);
+    } finally {
+      endTasks.run();
+    }
+  }
+
+  /** The check for races knows this method, and holds its accesses against the last phase's. */
+  private static void runMeanwhile(Runnable own) {
+    own.run();
+  }
+
   @Override
   public void run(int tasks, Task task) {
     Invariant.check(!running, "a task starts no phase");

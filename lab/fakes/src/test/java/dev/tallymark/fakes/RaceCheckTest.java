@@ -78,6 +78,37 @@ class RaceCheckTest {
         .containsExactlyInAnyOrder("count", "halfLocked", "an array", "a collection");
   }
 
+  static final class CarelessBeside implements Runnable {
+    private int readByBoth;
+    private int writtenByOwner;
+    private int writtenInAPhase;
+    private int writtenBeside;
+    private int writtenAfter;
+
+    @Override
+    public void run() {
+      for (int seed = 0; seed < 10; seed++) {
+        var workers = new FakeWorkers(seed, 4);
+        workers.runBeside(
+            1,
+            (_, _) -> writtenBeside = readByBoth + writtenByOwner + writtenInAPhase + writtenAfter,
+            () -> {
+              writtenByOwner = readByBoth + writtenBeside;
+              workers.run(1, (_, _) -> writtenInAPhase++);
+            },
+            () -> {});
+        writtenAfter++;
+      }
+    }
+  }
+
+  @Test
+  void alsoWhatTasksShareWithTheCallersOwnWork() throws ReflectiveOperationException {
+    assertThat(RaceCheck.racesIn(CarelessBeside.class))
+        .map(race -> race.substring(race.indexOf('.') + 1, race.indexOf(',')))
+        .containsExactlyInAnyOrder("writtenByOwner", "writtenInAPhase", "writtenBeside");
+  }
+
   @Test
   void andNothingThatIsSafe() throws ReflectiveOperationException {
     assertThat(RaceCheck.racesIn(Careful.class)).isEmpty();

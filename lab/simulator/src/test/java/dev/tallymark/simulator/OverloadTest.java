@@ -130,7 +130,7 @@ class OverloadTest {
                 new Edit("node/link/Packer", "BODY_BYTES = 32 << 10;", "BODY_BYTES = 1;"),
                 new Edit("depot/feed/HistoryJob", "FACTS_A_PIECE = 4_096;", "FACTS_A_PIECE = 1;"),
                 new Edit("tally/twin/RowPass", "MESSAGES_A_TURN = 4_096;", "MESSAGES_A_TURN = 3;"),
-                new Edit("tally/twin/DepotIntake", "MOST_ROUNDS = 256;", "MOST_ROUNDS = 1;"),
+                new Edit("tally/twin/HistoryShare", "SAVED_MILLIS = 256;", "SAVED_MILLIS = 1;"),
                 new Edit(
                     "tally/twin/Twin",
                     "turn = new Alarm(host.clock(), this::turn);",

@@ -72,6 +72,8 @@ public final class MemoryPool {
   /** Beyond this share, the pages that are on the heap follow them, a few at a time. */
   private static final int MOVE_PERCENT = 50;
 
+  private static final int SHARED_SPARE_PART = 4;
+
   private static final long MOST_MOVED_BYTES = 4 << 20;
 
   /**
@@ -237,6 +239,15 @@ public final class MemoryPool {
   /** How much more this lane's programs could keep on the heap, once lower lanes had given way. */
   public long freeBytes() {
     return Math.max(0, maxBytes - bytesWithHigher());
+  }
+
+  /**
+   * What a program of this size may take of the memory that is left before state spills. The shares
+   * of all the lane's programs come to a part of that.
+   */
+  long shareOfSpareBytes(long stateBytes) {
+    long spare = Math.max(0, markAt(SPILL_PERCENT) - bytesAgainstQuota()) / SHARED_SPARE_PART;
+    return (long) ((double) spare * stateBytes / Math.max(1, Math.max(stateBytes, bytes)));
   }
 
   /** Of the whole node. */

@@ -381,10 +381,15 @@ public final class RunawayGuard {
     return pool.isLarge(this);
   }
 
-  /** How much it may grow by input that could as well wait for its closes. */
+  /**
+   * How much it may grow by input that could as well wait for its closes. A large program needs
+   * more than most, or its stages would take turns.
+   */
   public long readAheadBytes() {
-    return Math.clamp(
-        pool.freeBytes() / READ_AHEAD_PART, LEAST_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES);
+    long ofAny =
+        Math.clamp(
+            pool.freeBytes() / READ_AHEAD_PART, LEAST_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES);
+    return Math.max(ofAny, pool.shareOfSpareBytes(stateBytes));
   }
 
   /** Whether it could keep so much more that no input explains, and be far from being stopped. */

@@ -16,11 +16,18 @@ public final class PooledWorkers implements Workers {
   private static final int RECRUITS = 2;
 
   private final Executor pool;
+  private final Executor beside;
   private final int count;
 
   /** {@code count} includes the caller. */
   public PooledWorkers(Executor pool, int count) {
+    this(pool, _ -> {}, count);
+  }
+
+  /** {@link #runBeside} has threads of its own, so that it takes none from the caller's phases. */
+  public PooledWorkers(Executor pool, Executor beside, int count) {
     this.pool = pool;
+    this.beside = beside;
     this.count = count;
   }
 
@@ -37,6 +44,41 @@ public final class PooledWorkers implements Workers {
     }
     for (int i = 0; i < tasks; i++) {
       task.run(i, 0);
+    }
+  }
+
+  @Override
+  public void runBeside(int tasks, Task task, Runnable own, Runnable endTasks) {
+    var mayBegin = new Semaphore(tasks);
+    var ended = new Semaphore(0);
+    var failure = new AtomicReference<@Nullable Runnable>();
+    try {
+      for (int i = 0; i < tasks; i++) {
+        int number = i;
+        beside.execute(
+            () -> {
+              if (mayBegin.tryAcquire()) {
+                try {
+                  task.run(number, number);
+                } catch (RuntimeException | Error thrown) {
+                  failure.set(
+                      () -> {
+                        throw thrown;
+                      });
+                } finally {
+                  ended.release();
+                }
+              }
+            });
+      }
+      own.run();
+    } finally {
+      int begun = tasks - mayBegin.drainPermits();
+      endTasks.run();
+      ended.acquireUninterruptibly(begun);
+    }
+    if (failure.get() instanceof Runnable rethrow) {
+      rethrow.run();
     }
   }
 

@@ -39,6 +39,24 @@ public interface Workers {
   void run(int tasks, Task task);
 
   /**
+   * Runs at most {@link #count} tasks on further threads, while the caller does its {@code own}
+   * work, which may have phases. Then it runs {@code endTasks}, which should make them end soon,
+   * and waits for those that have begun. The others never do. The tasks have workers' numbers of
+   * their own, so they may share no scratch memory with those phases.
+   */
+  default void runBeside(int tasks, Task task, Runnable own, Runnable endTasks) {
+    own.run();
+  }
+
+  /**
+   * Does some long work that changes nothing which the readers of the caller's tables see. Those
+   * must be whole, since they may be read meanwhile.
+   */
+  default void besideReaders(Runnable work) {
+    work.run();
+  }
+
+  /**
    * Gives a task to a spare thread, which runs it beside the caller's later turns and phases. False
    * if there is none. It may begin late or never, so the caller must be able to do it too.
    */

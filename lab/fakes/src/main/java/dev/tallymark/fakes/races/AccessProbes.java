@@ -36,6 +36,8 @@ final class AccessProbes {
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final String STRING = "Ljava/lang/String;";
   private static final String PHASE = "FakeWorkers.run";
+  private static final String MEANWHILE = "FakeWorkers.runMeanwhile";
+  private static final String BESIDE = "FakeWorkers.runBeside";
 
   /** Every thread that writes one of these writes the same word. */
   private static final Set<String> CACHES = Set.of("Cut.hash");
@@ -98,6 +100,9 @@ final class AccessProbes {
     public void atStart(CodeBuilder code) {
       if (site.equals(PHASE)) {
         report(code, "beginPhase", "");
+      }
+      if (site.equals(MEANWHILE)) {
+        report(code, "beginMeanwhile", "");
       }
       if (method.flags().has(AccessFlag.SYNCHRONIZED) && !method.flags().has(AccessFlag.STATIC)) {
         report(code.aload(0), "locked", OBJECT);
@@ -168,6 +173,8 @@ final class AccessProbes {
         unconstructed = Math.max(0, unconstructed - 1);
       } else if (site.equals(PHASE) && owner.endsWith("Workers$Task")) {
         report(report(code.dup(), "beginTask", "I").with(call), "endTask", "");
+      } else if (site.equals(BESIDE) && owner.endsWith("Runnable")) {
+        report(code, "endMeanwhile", "").with(call);
       } else if (owner.endsWith("Lock") && call.typeSymbol().parameterCount() == 0) {
         int lock = code.allocateLocal(TypeKind.REFERENCE);
         report(code.dup().astore(lock).with(call).aload(lock), "locked", OBJECT);

@@ -54,6 +54,9 @@ public final class Accesses {
 
   private static int worker;
 
+  /** Not null while the caller does its own work beside some tasks, which touched these places. */
+  private static @Nullable IdentityHashMap<Object, Map<Object, Place>> placesBeside;
+
   private Accesses() {}
 
   public static Collection<String> races() {
@@ -73,6 +76,15 @@ public final class Accesses {
 
   public static void endTask() {
     thread = null;
+  }
+
+  public static void beginMeanwhile() {
+    placesBeside = places;
+    beginPhase();
+  }
+
+  public static void endMeanwhile() {
+    placesBeside = null;
   }
 
   public static void made(Object object) {
@@ -119,10 +131,19 @@ public final class Accesses {
   }
 
   private static boolean isInTask() {
-    return thread != null && thread.equals(Thread.currentThread());
+    return placesBeside != null || (thread != null && thread.equals(Thread.currentThread()));
   }
 
   private static void touch(Object object, Object part, boolean writes, String site) {
+    if (placesBeside != null
+        && placesBeside.getOrDefault(object, Map.of()).get(part) instanceof Place beside
+        && (writes || beside.writtenAt != null)
+        && beside.locks.stream().noneMatch(Accesses::isHeld)) {
+      report(part, beside.writtenAt == null ? site : beside.writtenAt);
+    }
+    if (thread == null) {
+      return;
+    }
     if (makers.get(object) instanceof Integer maker) {
       if (maker == worker) {
         return;
@@ -142,10 +163,13 @@ public final class Accesses {
       place.writtenWhen = ++writeCount;
     }
     if (place.isShared && place.writtenAt != null && place.locks.isEmpty()) {
-      String what =
-          (part instanceof Integer ? "an array" : part) + ", written in " + place.writtenAt;
-      RACES.computeIfAbsent(what, _ -> what + ", and touched by another worker in " + callers());
+      report(part, place.writtenAt);
     }
+  }
+
+  private static void report(Object part, String writtenAt) {
+    String what = (part instanceof Integer ? "an array" : part) + ", written in " + writtenAt;
+    RACES.computeIfAbsent(what, _ -> what + ", and touched by another worker in " + callers());
   }
 
   private static boolean isHeld(Object lock) {

@@ -9,7 +9,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
- * A pool of threads for each lane, with that lane's priority. A thread starts when it is first
+ * Two pools of threads for each lane, with that lane's priority. A thread starts when it is first
  * needed, and ends when it has long been idle. No task outlasts its caller, so the pools need not
  * end with a node's life.
  */
@@ -32,8 +32,11 @@ final class WorkerPools {
   }
 
   private Workers create(Priority priority) {
-    return new PooledWorkers(
-        new ForkJoinPool(cores - 1, pool -> threadOf(pool, priority), null, true), cores);
+    return new PooledWorkers(poolOf(priority), poolOf(priority), cores);
+  }
+
+  private ForkJoinPool poolOf(Priority priority) {
+    return new ForkJoinPool(cores - 1, pool -> threadOf(pool, priority), null, true);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // See ThreadPriorities.

@@ -38,7 +38,10 @@ import org.slf4j.LoggerFactory;
  * its live flow is opened again and takes the programs from there.
  */
 final class BackfillCohort implements BackfillFlow.Owner {
-  /** The parts of the twin that a cohort works with. {@code take} gives items to the programs. */
+  /**
+   * The parts of the twin that a cohort works with. {@code take} gives items to the programs, and
+   * {@code roomBytes} is the memory for those that wait.
+   */
   record Context(
       Host host,
       LaneShard place,
@@ -46,7 +49,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
       Evaluations evaluations,
       ProgramBudgets budgets,
       Function<Deployment, Planned> plans,
-      Consumer<List<Item>> take) {}
+      Consumer<List<Item>> take,
+      long roomBytes) {}
 
   /** One program's use of an extract. */
   private record Reader(long program, int send, long since) {}
@@ -58,6 +62,12 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   /** About a millisecond, which is how long it can keep the lane's live programs waiting. */
   private static final int TUPLES_A_TURN = 2_048;
+
+  /** Its members may have to wait a second for their turn, and should then have enough to do. */
+  private static final int MOST_WAITING_TUPLES = 65_536;
+
+  /** Each takes an eighth of this, so that several cohorts leave room for the live depots. */
+  private static final int ROOM_A_WAITING_TUPLE = 2_048;
 
   /** What a message counts as, so that a turn takes only so many seals. */
   private static final int TUPLES_A_MESSAGE = 16;
@@ -168,7 +178,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   /** Takes a little, if the members have worked through the last. Says whether it did. */
   boolean work() {
-    if ((steps.isEmpty() && !mayTake) || backlog() > 2 * TUPLES_A_TURN) {
+    if ((steps.isEmpty() && !mayTake) || backlog() > mostWaitingTuples()) {
       return false;
     }
     int done = 0;
@@ -369,6 +379,11 @@ final class BackfillCohort implements BackfillFlow.Owner {
         || context.budgets.waitsForMemory(program)
         || evaluation.guard().work() - member.work
             > SPARE_WORK + WORK_A_TUPLE * (evaluation.tuplesReceived() - member.tuples);
+  }
+
+  private long mostWaitingTuples() {
+    return Math.clamp(
+        context.roomBytes / ROOM_A_WAITING_TUPLE, 2 * TUPLES_A_TURN, MOST_WAITING_TUPLES);
   }
 
   private long backlog() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Runs the cohorts, each of which makes one pass over the depots' logs for programs that are far
@@ -58,7 +59,8 @@ final class BackfillScheduler {
   /** Of the largest depot that has left a program behind. */
   private long mostFacts;
 
-  BackfillScheduler(BackfillCohort.Context context, Alarm turn) {
+  /** {@code withPrograms} is for {@link GatheredRows}. */
+  BackfillScheduler(BackfillCohort.Context context, Alarm turn, Consumer<Runnable> withPrograms) {
     this.context = context;
     this.turn = turn;
     planner = new CohortPlanner(context.evaluations().arrangements()::crowdHoldsUntil);
@@ -71,7 +73,8 @@ final class BackfillScheduler {
                 context.frontier(),
                 context.frontier().rows(),
                 context.evaluations()::areHurried,
-                () -> context.evaluations().all().size()),
+                () -> context.evaluations().all().size(),
+                withPrograms),
             () -> ++lastNumber,
             turn);
   }

@@ -167,7 +167,7 @@ final class BrakeLog {
   }
 
   private String hoursBehind(Evaluation one, long time) {
-    return time == Time.NEVER || presentOf(one) == Time.NEVER
+    return time <= Time.NEVER / 2 || presentOf(one) == Time.NEVER
         ? "all"
         : String.format(Locale.ROOT, "%.2f", ((double) presentOf(one) - time) / MILLIS_AN_HOUR);
   }

@@ -4,6 +4,8 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.twin.HistoryShare.Rival;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * what it has derived for a program that is held, so all wait if that fills the memory.
  *
  * <p>Depots that are live go first. Those that are far behind, and backfills, get the time that is
- * left, and about a fifth of it however busy the twin is.
+ * left, and their {@link HistoryShare} however busy the twin is.
  */
 final class DepotIntake {
   /** Tuples that the programs have taken since they last rested, beyond which messages wait. */
@@ -36,13 +39,6 @@ final class DepotIntake {
 
   /** And after so many more for each busy program. */
   private static final int BYTES_A_PROGRAM = 128;
-
-  private static final int TURNS_A_CATCH_UP = 5;
-
-  /** About what one round of catching up takes. A turn has more of them if it comes late. */
-  private static final long ROUND_MILLIS = 1;
-
-  private static final int MOST_ROUNDS = 256;
 
   /** Packed. Hundreds of depots may each have many small messages waiting. */
   private static final int LATE_BYTES_A_ROUND = 16 << 10;
@@ -89,6 +85,7 @@ final class DepotIntake {
   private final Alarm turn;
   private final Alarm review;
   private final EqualTime history;
+  private final HistoryShare share;
   private final long maxBacklog;
   private final long maxQueued;
   private final Map<String, Depot> depots = new HashMap<>();
@@ -108,9 +105,6 @@ final class DepotIntake {
   private long stateBytes;
   private long weighedAt;
   private long reviewedAt;
-  private long turns;
-  private long catchUpEndedAt;
-  private boolean caughtUpSome;
 
   /** {@code roomBytes} is the memory that there is for tuples that wait in the engines. */
   DepotIntake(
@@ -131,6 +125,7 @@ final class DepotIntake {
         new EqualTime(
             clock::steadyMillis,
             List.of(this::catchUp, backfills::workOnRows, backfills::workOnCohorts));
+    share = new HistoryShare(now());
     review = new Alarm(clock, this::review);
     maxBacklog = Math.min(MAX_BACKLOG, roomBytes / BYTES_A_TUPLE);
     maxQueued = maxBacklog + roomBytes / BYTES_A_TUPLE;
@@ -168,29 +163,37 @@ final class DepotIntake {
       pass(blocked.getFirst());
       took = true;
     }
-    boolean idle = blocked.isEmpty() && evaluations.awake().allMatch(program -> !isLive(program));
-    long waited = caughtUpSome ? now() - catchUpEndedAt : 0;
-    if (idle || ++turns % TURNS_A_CATCH_UP == 0 || waited >= TURNS_A_CATCH_UP * ROUND_MILLIS) {
-      // Messages are handled between turns, so a flooded twin has few turns, and they must do more.
-      // Programs that are busy for long get no more time than the rows that others wait for.
-      boolean onlyBusy =
-          blocked.isEmpty()
-              && evaluations
-                  .awake()
-                  .allMatch(id -> evaluations.isCatchingUp(id) || evaluations.isBusy(id));
-      long millisARound =
-          ROUND_MILLIS * (onlyBusy && !evaluations.areAtRest() ? 1 : TURNS_A_CATCH_UP);
-      long rounds =
-          Math.min(1 + waited / millisARound, evaluations.arePassingOnAClose() ? 1 : MOST_ROUNDS);
-      long end = now() + rounds * ROUND_MILLIS;
-      for (caughtUpSome = false; rounds > 0 && history.round(); ) {
-        caughtUpSome = true;
-        rounds = now() < end ? rounds - 1 : 0;
+    if (strongestRival() instanceof Rival rival) {
+      share.beginTurn(rival, now());
+    } else {
+      share.beginFreeTurn(now());
+    }
+    while (share.hasTimeLeft()) {
+      if (!history.round()) {
+        share.lapse();
+        break;
       }
-      catchUpEndedAt = now();
-      took |= caughtUpSome;
+      took = true;
+      share.stepped(now());
+      if (evaluations.arePassingOnAClose()) {
+        break;
+      }
     }
     return took;
+  }
+
+  private @Nullable Rival strongestRival() {
+    if (!blocked.isEmpty() || evaluations.awake().anyMatch(id -> claimOf(id) == Rival.LIVE)) {
+      return Rival.LIVE;
+    }
+    return evaluations.awake().map(this::claimOf).max(Comparator.naturalOrder()).orElse(null);
+  }
+
+  private Rival claimOf(long program) {
+    if (evaluations.isCatchingUp(program) || !isLive(program)) {
+      return Rival.BEHIND;
+    }
+    return evaluations.isBusy(program) ? Rival.BUSY : Rival.LIVE;
   }
 
   /** To be called at the end of a turn. Says whether a further one could let something in. */

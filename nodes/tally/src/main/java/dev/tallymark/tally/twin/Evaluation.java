@@ -88,6 +88,7 @@ final class Evaluation implements InputOwner {
   private long workAtRest;
   private long received;
   private long busyMillis;
+  private long workWhenLive;
   private long bytesFromDepots;
   private long latestVerdict = Time.NEVER;
 
@@ -566,6 +567,12 @@ final class Evaluation implements InputOwner {
   /** Out of date while it sleeps. */
   StageCuts finished() {
     return StageCuts.of(stages.size(), stage -> requireNonNull(stages.get(stage)).finished());
+  }
+
+  /** As it wakes: the steps that it has taken since it last woke without being behind. */
+  long workWhileBehind(boolean isBehind) {
+    workWhenLive = isBehind ? workWhenLive : guard.work();
+    return guard.work() - workWhenLive;
   }
 
   long workSinceRest() {

@@ -427,25 +427,37 @@ final class Evaluations {
   /**
    * Gives slices to programs that have work, and says whether any could use another now.
    *
-   * @param crowded whether receivers are behind, so that a program which floods them must wait
-   * @param backedUp the programs that must wait until some of their answers have been disclosed
+   * @param mayRun is asked on the workers
    * @param isPrompt whether, just after a close, a program that has finished it ends the turn. The
    *     rows that it then sifts ahead delay neither its answers nor their disclosed values.
    */
-  boolean work(boolean crowded, LongPredicate backedUp, boolean isPrompt) {
-    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
+  boolean work(LongPredicate mayRun, boolean isPrompt) {
     boolean isBrief = arePassingOnAClose();
-    if (!isBrief && awake.leavesWorkersIdle()) {
-      awake.help(() -> arrangements.siftAhead(awake.all().toList()));
+    if (!isBrief) {
+      awake.helpIfFew(arrangements::siftAhead);
     }
     boolean more =
         awake.turn(
             mayRun, (program, worker) -> slice(program, worker, isBrief && isPrompt), isBrief);
+    endSlices();
+    return more;
+  }
+
+  /**
+   * Programs get slices on further threads for as long as the twin's thread does its {@code own}
+   * work, which must change nothing that they read. Nothing may be asked here until {@link
+   * #endSlices}.
+   */
+  void workBeside(LongPredicate mayRun, Runnable own) {
+    awake.turnBeside(mayRun, (program, worker) -> slice(program, worker, false), own);
+  }
+
+  /** Takes note of what the programs have done on the workers. It may suspend some. */
+  void endSlices() {
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);
       given.clear();
     }
-    return more;
   }
 
   /** There is something new to state, though no engine has moved. */
@@ -703,7 +715,8 @@ final class Evaluations {
     }
     if (!awake.has(program)) {
       StageCuts finished = finished(program);
-      awake.add(program, present.isFarAheadOf(finished));
+      boolean isBehind = present.isFarAheadOf(finished);
+      awake.add(program, isBehind, evaluation.workWhileBehind(isBehind));
       evaluation.sleptThrough(finished);
     }
   }

@@ -37,7 +37,11 @@ final class GatheredRows {
     }
   }
 
+  /** Fewer are appended so soon that it is not worth waking the programs' threads. */
+  private static final int BYTES_BESIDE_PROGRAMS = 1 << 20;
+
   private final RowIntake intake;
+  private final Consumer<Runnable> withPrograms;
   private final Workers workers;
   private final Predicate<BackfillFlow> isWanted;
   private final List<Message> messages = new ArrayList<>();
@@ -45,8 +49,17 @@ final class GatheredRows {
   private long bytes;
   private boolean isUnpacked;
 
-  /** The rows of a flow that is no longer wanted are dropped, as if they had never come. */
-  GatheredRows(RowIntake intake, Workers workers, Predicate<BackfillFlow> isWanted) {
+  /**
+   * The rows of a flow that is no longer wanted are dropped, as if they had never come.
+   *
+   * @param withPrograms runs a step, and lets the programs work wherever that allows readers
+   */
+  GatheredRows(
+      RowIntake intake,
+      Workers workers,
+      Consumer<Runnable> withPrograms,
+      Predicate<BackfillFlow> isWanted) {
+    this.withPrograms = withPrograms;
     this.intake = intake;
     this.workers = workers;
     this.isWanted = isWanted;
@@ -82,7 +95,9 @@ final class GatheredRows {
       return true;
     }
     isUnpacked = true;
-    workers.run(messages.size(), (task, _) -> unpack(messages.get(task)));
+    Runnable unpacking =
+        () -> workers.run(messages.size(), (task, _) -> unpack(messages.get(task)));
+    atLength(() -> workers.besideReaders(unpacking));
     var bytesByArrangement = new TreeMap<Long, Long>();
     for (Message message : messages) {
       if (message.rows != null) {
@@ -104,7 +119,7 @@ final class GatheredRows {
   /** Appending reads every value anyway, so only if it fails are the messages tried one by one. */
   private void appendAllBut(Predicate<Item.Rows> waits, Consumer<BackfillFlow> refuse) {
     try {
-      intake.appendHistory(rowsBut(waits));
+      atLength(() -> intake.appendHistory(rowsBut(waits)));
     } catch (In.Malformed _) {
       for (Message message : messages) {
         if (isWanted.test(message.flow)
@@ -118,6 +133,14 @@ final class GatheredRows {
       if (message.rows != null) {
         message.rows.removeIf(waits.negate());
       }
+    }
+  }
+
+  private void atLength(Runnable step) {
+    if (workers.tasksFor(Math.clamp(bytes, 0, Integer.MAX_VALUE), BYTES_BESIDE_PROGRAMS) > 1) {
+      withPrograms.accept(step);
+    } else {
+      step.run();
     }
   }
 

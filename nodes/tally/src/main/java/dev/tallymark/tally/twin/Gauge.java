@@ -6,6 +6,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How a program's progress is read off its cuts. Most programs share one of a few ways. */
 public record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
@@ -27,6 +28,19 @@ public record Gauge(int lastStage, List<Integer> streams, boolean ticks) {
       through = Math.min(through, under(cut));
     }
     return through;
+  }
+
+  /**
+   * The cut of the stage that is furthest behind, or null if one has none. That need not be the
+   * last, since a stage goes on with what the faster twin of each shard has sent it.
+   */
+  @Nullable Cut hindmost(StageCuts finished) {
+    Cut hindmost = finished.at(lastStage);
+    for (int stage = lastStage - 1; stage >= 1 && hindmost != null; stage--) {
+      Cut cut = finished.at(stage);
+      hindmost = cut == null || under(cut) < under(hindmost) ? cut : hindmost;
+    }
+    return hindmost;
   }
 
   boolean lagsInLaterStages(StageCuts cuts) {

@@ -86,7 +86,9 @@ final class ReadWindow {
     }
   }
 
-  /** Takes the close at which the last stage lags, and says whether that is worth waiting for. */
+  /**
+   * Takes the close at which the hindmost stage lags, and says whether that is worth waiting for.
+   */
   boolean isWorthWaitingFor(long lag, long nowMillis) {
     if (lag != lastLag) {
       lastLag = lag;

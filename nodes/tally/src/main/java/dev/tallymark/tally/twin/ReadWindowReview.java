@@ -3,22 +3,44 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Clock;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.exchange.StageCuts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the base of each program whose {@link ReadWindow} is limited. Such a program waits for its
- * own later stages, and for depots that are sending its past. It waits for a depot that is silent
- * or has nothing to send only when there is no room left, since that holds back answers which do
- * not need that depot (I5).
+ * own stages, and for depots that are sending its past. It waits for a depot that is silent or has
+ * nothing to send only when there is no room left, since that holds back answers which do not need
+ * that depot (I5).
  */
 final class ReadWindowReview {
   /** Listing the depots that are behind visits all of them. */
   private static final long LISTING_MILLIS = 250;
 
   private record Closes(Cut given, int stream) {}
+
+  /**
+   * Finding these visits every depot for every stream, and most reviews would find the same again.
+   *
+   * @param lag the close at which the program's hindmost stage lags
+   * @param awaited that of the slowest depot which it waits for
+   */
+  private record Waits(
+      @Nullable Cut last,
+      @Nullable Cut given,
+      List<PastSender> senders,
+      boolean forAll,
+      long lag,
+      long awaited) {
+    @SuppressWarnings("ReferenceEquality") // Comparing would visit every depot too.
+    boolean isFor(@Nullable Cut finished, @Nullable Cut input, List<PastSender> past, boolean all) {
+      return finished == last && input == given && past == senders && all == forAll;
+    }
+  }
+
+  private Map<Evaluation, Waits> lastWaits = new HashMap<>();
+  private Map<Evaluation, Waits> newWaits = new HashMap<>();
 
   /** During a review, the senders that have further closes. Most programs are given one cut. */
   private final Map<Closes, List<String>> ahead = new HashMap<>();
@@ -41,13 +63,27 @@ final class ReadWindowReview {
       evaluations.followReadWindow(one);
     }
     ahead.clear();
+    lastWaits = newWaits;
+    newWaits = new HashMap<>();
   }
 
   private long baseOf(Evaluation evaluation, boolean waitsForAll) {
     long program = evaluation.program().id();
-    StageCuts finished = evaluations.finished(program);
-    Cut last = finished.at(evaluation.gauge().lastStage());
+    Cut last = evaluation.gauge().hindmost(evaluations.finished(program));
     Cut given = evaluations.inputOf(program).at(1);
+    Waits waits =
+        lastWaits.get(evaluation) instanceof Waits known
+                && known.isFor(last, given, sendingTheirPast(), waitsForAll)
+            ? known
+            : waitsOf(evaluation, last, given, waitsForAll);
+    newWaits.put(evaluation, waits);
+    return evaluation.readWindow().isWorthWaitingFor(waits.lag, clock.steadyMillis())
+        ? Math.min(waits.lag, waits.awaited)
+        : waits.awaited;
+  }
+
+  private Waits waitsOf(
+      Evaluation evaluation, @Nullable Cut last, @Nullable Cut given, boolean waitsForAll) {
     long lag = Time.FOR_EVER;
     long awaited = Time.FOR_EVER;
     for (int stream : evaluation.planned().streams()) {
@@ -61,8 +97,7 @@ final class ReadWindowReview {
                 awaited, waitsForAll ? last.through(stream) : slowestSender(last, given, stream));
       }
     }
-    boolean waitsForStages = evaluation.readWindow().isWorthWaitingFor(lag, clock.steadyMillis());
-    return waitsForStages ? Math.min(lag, awaited) : awaited;
+    return new Waits(last, given, sendingTheirPast(), waitsForAll, lag, awaited);
   }
 
   /** The earliest finished close among the depots that have closed further since. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class RowPass implements BackfillFlow.Owner {
   /**
    * @param isUrgent tells whether the programs that are furthest ahead are answering a close
    * @param programs counts those of the twin
+   * @param withPrograms see {@link GatheredRows}
    */
   record Context(
       Host host,
@@ -45,7 +47,8 @@ final class RowPass implements BackfillFlow.Owner {
       Frontier frontier,
       RowIntake rows,
       BooleanSupplier isUrgent,
-      IntSupplier programs) {}
+      IntSupplier programs,
+      Consumer<Runnable> withPrograms) {}
 
   /** Unpacked. That is about a millisecond, which is how long it can keep live programs waiting. */
   private static final int URGENT_BYTES_A_WORKER = 64 << 10;
@@ -209,7 +212,8 @@ final class RowPass implements BackfillFlow.Owner {
   }
 
   private GatheredRows newGathering() {
-    return new GatheredRows(context.rows, context.host.workers(), this::isOpen);
+    return new GatheredRows(
+        context.rows, context.host.workers(), context.withPrograms, this::isOpen);
   }
 
   private boolean isOpen(BackfillFlow flow) {

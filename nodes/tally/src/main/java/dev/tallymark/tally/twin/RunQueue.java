@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -54,17 +55,19 @@ final class RunQueue {
   private static final long STRETCH = 4;
 
   /**
-   * While long programs could keep half the workers busy, a turn is at least this many times the
-   * usual length. Some quick program nearly always has work, and short turns left half the cores
-   * idle.
+   * While programs are catching up, a turn on several workers is at least this many times the usual
+   * length. Some quick program nearly always has work, and short turns left half the cores idle.
    */
   private static final long CROWDED_STRETCH = 2;
+
+  /** Of a worker beside the twin's thread, whose own work nearly always ends sooner. */
+  private static final long WORK_BESIDE = 4_000_000;
 
   private static final int QUICK_WORK_PER_SLOW = 12;
   private static final long WORK_AN_AUTHOR = 8_000;
 
-  /** About a second without a rest. */
-  private static final long LONGEST_FROM_WORK = 4_000_000;
+  /** Some tenth of a second. */
+  private static final long LONGEST_FROM_WORK = 400_000;
 
   /** What it costs to look at a program at all, in steps of an engine. */
   static final long VISIT_WORK = 100;
@@ -85,7 +88,7 @@ final class RunQueue {
 
     boolean isRemoved;
 
-    /** Since it last rested. */
+    /** Since it last woke without being behind. */
     long work;
 
     Entry(long program, String author, Round round) {
@@ -138,10 +141,16 @@ final class RunQueue {
 
   /** {@code isBehind} if it has history to work through. */
   boolean add(long program, boolean isBehind) {
+    return add(program, isBehind, 0);
+  }
+
+  /** The same for one that has done so much work on that history already. */
+  boolean add(long program, boolean isBehind, long work) {
     if (has(program)) {
       return false;
     }
     var entry = new Entry(program, authorOf.apply(program), isBehind ? catchingUp : quick);
+    entry.work = work;
     entries.put(program, entry);
     entry.round.of(entry.author).addLast(entry);
     return true;
@@ -197,20 +206,25 @@ final class RunQueue {
     return !quick.isEmpty();
   }
 
-  /** Whether only long programs have work, and fewer than there are workers. */
-  boolean leavesWorkersIdle() {
-    return hadWorkLeft
-        && !isEmpty()
-        && size() < workers.count()
-        && entries.values().stream()
-            .allMatch(one -> one.round != quick || isBusy.test(one.program));
-  }
-
-  /** Does some work on the programs' behalf, whose time does not stretch their next turn. */
-  void help(Runnable work) {
-    long start = steadyMillis.getAsLong();
-    work.run();
-    lastTurnEndedAt += steadyMillis.getAsLong() - start;
+  /**
+   * If there are fewer long programs than workers, does some work on their behalf. Its time does
+   * not stretch their next turn.
+   */
+  void helpIfFew(Consumer<List<Long>> help) {
+    if (!hadWorkLeft) {
+      return;
+    }
+    List<Long> few =
+        entries.values().stream()
+            .filter(one -> one.round != quick || isBusy.test(one.program))
+            .limit(workers.count())
+            .map(one -> one.program)
+            .toList();
+    if (!few.isEmpty() && few.size() < workers.count()) {
+      long start = steadyMillis.getAsLong();
+      help.accept(few);
+      lastTurnEndedAt += steadyMillis.getAsLong() - start;
+    }
   }
 
   boolean isCatchingUp(long program) {
@@ -234,6 +248,11 @@ final class RunQueue {
     hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
     lastTurnEndedAt = steadyMillis.getAsLong();
     return hadWorkLeft;
+  }
+
+  /** A turn on further threads, which lasts for as long as the caller's {@code own} work. */
+  void turnBeside(LongPredicate mayRun, Slice slice, Runnable own) {
+    new Turn(mayRun, slice, false).runBeside(own);
   }
 
   /** On any worker. */
@@ -278,11 +297,7 @@ final class RunQueue {
     }
 
     void run() {
-      boolean isCrowded =
-          !isBrief
-              && hadWorkLeft
-              && catchingUp.hasAtLeast(Math.max(2, halfTheWorkers()))
-              && workers.count() > 1;
+      boolean isCrowded = !isBrief && hadWorkLeft && !catchingUp.isEmpty() && workers.count() > 1;
       boolean isHurried = hasQuick() && !isCrowded;
       int wanted =
           Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
@@ -299,6 +314,23 @@ final class RunQueue {
       turnEndsAt = now + (isHurried ? QUICK_MILLIS_A_TURN : turns * UNHURRIED_MILLIS_A_TURN);
       endSoonIfBrief();
       workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
+      returnThoseSetAside();
+    }
+
+    void runBeside(Runnable own) {
+      turnEndsAt = Long.MAX_VALUE;
+      try {
+        workers.runBeside(
+            Math.min(size(), halfTheWorkers()),
+            (_, worker) -> work(next(), WORK_BESIDE, worker),
+            own,
+            RunQueue.this::endTurn);
+      } finally {
+        returnThoseSetAside();
+      }
+    }
+
+    private void returnThoseSetAside() {
       for (Entry entry : setAside) {
         entry.isOut = false;
         if (entry.isRemoved) {
@@ -309,7 +341,7 @@ final class RunQueue {
       }
     }
 
-    private void work(Stint first, long share, int worker) {
+    private void work(@Nullable Stint first, long share, int worker) {
       var again = new ArrayList<Entry>();
       var aside = new ArrayList<Entry>();
       long left = share;
@@ -356,6 +388,10 @@ final class RunQueue {
       charge(done);
       quickStints -= done.round == quick ? 1 : 0;
       endSoonIfBrief();
+      return next();
+    }
+
+    private synchronized @Nullable Stint next() {
       return isTurnOver() ? null : handOut();
     }
 
@@ -436,10 +472,6 @@ final class RunQueue {
 
     boolean isEmpty() {
       return byAuthor.isEmpty();
-    }
-
-    boolean hasAtLeast(int programs) {
-      return byAuthor.values().stream().limit(programs).mapToInt(Deque::size).sum() >= programs;
     }
 
     boolean isOwed() {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -181,6 +182,37 @@ class RunQueueTest {
 
     assertThat(queue.isEmpty()).isTrue();
     assertThat(given).isEqualTo(IntStream.rangeClosed(1, programs).toArray());
+  }
+
+  @Test
+  void programsWorkForAsLongAsTheCallersOwnWorkLastsAndNoLonger() {
+    var sliced = new Semaphore(0);
+    try (var beside = Executors.newFixedThreadPool(2)) {
+      queue = queueOn(new PooledWorkers(_ -> {}, beside, 4));
+      LongStream.range(0, 3).forEach(program -> queue.add(program, true));
+      queue.turnBeside(
+          program -> program != 2,
+          (program, worker) -> {
+            sliced.release();
+            return give(program, worker) - SLICE;
+          },
+          () -> sliced.acquireUninterruptibly(100));
+      slices.clear();
+    }
+
+    assertThat(slices).isEmpty();
+    turns(1);
+    assertThat(slices).containsOnlyKeys(0L, 1L, 2L);
+  }
+
+  @Test
+  void aBackfillThatHasRestedIsStillAmongTheLongest() {
+    queue = queueOn(new PooledWorkers(_ -> {}, 2));
+    queue.add(0, true, 1_000_000);
+    LongStream.range(1, 500).forEach(program -> queue.add(program, true));
+    turns(20);
+
+    assertThat(slices.get(0L)).isGreaterThanOrEqualTo(20);
   }
 
   private RunQueue queueOn(Workers workers) {

@@ -28,8 +28,9 @@ import java.util.stream.IntStream;
  * The rows of one stream, kept once for all the programs that read them by one key, in a {@link
  * RowTable}. A row is named by its position. It may be here twice, since a depot may send it twice.
  *
- * <p>Any threads may read it at once, while its owner does not append, flush, drop or compact.
- * Every call may throw {@link DamagedFile}.
+ * <p>Any threads may read it at once, while its owner does not append, flush, drop or compact. An
+ * append tells its workers when they may read all the same. Every call may throw {@link
+ * DamagedFile}.
  */
 public final class Arrangement {
   /** Stands for no position, and for no key. It is below every real one. */
@@ -146,7 +147,6 @@ public final class Arrangement {
   }
 
   public long append(List<byte[]> pieces, RowTable.Arrival arrival) {
-    context.appends++;
     if (expiry.stepMillis().isEmpty()) {
       return table.append(pieces, decoder::decode, this::announce, arrival);
     }
@@ -162,6 +162,7 @@ public final class Arrangement {
 
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
+    context.appends++;
     peaks.noteRowsFrom(first);
     earliestByPosition.clear();
     watches.hear(first, head(), position -> hashOfKey(get(position, keyColumn())), context.workers);

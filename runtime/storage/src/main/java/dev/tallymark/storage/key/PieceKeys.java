@@ -112,8 +112,10 @@ public final class PieceKeys {
   int takeRange(long fromId, long toId, long[] foundIds, long[] foundStates, int place) {
     int from = startOf(fromId);
     int count = startOf(toId) - from;
-    System.arraycopy(foundIds, place, ids, from, count);
-    System.arraycopy(foundStates, place, earlierStates, from, count);
+    if (count > 0) {
+      System.arraycopy(foundIds, place, ids, from, count);
+      System.arraycopy(foundStates, place, earlierStates, from, count);
+    }
     return place + count;
   }
 

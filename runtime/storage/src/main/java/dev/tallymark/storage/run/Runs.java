@@ -94,10 +94,13 @@ public final class Runs<C> {
     finishAdding();
   }
 
-  /** The same, but the file is written while the caller does a task that needs all blocks made. */
+  /**
+   * The same, but the file is written while the caller does a task that needs all blocks made.
+   * Others may read the table while the blocks are made.
+   */
   public void add(long start, long end, BlockSource source, Runnable task) {
     RunWriter output = beginAdding(start, end, source);
-    output.makeAll();
+    workers.besideReaders(output::makeAll);
     var _ = output.goOnAlone();
     task.run();
     finishAdding();

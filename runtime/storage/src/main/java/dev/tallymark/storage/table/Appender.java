@@ -70,8 +70,9 @@ final class Appender {
     List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, pieceBytes));
     var pieces = new Piece[groups.size()];
     int partitionBits = table.keys().partitionBitsFor(bytes);
-    cores.run(
-        pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(groups.get(i)), partitionBits));
+    Workers.Task decode =
+        (i, _) -> pieces[i] = pieceOf(decoder.apply(groups.get(i)), partitionBits);
+    workers.besideReaders(() -> cores.run(pieces.length, decode));
     var keys = new ArrayList<PieceKeys>(pieces.length);
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
