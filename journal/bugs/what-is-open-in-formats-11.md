@@ -12,8 +12,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
 | N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
 | N57 | A pause of the other tally nodes keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
-| N60 | Four times the scans and voids of one barcode take the complete alert 15 times the work | `WorkOfBusyKeysTest.theCompleteAlert…` |
-| N60 | Four times the facts take a `top` by `hop` 16 times the work | `WorkOfBusyKeysTest.aTopByHop` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
 | N61 | A count of a state whose tuples all end is refused | `OrdinaryWorkAfterExpiryTest.aCountOfAState…` |

@@ -44,6 +44,32 @@ class BusyKeysTest {
           "o(t, x) :- $A, count : { $B, $P } > $N, !{ $B, u = t + 1 }.",
           "o(t, t + n) :- $A, n = count : { $B, $P }.");
 
+  /** Each asks only whether there is a row at u, or keeps the witnesses of a window. */
+  private static final List<String> MATCHES =
+      List.of(
+          "o(t, x) :- $A, $B, $L, $U.",
+          "o(t, t) :- $A, $B, t < u, u - t < 90, $G.",
+          "o(u, u) :- $A, $B, $L, $U.",
+          "o(t, x) :- $A, $B, $U.",
+          "o(t, x) :- $A, $B, t - u > 7, t - u < 80, $G.",
+          "o(t, x) :- $A, $B, $L, $U, u % 3 != t % 3.",
+          "o(t, x) :- $A, $B, t < u, u < 2 * bucket(t, 50) - t + 99.",
+          "o(t, x) :- $A, $B, $L, $U, $G.",
+          ".decl b(p: symbol, u: time) b(p, y) :- scan{parcel: p, at: v, due: y}, v <= y, y <= v + 40."
+              + " o(t, x) :- $A, b(p, u), $L, $U.",
+          ".decl b(p: symbol, u: time) b(p, v) :- move{parcel: p, at: v}, !{ scan{parcel: p, at: v} }."
+              + " o(t, t) :- $A, b(p, u), t < u, $U.",
+          "o(t, x) :- $A, !{ $B, $L, $U, u % 23 = 0 }.",
+          "o(t, x) :- $A, !{ $B, $L, $U, !{ scan{parcel: p, at: v}, u - 5 <= v, v <= u + $N } }.",
+          "o(t, x) :- $A, !{ scan{parcel: p, at: u, due: y}, y > u + 9, t - 90 < u, u < t }.",
+          "o(w, n) :- $A, w = hop(t, 60ms, 20ms), n = top($N) u : { $B, w <= u, u < w + 60 }.",
+          "o(w + n, y) :- $A, w = hop(t, 60ms, 20ms), n = max u % 7 : { scan{depot: d, at: u, due: y}, w <= u, u < w + 60 }.");
+
+  @Test
+  void matches() {
+    judge(MATCHES);
+  }
+
   @Test
   void minima() {
     judge(MINIMA);
@@ -107,6 +133,7 @@ class BusyKeysTest {
                   "bucket(u, 10) = bucket(x, 10) - 10",
                   "u / 9 = t / 9",
                   "bucket(t, 4) <= u, u < bucket(t, 8) + 16");
+          case "$G" -> List.of("!{ move{parcel: p, at: v}, t < v, v <= t + 2 }");
           default -> List.of("2", "3", "7");
         };
     return choices.get(random.nextInt(choices.size()));

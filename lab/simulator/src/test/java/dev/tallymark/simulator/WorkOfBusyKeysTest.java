@@ -18,14 +18,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Four times the facts of one key should take about four times the work, and not sixteen. */
 class WorkOfBusyKeysTest {
   private static final long DAY = 24 * HOUR;
 
-  @Test
-  @KnownBug("the growth of the work")
-  void theCompleteAlertOverOneBarcodeWhoseScansAreTakenBack() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "1, false"})
+  void theCompleteAlertOverOneBarcodeWhoseScansAreTakenBack(int oneIn, boolean isLatestFirst)
+      throws IOException {
     Path room = Path.of(System.getProperty("tallymark.home"), "examples/carrier/room");
     String schema = Files.readString(room.resolve("schema.dl")).replaceAll("\\.static .*", "");
     String alert =
@@ -40,19 +43,19 @@ class WorkOfBusyKeysTest {
           for (long i = 0; i < count; i++) {
             long at = DAY + i * (20 * HOUR / count);
             scans.add(Values.encode(List.of("NOREAD", "d000", at, "arrive")));
-            if (i % 5 == 4) {
+            if (i % oneIn == 0) {
               voids.add(Values.encode(List.of("NOREAD", at, "d000", at + 1)));
             }
           }
           assertThat(fleet.append("d000", "scan", scans)).isInstanceOf(Depot.Acked.class);
-          assertThat(fleet.append("d000", "voided", voids)).isInstanceOf(Depot.Acked.class);
+          assertThat(fleet.append("d000", "voided", isLatestFirst ? voids.reversed() : voids))
+              .isInstanceOf(Depot.Acked.class);
           fleet.close(60 * DAY, OfficeFleet.OFFICE);
           return workThrough(4 * DAY, fleet, program);
         });
   }
 
   @Test
-  @KnownBug("the growth of the work")
   void aTopByHop() {
     assertLinear(
         count -> {
@@ -82,7 +85,7 @@ class WorkOfBusyKeysTest {
   private static void assertLinear(LongUnaryOperator workFor) {
     long few = workFor.applyAsLong(600);
     assertThat(few).isPositive();
-    assertThat(workFor.applyAsLong(2_400)).as("the growth of the work").isLessThan(7 * few);
+    assertThat(workFor.applyAsLong(2_400)).as("the growth of the work").isLessThan(5 * few);
   }
 
   private static OfficeFleet fleetOf(String schema) {

@@ -36,6 +36,9 @@ public interface RowSource {
   /** Rises whenever rows of its reference may have been purged. */
   long purges();
 
+  /** Rises whenever rows may have come or gone. */
+  long changes();
+
   /** No row has an earlier clock. */
   long leastClock();
 

@@ -122,6 +122,7 @@ public final class ProjectInputs {
                   default ->
                       feeds.fixed(literal)
                           && !savesNothing(literal, sentOpen)
+                          && !onlyRenames(literal, columns, schedule.rest())
                           && !Collections.disjoint(Variables.of(literal), schedule.bound());
                 });
     group.addFirst(atom);
@@ -139,6 +140,19 @@ public final class ProjectInputs {
             || (right instanceof Variable other
                 && used.contains(other)
                 && left instanceof Term.Symbol));
+  }
+
+  /**
+   * Whether it gives a column that is compared anyway a second name, by which nothing is joined. As
+   * two columns, the engine could not tell that a bound on one is a bound on the other.
+   */
+  private static boolean onlyRenames(Literal literal, Set<Variable> columns, List<Literal> rest) {
+    return literal instanceof Literal.Comparison(var operator, Variable name, Variable column, _)
+        && operator == Literal.Operator.EQUAL
+        && columns.contains(column)
+        && !columns.contains(name)
+        && rest.stream().filter(other -> Variables.of(other).contains(name)).count() == 1
+        && rest.stream().filter(other -> Variables.of(other).contains(column)).count() > 1;
   }
 
   private Atom projection(List<Literal> group, List<Variable> row, Span span) {

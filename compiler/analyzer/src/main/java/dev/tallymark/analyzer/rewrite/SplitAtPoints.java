@@ -139,7 +139,9 @@ public final class SplitAtPoints {
         && !Collections.disjoint(Variables.of(literal), Variables.of(atoms));
   }
 
-  /** The variables that are equated to the results of waiting aggregates. */
+  /**
+   * The variables that are equated to the results of waiting aggregates, or tested as witnesses.
+   */
   private Set<Variable> awaited(List<Literal> body) {
     var awaited = new HashSet<Variable>();
     for (Literal literal : body) {
@@ -149,6 +151,12 @@ public final class SplitAtPoints {
               && operator == Literal.Operator.EQUAL
               && List.of(x, y).contains(aggregate.result())) {
             awaited.addAll(List.of(x, y));
+          } else if (other instanceof Literal.Comparison(var operator, Term value, Term result, _)
+              && result.equals(aggregate.result())
+              && aggregate.fold().witnessTest().equals(Optional.of(operator))) {
+            Variables.of(value).stream()
+                .filter(one -> !aggregate.outer().contains(one))
+                .forEach(awaited::add);
           }
         }
       }

@@ -44,9 +44,9 @@ final class Cookbook {
    * The rows of each relation, by its name.
    *
    * @param hours over which the parcels are shipped
-   * @param hasBusyKey whether a tenth of the parcels have one number, customer and route
+   * @param busyOneIn one in so many parcels have one number, customer and route, or none if it is 0
    */
-  static Map<String, List<List<Object>>> traffic(int parcels, int hours, boolean hasBusyKey) {
+  static Map<String, List<List<Object>>> traffic(int parcels, int hours, int busyOneIn) {
     var random = new SplittableRandom(1);
     var tables = new LinkedHashMap<String, List<List<Object>>>();
     BiConsumer<String, List<Object>> add =
@@ -55,17 +55,17 @@ final class Cookbook {
       add.accept("region", List.of("d" + depot, depot < 2 ? "north" : "south"));
     }
     int customers = Math.ceilDiv(parcels, 75);
-    for (int change = 0; change < 3 * customers; change++) {
+    for (int change = 0; change < (busyOneIn == 1 ? parcels : 3 * customers); change++) {
       add.accept(
           "account",
           List.of(
-              "c" + (hasBusyKey && change % 10 == 0 ? 0 : random.nextInt(customers)),
+              "c" + (busyOneIn > 0 && change % busyOneIn == 0 ? 0 : random.nextInt(customers)),
               "tier" + random.nextInt(3),
               "d0",
               FIRST + random.nextLong(hours * HOUR)));
     }
     for (int parcel = 0; parcel < parcels; parcel++) {
-      boolean isBusy = hasBusyKey && parcel % 10 == 0;
+      boolean isBusy = busyOneIn > 0 && parcel % busyOneIn == 0;
       String id = isBusy ? "P0" : "P" + parcel;
       String route =
           isBusy

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 public final class ShapeCosts {
   private static final int SHARDS = 2;
   static final int HOURS = 30;
+  static final int BUSY_ONE_IN = 10;
   private static final int DEPOTS = 6;
   private static final int GROWTH = 10;
   private static final int FACTS_OF_A_PARCEL = 10;
@@ -153,13 +154,13 @@ public final class ShapeCosts {
       throws IOException {
     Schema schema = schemaOf(home.resolve("examples/cookbook"));
     int parcels = facts / FACTS_OF_A_PARCEL;
-    Workload small = Workload.of(schema, Cookbook.traffic(parcels, HOURS, true));
-    Workload large = Workload.of(schema, Cookbook.traffic(GROWTH * parcels, HOURS, true));
+    Workload small = Workload.of(schema, Cookbook.traffic(parcels, HOURS, BUSY_ONE_IN));
+    Workload large = Workload.of(schema, Cookbook.traffic(GROWTH * parcels, HOURS, BUSY_ONE_IN));
     return programs.stream().map(source -> new Subject(source, small, large)).toList();
   }
 
   /** Engines do not blind what they send, so the schema must not ask for that. */
-  private static Schema schemaOf(Path example) throws IOException {
+  static Schema schemaOf(Path example) throws IOException {
     String text = Files.readString(example.resolve("schema.dl")).replace(" blinded", "");
     return Language.schema(new Source("schema.dl", text)).orElseThrow();
   }

@@ -54,7 +54,7 @@ class CookbookTest {
     try (var statement = database.createStatement()) {
       statement.execute(
           "CREATE MACRO london(t) AS timezone('Europe/London', timezone('UTC', epoch_ms(t)))");
-      for (var table : Cookbook.traffic(1500, 330, false).entrySet()) {
+      for (var table : Cookbook.traffic(1500, 330, 0).entrySet()) {
         List<String> lines =
             table.getValue().stream()
                 .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining("\t")))

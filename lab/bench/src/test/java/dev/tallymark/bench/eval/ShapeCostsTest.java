@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.bench.eval.Cookbook.Recipe;
 import dev.tallymark.bench.eval.ShapeCosts.Growth;
 import dev.tallymark.bench.eval.ShapeCosts.Subject;
 import dev.tallymark.bench.eval.ShapeCosts.Way;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +24,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,11 +95,35 @@ class ShapeCostsTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"EVAL", "DEPOTS_START", "SHARDS"})
+  void fourTimesTheScansOfOneParcelInEachRecipe(Way way) throws IOException {
+    // The work for each row rises until the key has outgrown a batch, so a few need a second look.
+    List<Recipe> suspects = overFiveTimesTheWork(Cookbook.recipes(HOME), 400, way);
+    assertThat(overFiveTimesTheWork(suspects, 1_600, way)).isEmpty();
+  }
+
+  private static List<Recipe> overFiveTimesTheWork(List<Recipe> recipes, int journeys, Way way)
+      throws IOException {
+    Schema schema = ShapeCosts.schemaOf(HOME.resolve("examples/cookbook"));
+    Workload few = Workload.of(schema, Cookbook.traffic(journeys, ShapeCosts.HOURS, 1));
+    Workload many = Workload.of(schema, Cookbook.traffic(4 * journeys, ShapeCosts.HOURS, 1));
+    return recipes.parallelStream()
+        .filter(
+            recipe -> {
+              Growth growth =
+                  new Subject(new Source("recipe", recipe.program()), few, many).growth(way);
+              return growth.large().steps() > 5 * growth.small().steps();
+            })
+        .toList();
+  }
+
+  @ParameterizedTest
   @MethodSource("slidingWindows")
   void aSlidingWindow(Sliding sliding) throws IOException {
     Subject subject = ofCookbook("key: symbol, at: time, n: number", sliding.program());
     List<List<Object>> scans =
-        requireNonNull(Cookbook.traffic(1_500, ShapeCosts.HOURS, true).get("scan"));
+        requireNonNull(
+            Cookbook.traffic(1_500, ShapeCosts.HOURS, ShapeCosts.BUSY_ONE_IN).get("scan"));
     var expected = new HashSet<ByteBuffer>();
     scans.stream()
         .collect(groupingBy(scan -> scan.get(sliding.key)))
@@ -127,6 +154,20 @@ class ShapeCostsTest {
   void aSlidingThreshold() throws IOException {
     String rule =
         "out(p, t) :- scan{parcel: p, at: t}, count : { scan{parcel: p, at: u}, t - 20h < u, u <= t } >= 9.";
+    assertThat(cliffsOf(ofCookbook("parcel: symbol, at: time", rule), Way.values())).isEmpty();
+  }
+
+  @Test
+  void aNegationThatFindsNoWitness() throws IOException {
+    String rule =
+        "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u, due: x}, x < u - 99h, t < u, u <= t + 20h }.";
+    assertThat(cliffsOf(ofCookbook("parcel: symbol, at: time", rule), Way.values())).isEmpty();
+  }
+
+  @Test
+  void aJoinThatOnlyAsksForOneMatch() throws IOException {
+    String rule =
+        "out(p, t) :- scan{parcel: p, at: t}, scan{parcel: p, at: u, status: \"arrive\"}, t < u, u <= t + 20h.";
     assertThat(cliffsOf(ofCookbook("parcel: symbol, at: time", rule), Way.values())).isEmpty();
   }
 

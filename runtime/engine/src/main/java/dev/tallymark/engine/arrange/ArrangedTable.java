@@ -47,6 +47,10 @@ final class ArrangedTable implements RowSource {
   private final FoundKeys foundKeys;
   private long droppedRows;
   private long purges;
+
+  /** Those of the arrangements that it read before. */
+  private long changesElsewhere;
+
   private Arrangement arrangement;
   private int[] columns = {};
   private long skippedBefore = Long.MAX_VALUE;
@@ -85,6 +89,7 @@ final class ArrangedTable implements RowSource {
   /** No search may be under way. */
   void bind(Arrangement other) {
     Invariant.check(other.spec().covers(spec), "an arrangement has all that its readers read");
+    changesElsewhere = changes() + 1;
     arrangement = other;
     purges += isReference ? 1 : 0;
     droppedRows = other.droppedRows();
@@ -305,6 +310,11 @@ final class ArrangedTable implements RowSource {
   @Override
   public long purges() {
     return purges;
+  }
+
+  @Override
+  public long changes() {
+    return changesElsewhere + arrangement.head() + arrangement.droppedRows();
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -191,8 +192,7 @@ public final class QueryBuilder {
                   .map(rows -> probeInPlace(atom, rows, limits, known))
                   .orElseGet(() -> probe(atom, limits, known));
           case Literal.Range range -> sequence(range);
-          case Literal.Negation negation ->
-              new Absence(whole(sources, inner(negation), negation.body(), List.of()));
+          case Literal.Negation negation -> absence(negation);
           case Literal.Aggregate aggregate -> aggregation(aggregate);
           case Comparison _ -> throw new IllegalStateException("a comparison is no loop");
         };
@@ -302,6 +302,7 @@ public final class QueryBuilder {
 
   /** {@code known} are the variables that stay the same throughout the loop. */
   private Level narrowed(RangedLevel loop, Term column, List<String> known) {
+    var ends = new ArrayList<Narrowing.End>();
     for (Refutation refutation : refutations) {
       if (column instanceof Variable ranged
           && !known.contains(ranged.name())
@@ -314,10 +315,10 @@ public final class QueryBuilder {
         if (refutation.isApplied()) {
           witness.seeOnlyPublishedRows();
         }
-        return new Narrowing(loop, witness, tried, refutation.upwards().contains(ranged));
+        ends.add(new Narrowing.End(witness, tried, refutation.upwards().contains(ranged)));
       }
     }
-    return loop;
+    return ends.isEmpty() ? loop : new Narrowing(loop, ends);
   }
 
   private Match match(Atom atom, int[] key) {
@@ -337,6 +338,39 @@ public final class QueryBuilder {
     int[] arguments =
         Variables.arguments(range).stream().mapToInt(term -> scope.compile(term, checks)).toArray();
     return new Sequence(range.value().type(), arguments, scope.fresh());
+  }
+
+  private Level absence(Literal.Negation negation) {
+    Query body = whole(sources, inner(negation), negation.body(), List.of());
+    List<Atom> changing =
+        Literals.atoms(negation.body()).stream()
+            .filter(atom -> !sources.isFixed(atom.relation()))
+            .toList();
+    List<RowSource> searched =
+        changing.stream().flatMap(atom -> sources.inPlace(atom.relation()).stream()).toList();
+    boolean isFinal = negation.equals(decided);
+    Scope inner = inner(negation);
+    if (changing.isEmpty()
+        || !(isFinal || searched.size() == changing.size())
+        || !(SlidingWindow.of(negation, inner).orElse(null) instanceof SlidingWindow window)
+        || window.findsAWitnessAtOnce()) {
+      return new Absence(body);
+    }
+    WindowPlace place = placeOf(window, inner);
+    ToLongFunction<RowSource> version = isFinal ? RowSource::purges : RowSource::changes;
+    return new SlidingAbsence(
+        scope.machine(),
+        body,
+        whole(sources, inner, window.body(), List.of(window.time())),
+        place,
+        () -> searched.stream().mapToLong(version).sum());
+  }
+
+  private static WindowPlace placeOf(SlidingWindow window, Scope inner) {
+    Limit[] ends = window.ends().stream().map(end -> end.compile(inner)).toArray(Limit[]::new);
+    inner.bind(SlidingWindow.FROM.name(), inner.fresh());
+    inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
+    return new WindowPlace(inner, window, ends);
   }
 
   private Aggregation aggregation(Literal.Aggregate aggregate) {
@@ -367,11 +401,8 @@ public final class QueryBuilder {
     if (!(SlidingWindow.of(aggregate, inner).orElse(null) instanceof SlidingWindow window)) {
       return null;
     }
-    Limit[] ends = window.ends().stream().map(end -> end.compile(inner)).toArray(Limit[]::new);
-    inner.bind(SlidingWindow.FROM.name(), inner.fresh());
-    inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
     Machine machine = scope.machine();
-    var place = new WindowPlace(inner, window, ends);
+    WindowPlace place = placeOf(window, inner);
     Type resultType = aggregate.result().type();
     if (window.addsUp(aggregate)) {
       Query body = whole(sources, inner, window.body(), terms);

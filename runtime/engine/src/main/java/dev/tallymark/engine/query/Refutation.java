@@ -10,8 +10,8 @@ import java.util.List;
  * @param upwards what refutes a binding also refutes those with a greater value for one of these,
  *     and the same values for the negation's other outer variables
  * @param downwards the same for lesser values
- * @param isApplied whether it is known that no published row refutes a binding. Those rows then
- *     only say where there is none to look for.
+ * @param isApplied whether a binding that a published row refutes is gone already, or is a mere
+ *     repeat. Those rows then only say where there is nothing to look for.
  */
 public record Refutation(
     Literal.Negation negation,

@@ -18,13 +18,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * An aggregate over an interval of one of its times, some of whose outer variables do nothing but
- * place that interval. So the candidates of one key read many of the same members.
+ * A point over an interval of one of its times, some of whose outer variables do nothing but place
+ * that interval. So the candidates of one key read many of the same members.
  *
  * @param time that of a member
  * @param key the other outer variables
  * @param ends say exactly which times are in the interval, unless their arithmetic overflows
- * @param body the aggregate's, with {@link #FROM} and {@link #THROUGH} in place of those ends
+ * @param body the point's, with {@link #FROM} and {@link #THROUGH} in place of those ends
  */
 record SlidingWindow(
     Variable time, List<Variable> key, List<Limits.Found> ends, List<Literal> body) {
@@ -39,15 +39,34 @@ record SlidingWindow(
     }
     boolean takesRepeats =
         fold == Literal.Fold.MIN || fold == Literal.Fold.MAX || fold == Literal.Fold.COUNT;
-    return aggregate.body().stream()
-        .flatMap(
-            one -> one instanceof Literal.Atom atom ? atom.arguments().stream() : Stream.empty())
-        .filter(time -> time.type() == Type.TIME && !scope.knows(time))
+    return timesOf(aggregate, scope)
         // Else a member must lie at one time.
         .filter(time -> takesRepeats || aggregate.over().contains(time))
         .sorted(Comparator.comparing(time -> !aggregate.over().contains(time)))
-        .flatMap(time -> along((Variable) time, aggregate, scope).stream())
+        .flatMap(time -> along(time, aggregate, aggregate.target(), scope).stream())
         .findFirst();
+  }
+
+  static Optional<SlidingWindow> of(Literal.Negation negation, Scope scope) {
+    return timesOf(negation, scope)
+        .flatMap(time -> along(time, negation, Optional.empty(), scope).stream())
+        .findFirst();
+  }
+
+  private static Stream<Variable> timesOf(Literal.Point point, Scope scope) {
+    return point.body().stream()
+        .flatMap(
+            one -> one instanceof Literal.Atom atom ? atom.arguments().stream() : Stream.empty())
+        .filter(time -> time.type() == Type.TIME && !scope.knows(time))
+        .map(Variable.class::cast);
+  }
+
+  /** Whether each row of the key in the window is a member, so that a search ends at the first. */
+  boolean findsAWitnessAtOnce() {
+    return body.size() == 3
+        && key.size() <= 1
+        && body.getFirst() instanceof Literal.Atom atom
+        && atom.arguments().stream().allMatch(Variable.class::isInstance);
   }
 
   /** Whether the results for parts of the window give the result for all of it. */
@@ -57,10 +76,11 @@ record SlidingWindow(
         : aggregate.fold() != Literal.Fold.PERCENTILE;
   }
 
-  private static Optional<SlidingWindow> along(Variable time, Aggregate aggregate, Scope scope) {
+  private static Optional<SlidingWindow> along(
+      Variable time, Literal.Point point, Optional<Term> target, Scope scope) {
     var ends = new ArrayList<Limits.Found>();
     var body = new ArrayList<Literal>();
-    for (Literal literal : aggregate.body()) {
+    for (Literal literal : point.body()) {
       if (literal instanceof Comparison test
           && test.operator() != Operator.EQUAL
           && (isShifted(test.left(), time, scope) || isShifted(test.right(), time, scope))
@@ -72,15 +92,12 @@ record SlidingWindow(
       }
     }
     Set<String> read =
-        Stream.concat(
-                body.stream().flatMap(Variables::of),
-                Variables.of(aggregate.target().stream().toList()))
+        Stream.concat(body.stream().flatMap(Variables::of), Variables.of(target.stream().toList()))
             .collect(Collectors.toSet());
-    List<Variable> key =
-        aggregate.outer().stream().filter(one -> read.contains(one.name())).toList();
+    List<Variable> key = point.outer().stream().filter(one -> read.contains(one.name())).toList();
     body.add(new Comparison(Operator.LESS_OR_EQUAL, FROM, time, Span.NOWHERE));
     body.add(new Comparison(Operator.LESS_OR_EQUAL, time, THROUGH, Span.NOWHERE));
-    return key.size() < aggregate.outer().size() && !ends.isEmpty()
+    return key.size() < point.outer().size() && !ends.isEmpty()
         ? Optional.of(new SlidingWindow(time, key, List.copyOf(ends), List.copyOf(body)))
         : Optional.empty();
   }

@@ -223,18 +223,30 @@ final class Circuit implements QueryBuilder.Sources {
       return;
     }
     List<Refutation> refutations = EarlierWitness.against(join, shape);
-    IntFunction<Trigger> triggers =
-        triggers(join.body(), join.head().arguments(), refutations, table(head)::derive);
-    if (!onChange(
-        head,
-        join.body(),
-        at -> triggers.apply(at).skipping(new RepeatedJoins(join, at, this, machine)))) {
+    if (!onChange(head, join.body(), at -> trigger(join, at, refutations))) {
       seed(head, join.body(), join.head().arguments(), table(head)::derive);
     }
     if (!refutations.isEmpty() && findsOnlyNewCandidates(join)) {
       table(head).keepNoMore();
       sifted.add(head);
     }
+  }
+
+  private Trigger trigger(Step.Join join, int at, List<Refutation> refutations) {
+    var skipped = new ArrayList<>(refutations);
+    String relation = ((Atom) join.body().get(at)).relation();
+    // Only then are the rows kept, and searched.
+    if (shape.changingAtoms(join).stream().filter(this::isTimed).count() > 1) {
+      skipped.addAll(SharedPartners.of(join, at, inPlace(relation)));
+    }
+    return triggers(
+            join.body(), join.head().arguments(), skipped, table(join.head().relation())::derive)
+        .apply(at)
+        .skipping(new RepeatedJoins(join, at, this, machine));
+  }
+
+  private boolean isTimed(Atom atom) {
+    return shape.tier(atom.relation()) == Tier.TIMED;
   }
 
   /**

@@ -206,7 +206,7 @@ final class EarlierWitness {
   }
 
   /** Whether it never falls as the variable grows. Sums of times do not wrap around. */
-  private static boolean risesWith(Variable variable, Term term) {
+  static boolean risesWith(Variable variable, Term term) {
     if (!Linear.isInteger(variable.type()) || !subjectOf(term).equals(variable)) {
       return false;
     }
@@ -231,17 +231,17 @@ final class EarlierWitness {
     return Substitution.by(variable -> variable.equals(old) ? with : variable);
   }
 
-  private static boolean isOrder(Comparison test) {
+  static boolean isOrder(Comparison test) {
     return test.operator() == Operator.LESS || test.operator() == Operator.LESS_OR_EQUAL;
   }
 
-  private static Comparison rising(Comparison test) {
+  static Comparison rising(Comparison test) {
     return test.operator() == Operator.GREATER || test.operator() == Operator.GREATER_OR_EQUAL
         ? new Comparison(test.operator().turned(), test.right(), test.left(), Span.NOWHERE)
         : new Comparison(test.operator(), test.left(), test.right(), Span.NOWHERE);
   }
 
-  private static List<Comparison> comparisons(List<Literal> literals) {
+  static List<Comparison> comparisons(List<Literal> literals) {
     return literals.stream()
         .filter(Comparison.class::isInstance)
         .map(Comparison.class::cast)

@@ -1,0 +1,31 @@
+# One busy barcode held up every alert
+
+**Who found it.** Independent, model-written tests of the limits and of the engine. The step counts written for the fix then found three more forms.
+
+**How it showed.** With 400,000 scans of one barcode in a day, of which one in 1,000 was taken back, a close took the complete alert 55 s. A `top` by `hop` over 24,000 facts had no answer after 220 s of CPU. Four times the facts took 15 to 16 times the steps.
+
+## Causes and fixes
+
+| form | cause | fix |
+| --- | --- | --- |
+| `gap(p, t) :- scan(p, t), void(p, u), t < u, u <= t + 24h` | A new scan stopped at its first void. But a new void met a day of scans, of which the void before it had met nearly all | `SharedPartners`: where the join only asks whether there is such a row, a new row leaves out the partners of its neighbours. It finds where those end by the bisection that "the next scan" already had, which can now narrow both ends, so voids may come in any order |
+| the same barcode with every scan taken back, and any negation with a test that a busy key's rows fail | Each candidate read a day of rows, and found no witness | `SlidingAbsence`: after a long search it keeps, for that key, one stretch with no witness and one witness. A verdict's stay true. Those of an earlier search hold until the arrangement changes |
+| a `top`, or a `max` of a computed value with witnesses, by `hop` or by a zone from a reference | The copy of the body that finds the witnesses was joined with each fact and window before the result was known | `SplitAtPoints` leaves it until then, as it did for a `max` of a plain column |
+| the cookbook's dwell, at the depots and in `eval` | The minimum is a number and the scan's clock a time, so the projection had the clock twice, and the engine bounded the wrong one | `ProjectInputs` leaves such a second name to the join |
+| the cookbook's legs | The recipe paired each departure with every arrival in six hours, so its own result was quadratic | The recipe now takes the first arrival, which is also what a leg is |
+
+The bisection now halves the digits of the distance first. So a busier key takes fewer tries, and the cookbook's "next scan" on the shards takes 375 steps a fact where it took 449.
+
+**Not built:** a relation of its own for the scans that are not void. It would put every scan through the engine, and the sift hands it one in a hundred.
+
+## Tests
+
+`WorkOfBusyKeysTest` allows five times the steps for four times the scans, in the alert with voids in both orders and with all scans void, and in the `top`. `ShapeCostsTest` asks the same of each recipe, with all scans on one parcel, and has the join and the negation by themselves. The oracle's `BusyKeysTest.matches` checks the answers, and a squeeze makes every search long.
+
+Five recipes grow by 5 to 8 between two particular sizes, and then level off: while a key outgrows the sift's 32 steps, a batch of 256, or the cache. So the test gives a recipe a second size.
+
+## Cost
+
+A negation over a window is compiled twice, unless any row of its key is a witness. An ordinary key pays one test for it. A join that only asks for a match may keep one more index.
+
+**Still open.** A `top` over the window that ends at each scan, and two forms in the known issues, take work for each pair. The row's other part, an edit of a large state on a node's first thread, was not touched here.
