@@ -11,6 +11,7 @@ public final class FakeWorkers implements Workers {
 
   private final int count;
   private final SplittableRandom random;
+  private final boolean forksArePhases;
   private boolean running;
 
   /** The seed also decides how many there are. */
@@ -20,6 +21,7 @@ public final class FakeWorkers implements Workers {
 
   public FakeWorkers(long seed, int count) {
     this.count = count;
+    forksArePhases = (seed & 3) == 3;
     random = new SplittableRandom(seed);
   }
 
@@ -58,6 +60,26 @@ public final class FakeWorkers implements Workers {
   /** The check for races knows this method, and holds its accesses against the last phase's. */
   private static void runMeanwhile(Runnable own) {
     own.run();
+  }
+
+  /**
+   * With one seed in four it is a phase. The check for races then takes the rest of the caller's
+   * phase for another, and so sees less of that.
+   */
+  @Override
+  public void fork(int tasks, Task task) {
+    if (!forksArePhases) {
+      IntStream.range(0, tasks).forEach(number -> task.run(number, 0));
+      return;
+    }
+    boolean wasRunning = running;
+    running = false;
+    try {
+      run(tasks, task);
+      run(0, task);
+    } finally {
+      running = wasRunning;
+    }
   }
 
   @Override

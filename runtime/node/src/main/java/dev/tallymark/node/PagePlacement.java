@@ -43,7 +43,9 @@ final class PagePlacement {
     return new Room(heapBytes, maySpill);
   }
 
-  /** The pages of one program. For one thread at a time. */
+  /**
+   * The pages of one program. Its engines may use them at once, and otherwise one thread at a time.
+   */
   final class Room implements Pages {
     private final LongSupplier allOnHeap;
     private final BooleanSupplier maySpill;
@@ -61,7 +63,7 @@ final class PagePlacement {
     }
 
     @Override
-    public Page take() {
+    public synchronized Page take() {
       if (spills() && scratch.take().orElse(null) instanceof MemorySegment zeros) {
         return spill(zeros);
       }
@@ -71,7 +73,7 @@ final class PagePlacement {
     }
 
     @Override
-    public Page take(Consumer<Page> moved) {
+    public synchronized Page take(Consumer<Page> moved) {
       Page page = take();
       if (!spilled.containsKey(page)) {
         movable.put(page, moved);
@@ -112,7 +114,7 @@ final class PagePlacement {
     }
 
     @Override
-    public void give(Page page) {
+    public synchronized void give(Page page) {
       movable.remove(page);
       if (spilled.remove(page) instanceof MemorySegment memory) {
         onDisk.addAndGet(-Pages.pageBytes());
@@ -128,7 +130,7 @@ final class PagePlacement {
     }
 
     @Override
-    public void countSmallArrays(long bytes) {
+    public synchronized void countSmallArrays(long bytes) {
       smallArrayBytes += bytes;
     }
 

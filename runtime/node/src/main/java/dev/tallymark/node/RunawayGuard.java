@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A runaway is told from a busy program by proportion: each input earns work and output, and
  * only what it uses beyond that counts against its quotas.
+ *
+ * <p>Several of its engines may {@link #run} at once. All else is for one thread at a time.
  */
 public final class RunawayGuard {
   /**
@@ -178,8 +180,10 @@ public final class RunawayGuard {
         throw new Runaway(
             "a tuple of more than " + (MAX_TUPLE_BYTES >> 20) + " MiB cannot be sent");
       }
-      outputDebt.spend(tuple.values().length + TUPLE_OVERHEAD_BYTES);
-      outputSinceRest += tuple.values().length + TUPLE_OVERHEAD_BYTES;
+      synchronized (this) {
+        outputDebt.spend(tuple.values().length + TUPLE_OVERHEAD_BYTES);
+        outputSinceRest += tuple.values().length + TUPLE_OVERHEAD_BYTES;
+      }
       sink.accept(send, tuple);
     };
   }
@@ -203,7 +207,7 @@ public final class RunawayGuard {
   }
 
   /** Rows have been sifted for it, which does not end its rest. */
-  public void earn(long inputs) {
+  public synchronized void earn(long inputs) {
     workDebt.earn(inputs);
     outputDebt.earn(inputs);
     explainedBytes += inputs * STATE_PER_INPUT;
@@ -212,7 +216,7 @@ public final class RunawayGuard {
   /**
    * Its searches have found rows among those that are stored for it, of which some have since gone.
    */
-  public void found(long inputs, long stored, long dropped) {
+  public synchronized void found(long inputs, long stored, long dropped) {
     workDebt.draw(inputs, stored, dropped);
     outputDebt.draw(inputs, stored, dropped);
     long further = Math.clamp(stored - foundInputs, 0, inputs);
@@ -267,23 +271,29 @@ public final class RunawayGuard {
       return false;
     }
     watchdog.verdict(mark).ifPresent(this::stop);
-    work += engine.work() - before;
-    workDebt.spend(engine.work() - before);
+    spend(engine.work() - before).ifPresent(this::stop);
+    return done && stopped == null;
+  }
 
+  /** Returns why it must be stopped, if it must. */
+  private synchronized Optional<String> spend(long steps) {
+    work += steps;
+    workDebt.spend(steps);
     if (workDebt.owed() > maxWork) {
-      stop(
+      return Optional.of(
           "it worked for "
               + maxWork
               + " steps more than its input accounts for; look for a recursion that never ends, a"
               + " huge range, or atoms that share no variable");
-    } else if (outputDebt.owed() > maxOutput) {
-      stop(
+    }
+    if (outputDebt.owed() > maxOutput) {
+      return Optional.of(
           "it derived "
               + (maxOutput >> 10)
               + " KiB more than its input accounts for; look for atoms that share no variable, a"
               + " recursion that never ends, a huge range, or a short tick with an early `since`");
     }
-    return done && stopped == null;
+    return Optional.empty();
   }
 
   /**
@@ -447,12 +457,12 @@ public final class RunawayGuard {
   }
 
   /** The part of its state that no honest use of its input is likely to account for. */
-  private long swelling() {
+  private synchronized long swelling() {
     long allowed = Math.max(1, multiple) * SPILL_PER_EXPLAINED;
     return stateBytes / allowed <= explainedBytes ? 0 : stateBytes - allowed * explainedBytes;
   }
 
-  private void stir() {
+  private synchronized void stir() {
     if (resting) {
       resting = false;
       long now = clock.steadyMillis();

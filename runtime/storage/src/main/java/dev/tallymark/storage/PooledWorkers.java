@@ -83,6 +83,11 @@ public final class PooledWorkers implements Workers {
   }
 
   @Override
+  public void fork(int tasks, Task task) {
+    run(tasks, task);
+  }
+
+  @Override
   public boolean offer(Runnable task) {
     if (count > 1) {
       pool.execute(task);

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The cores that one state machine may borrow for a phase of its turn. Only that machine's thread
- * calls {@link #run}, and a task never does.
+ * calls {@link #run}, and a task never does, but it may {@link #fork}.
  *
  * <p>The tasks of one phase share nothing that any of them changes, unless it is made for that. All
  * that came before a phase is visible to its tasks, and all that they did is visible after it.
@@ -54,6 +54,14 @@ public interface Workers {
    */
   default void besideReaders(Runnable work) {
     work.run();
+  }
+
+  /**
+   * As {@link #run}, within a task, on the workers that are idle. They are numbered anew, from 0 for
+   * the caller, so they may share no scratch memory with other tasks.
+   */
+  default void fork(int tasks, Task task) {
+    ALONE.run(tasks, task);
   }
 
   /**

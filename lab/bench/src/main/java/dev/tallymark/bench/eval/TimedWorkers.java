@@ -47,6 +47,11 @@ final class TimedWorkers implements Workers {
   }
 
   @Override
+  public void fork(int tasks, Task task) {
+    real.fork(tasks, task);
+  }
+
+  @Override
   public void run(int tasks, Task task) {
     String name = task.getClass().getNestHost().getSimpleName();
     Kind kind = kinds.computeIfAbsent(name, _ -> new Kind());

@@ -224,9 +224,13 @@ public final class Arrangements {
   /** The working memory that an engine must use on that worker. */
   public RowBatch batchOf(int worker) {
     if (batches[worker] == null) {
-      batches[worker] = new RowBatch(limits);
+      batches[worker] = newBatch();
     }
     return requireNonNull(batches[worker]);
+  }
+
+  public RowBatch newBatch() {
+    return new RowBatch(limits);
   }
 
   public void remove(long program) {

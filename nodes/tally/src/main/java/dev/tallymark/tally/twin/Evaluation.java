@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One program on one twin: an engine for each of the plan's stages after the depots'. One worker at
- * a time may {@link #work} on it or {@link #poll} it, which changes nothing else of the twin.
+ * a time may {@link #work} on it or {@link #poll} it, which changes nothing else of the twin. That
+ * worker may have others run some of its stages.
  */
 final class Evaluation implements InputOwner {
   /** Is told, on any worker, that tuples wait for {@link #sendOn}. */
@@ -132,23 +133,7 @@ final class Evaluation implements InputOwner {
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
       Engine.Sink sink =
-          guard.metered(
-              (send, tuple) -> {
-                if (oldTicks.forbids(planned.send(stage, send), tuple)) {
-                  guard.stop(TicksFrom1970.REASON);
-                  throw new Runaway(TicksFrom1970.REASON);
-                }
-                if (!(planned.send(stage, send) instanceof Send.Answer)) {
-                  readWindow.sentToLaterStage();
-                }
-                if (!tuple.need().equals(Need.NOTHING)) {
-                  latestVerdict = Math.max(latestVerdict, tuple.stamp());
-                }
-                if (unsent.isEmpty()) {
-                  outlet.expect(this);
-                }
-                unsent.add(new Item.Derived(planned.id(), stage, send, tuple));
-              });
+          guard.metered((send, tuple) -> derived(new Item.Derived(id, stage, send, tuple), outlet));
       Arrangements.Socket socket = arrangements.socket(planned, stage, this, restoring);
       Consumer<Engine> add =
           inner -> {
@@ -167,6 +152,24 @@ final class Evaluation implements InputOwner {
         guard.create(socket.setup(), sink).ifPresent(add);
       }
     }
+  }
+
+  private synchronized void derived(Item.Derived item, Outlet outlet) {
+    Send send = planned.send(item.stage(), item.send());
+    if (oldTicks.forbids(item.stage(), send, item.tuple())) {
+      guard.stop(TicksFrom1970.REASON);
+      throw new Runaway(TicksFrom1970.REASON);
+    }
+    if (!(send instanceof Send.Answer)) {
+      readWindow.sentToLaterStage();
+    }
+    if (!item.tuple().need().equals(Need.NOTHING)) {
+      latestVerdict = Math.max(latestVerdict, item.tuple().stamp());
+    }
+    if (unsent.isEmpty()) {
+      outlet.expect(this);
+    }
+    unsent.add(item);
   }
 
   /** On any worker. */
@@ -253,7 +256,7 @@ final class Evaluation implements InputOwner {
   }
 
   @Override
-  public void sifted(int rows) {
+  public synchronized void sifted(int rows) {
     received += rows;
     guard.earn(rows);
   }
@@ -261,7 +264,9 @@ final class Evaluation implements InputOwner {
   @Override
   public void passed(byte[] row) {
     // A wide row counts as several inputs, and sifting has counted it as one.
-    guard.earn(RunawayGuard.inputsIn(row) - 1);
+    if (RunawayGuard.inputsIn(row) > 1) {
+      guard.earn(RunawayGuard.inputsIn(row) - 1);
+    }
   }
 
   @Override
@@ -396,17 +401,22 @@ final class Evaluation implements InputOwner {
 
   /** Works for a while, and says whether it has come to rest with these cuts finished. */
   @SuppressWarnings("ReferenceEquality") // A new cut is a new object.
-  boolean work(StageCuts cuts, int worker, BooleanSupplier mustYield) {
+  boolean work(StageCuts cuts, int worker, StageFork fork, BooleanSupplier mustYield) {
     hasWorkedSinceSave = true;
+    stages.forEach(
+        (number, stage) -> {
+          oldTicks.follow(number, cuts.at(number));
+          stage.beginSlice(cuts.at(number));
+        });
+    fork.run(
+        stages.values(),
+        arrangements.batchOf(worker),
+        (stage, batch) -> stage.runSlice(guard, batch, mustYield));
     boolean done = true;
     for (var entry : stages.entrySet()) {
       TallyStage stage = entry.getValue();
-      if (stage.engine() instanceof ArrangedEngine arranged) {
-        arranged.useBatch(arrangements.batchOf(worker));
-      }
       Cut before = stage.finished();
-      oldTicks.follow(cuts.at(entry.getKey()));
-      done &= stage.work(guard, cuts.at(entry.getKey()), mustYield);
+      done &= stage.endSlice(cuts.at(entry.getKey()));
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || guard.work() >= weighAt) {

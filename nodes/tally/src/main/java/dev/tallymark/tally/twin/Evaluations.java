@@ -123,6 +123,11 @@ final class Evaluations {
   private final ExtractRouter extracts = new ExtractRouter();
   private final MemoryPool pool;
   private final Workers workers;
+  private final StageFork fork;
+
+  /** For a slice that looks at all its stages while one of them runs. */
+  private final StageFork noFork;
+
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final Runnable again;
@@ -162,6 +167,8 @@ final class Evaluations {
     this.again = again;
     this.outlet = outlet;
     workers = arrangements.workers();
+    fork = new StageFork(workers, arrangements::newBatch);
+    noFork = new StageFork(Workers.ALONE, arrangements::newBatch);
     awake =
         new RunQueue(
             workers,
@@ -734,7 +741,8 @@ final class Evaluations {
         };
     List<Due> dues = null;
     long start = clock.steadyMillis();
-    boolean hasRested = evaluation.work(inputOf(program), worker, mustYield);
+    boolean hasRested =
+        evaluation.work(inputOf(program), worker, isPrompt ? noFork : fork, mustYield);
     evaluation.wasBusyFor(clock.steadyMillis() - start);
     if (evaluation.guard().stopped().isPresent()) {
       awake.remove(program);

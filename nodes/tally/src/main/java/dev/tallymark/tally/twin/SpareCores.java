@@ -54,6 +54,11 @@ final class SpareCores implements Workers {
   }
 
   @Override
+  public void fork(int tasks, Task task) {
+    workers.fork(tasks, task);
+  }
+
+  @Override
   public boolean offer(Runnable task) {
     return workers.offer(task);
   }

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.engine.arrange.RowBatch;
 import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** One stage of one program on one twin. */
 @SuppressWarnings("ReferenceEquality") // A new cut is a new object; comparing would cost as much.
 final class TallyStage {
+  private static final long BYTES_WORTH_A_THREAD = 4_096;
+
   private final Engine engine;
   private final TickLimit ticks;
   private final int number;
@@ -26,6 +29,10 @@ final class TallyStage {
 
   /** Since the cut was given. */
   private boolean hasCeilingMoved;
+
+  // Of the last slice: what the engine had finished before it, and whether it left nothing to do.
+  private @Nullable Cut before;
+  private boolean done = true;
 
   TallyStage(Engine engine, TickLimit ticks, int number) {
     this.engine = engine;
@@ -91,18 +98,34 @@ final class TallyStage {
   }
 
   /**
-   * Works for a while, and says whether it has come to rest under the cut. The engine is given one
-   * at a time, so a busy one skips those that were overtaken meanwhile.
+   * Before a slice. The engine is given one cut at a time, so a busy one skips those that were
+   * overtaken meanwhile.
    */
-  boolean work(RunawayGuard guard, @Nullable Cut cut, BooleanSupplier mustYield) {
-    Cut before = last();
+  void beginSlice(@Nullable Cut cut) {
+    before = last();
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
       hasCeilingMoved = false;
       handed = limit(cut);
       engine.advance(handed);
     }
-    boolean done = guard.run(engine, mustYield);
+  }
+
+  /** Whether its slice is likely to be worth a thread. */
+  boolean isBusy() {
+    return !done || engine.queuedBytes() > BYTES_WORTH_A_THREAD;
+  }
+
+  /** It touches nothing of the program's other stages, so they may run meanwhile. */
+  void runSlice(RunawayGuard guard, RowBatch batch, BooleanSupplier mustYield) {
+    if (engine instanceof ArrangedEngine arranged) {
+      arranged.useBatch(batch);
+    }
+    done = guard.run(engine, mustYield);
+  }
+
+  /** After a slice: whether it has come to rest under the cut. */
+  boolean endSlice(@Nullable Cut cut) {
     finished = last() == before ? finished : last() == handed ? given : last();
     isHeldBack =
         done

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class TicksFrom1970 {
   private final Set<String> ticking;
   private boolean hasLeapt;
 
+  /** The stages that were last given a cut when it had. */
+  private final BitSet leapt = new BitSet(0);
+
   TicksFrom1970(Planned run) {
     StartPoint from = run.program().startPoint();
     boolean hasNoStart =
@@ -41,14 +45,15 @@ public final class TicksFrom1970 {
   }
 
   /** To be told the cut of a stage before that works. */
-  void follow(@Nullable Cut cut) {
+  void follow(int stage, @Nullable Cut cut) {
     if (cut != null && !ticking.isEmpty()) {
       hasLeapt = cut.horizon() >= OUR_TIMES_FROM && !hasEarlyClose(cut);
     }
+    leapt.set(stage, hasLeapt);
   }
 
-  boolean forbids(Send send, Tuple tuple) {
-    return hasLeapt
+  boolean forbids(int stage, Send send, Tuple tuple) {
+    return leapt.get(stage)
         && tuple.stamp() != Time.NEVER
         && tuple.stamp() < REAL_TIMES_FROM
         && send instanceof Send.Answer
