@@ -20,7 +20,7 @@ The bisection now halves the digits of the distance first. So a busier key takes
 
 ## Tests
 
-`WorkOfBusyKeysTest` allows five times the steps for four times the scans, in the alert with voids in both orders and with all scans void, and in the `top`. `ShapeCostsTest` asks the same of each recipe, with all scans on one parcel, and has the join and the negation by themselves. The oracle's `BusyKeysTest.matches` checks the answers, and a squeeze makes every search long.
+`WorkOfBusyKeysTest` allows five times the steps for four times the scans, in the alert with voids in both orders and with all scans void, and in the `top`. `ShapeCostsTest` asks the same of each recipe, with all scans on one parcel, and has the join and the negation by themselves. `AnswersOfBusyKeysTest` checks the answers against a search of all pairs. Our first check, in the oracle, caught neither mutant, since its keys have too few rows. A squeeze makes every search long.
 
 Five recipes grow by 5 to 8 between two particular sizes, and then level off: while a key outgrows the sift's 32 steps, a batch of 256, or the cache. So the test gives a recipe a second size.
 

@@ -57,8 +57,8 @@ public interface Workers {
   }
 
   /**
-   * As {@link #run}, within a task, on the workers that are idle. They are numbered anew, from 0 for
-   * the caller, so they may share no scratch memory with other tasks.
+   * As {@link #run}, within a task, on the workers that are idle. They are numbered anew, from 0
+   * for the caller, so they may share no scratch memory with other tasks.
    */
   default void fork(int tasks, Task task) {
     ALONE.run(tasks, task);

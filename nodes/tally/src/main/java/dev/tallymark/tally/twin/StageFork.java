@@ -35,11 +35,10 @@ final class StageFork {
     }
     List<TallyStage> tasks = List.copyOf(stages);
     @Nullable RowBatch[] batches = borrowBatches();
-    batches[0] = own;
     workers.fork(
         stages.size(),
         (task, worker) -> {
-          RowBatch batch = batches[worker];
+          RowBatch batch = worker == 0 ? own : batches[worker];
           if (batch == null) {
             batch = newBatch.get();
             batches[worker] = batch;
