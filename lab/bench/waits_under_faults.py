@@ -4,6 +4,7 @@
 A wait runs from when a close was due to its `progress`, at the first of the tally nodes. The benchmark checks the facts and answers.
 A fault is `waves`, or KIND-ROLE. KIND is pause (for 2 s), kill or stop (by SIGTERM), and the process is then started again.
 Or it is a fault that lasts 12 s: slow200 makes each sync take 200 ms more, and starve lets the process run for a tenth of the time.
+slowpause is a pause while the spare's syncs take 50 to 200 ms more.
 ROLE is owner, replica or spare, of the hub; or tally, of which each takes its turn.
 A fault comes at a random moment of the second, unless that follows its name: `kill-owner@950` is 50 ms before a close.
 
@@ -18,6 +19,7 @@ import random
 import re
 import select
 import signal
+import ssl
 import statistics
 import subprocess
 import sys
@@ -44,6 +46,7 @@ class Fleet:
         self.slow_syncs = slow_syncs
         self.folder = folder
         self.cluster = json.loads((folder / "cluster.json").read_text())
+        self.trust = ssl.create_default_context(cadata=self.cluster.get("authority"))
         self.nodes = {node["name"]: node for node in self.cluster["nodes"]}
         self.tallies = [name for name, node in self.nodes.items() if node["role"] == "tally"]
         self.waits: dict[int, int] = {}  # in ms, by the second at which the close was due
@@ -52,7 +55,7 @@ class Fleet:
 
     def get(self, name: str, path: str) -> Any:
         headers = {"Authorization": "Bearer " + self.cluster["token"]}
-        return urllib.request.urlopen(urllib.request.Request(self.nodes[name]["url"] + path, headers=headers))
+        return urllib.request.urlopen(urllib.request.Request(self.nodes[name]["url"] + path, headers=headers), context=self.trust)
 
     def subscribe(self, name: str) -> None:
         unheard = int(time.time()) + 1
@@ -123,8 +126,18 @@ def measure(fleet: Fleet, faults: list[str]) -> None:
     print(f"calm: median {statistics.median(calm):.0f}, worst {max(calm)} ms", flush=True)
     for fault in faults:
         name, _, phase = fault.partition("@")
+        slow_spare = fleet.slow_syncs / fleet.node_in("spare")["name"] if name.startswith("slowpause") else None
+        if slow_spare:
+            slow_spare.write_text("50 200")
+            time.sleep(SETTLING_SECONDS)
         time.sleep((int(phase) / 1000 - time.time()) % 1 if phase else random.random())
         began = time.time()
+        if slow_spare:
+            fleet.suffer(name.removeprefix("slow"))
+            time.sleep(SETTLING_SECONDS)
+            print(f"{fault}:", *fleet.waits_since(began).values(), flush=True)
+            slow_spare.unlink()
+            continue
         fleet.suffer(name)
         time.sleep(SECONDS_AFTER_FAULT)
         waits = fleet.waits_since(began)

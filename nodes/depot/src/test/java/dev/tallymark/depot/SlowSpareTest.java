@@ -4,6 +4,7 @@ import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -104,6 +105,29 @@ class SlowSpareTest {
 
       assertThat(rig.world.runUntil(stopped::get, 1500)).isTrue();
       assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(member.name());
+    }
+  }
+
+  @Test
+  void aMemberThatItHasReplacedHasItsPlaceAgainWithinASecondOfItsReturn() {
+    for (int paused = 0; paused < 2; paused++) {
+      for (long pause = 1200; pause < 3300; pause += 130) {
+        Rig rig = justBeforeAClose();
+        Machine<DepotNode> member = rig.site.get(paused);
+        rig.site.forEach(
+            node -> SlowSiteTest.send(rig, node, rig.world.wallMillis(), 1000, new ArrayList<>()));
+        member.pause();
+        rig.world.run(pause);
+        assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(member.name());
+        member.resume();
+
+        assertThat(rig.world.runUntil(() -> rig.listed(Rig.DEPOT).epoch() == 2, 1000))
+            .as("%d for %d", paused, pause)
+            .isTrue();
+        rig.world.run(10_000);
+        assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(rig.site.get(2).name());
+        assertThat(rig.listed(Rig.DEPOT).epoch()).isEqualTo(2);
+      }
     }
   }
 

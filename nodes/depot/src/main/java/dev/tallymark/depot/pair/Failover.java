@@ -123,6 +123,10 @@ final class Failover {
     changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
     change = null;
     preparingSince = OptionalLong.empty();
+    // A member had all that was committed, so one that is soon back need not show that it keeps up.
+    peers.all().stream()
+        .filter(peer -> whole && old.has(peer.name))
+        .forEach(peer -> peer.lag.heard(self.log.committed(), self.log.committed(), now()));
   }
 
   /** Else each owner in turn is replaced while it takes the call, and the call is never taken. */

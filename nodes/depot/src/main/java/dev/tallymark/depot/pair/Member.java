@@ -538,9 +538,13 @@ public final class Member {
     if (beat.unfit() && self.isMember() && from.name.equals(owner())) {
       self.fitness.testLines();
     }
-    if (beat.leaving() || beat.unfit() || beat.speed().isWorthTelling()) {
+    if (beat.leaving() || beat.unfit() || beat.speed().isWorthTelling() || hasSlowPartner()) {
       failover.tick();
     }
+  }
+
+  private boolean hasSlowPartner() {
+    return self.isMember() && peers.speedOf(peers.get(self.partner())).isWorthTelling();
   }
 
   private void onHello(String from, Message.Hello hello) {
@@ -602,7 +606,8 @@ public final class Member {
       self.save(self.standing().in(pair));
       peers.follow(self.site(), pair);
       self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
-      if (old.has(self.name()) && !self.isMember()) {
+      boolean isRelieved = old.has(self.name()) && !self.isMember();
+      if (isRelieved) {
         self.meter.becameSpare();
       }
       failover.pairChanged(old, pair);
@@ -610,6 +615,9 @@ public final class Member {
       outOfStep.broken();
       peers.all().forEach(peer -> peer.serving &= pair.equals(peer.pair));
       steps.reset();
+      if (isRelieved) {
+        peers.all().forEach(this::beat); // every close waits, if a slow spare has its place
+      }
     }
   }
 
