@@ -6,9 +6,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | row | what happens | its test |
 | --- | --- | --- |
 | N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | `ReturningNodeTest.theRowsThatItMissed…`, where the queue has a sound program stopped at that node alone. No test has the stand-ins |
-| N54 | Delays of 0 to 200 ms stop the normal lane. It was 30 s behind after 30 s, and kept up with a steady 200 ms | `UnevenLinesTest.andWithOneThatVaries` |
-| N54 | A twin on a thin line stalls the lower lanes at the healthy one | `UnevenLinesTest.aTwinOnAThinLine…` |
-| N54 | Disclosures for a background report stall the higher lanes | `UnevenLinesTest.theValuesThatADepotDiscloses…` |
 | N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
 | N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
 | N57 | A pause of the other tally nodes keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |

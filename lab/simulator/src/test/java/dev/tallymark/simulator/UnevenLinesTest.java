@@ -3,17 +3,19 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeLine;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Priority;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A line that is slow for one node, or uneven, should hold up nothing else. Times are virtual. */
 class UnevenLinesTest {
-  private static final long LAG_MILLIS = 10_000;
+  private static final long LAG_MILLIS = 3_000;
   private static final String MISSING =
       """
       .decl o(parcel: symbol) .output o
@@ -30,13 +32,11 @@ class UnevenLinesTest {
   }
 
   @Test
-  @KnownBug("the lag under jitter")
   void andWithOneThatVaries() {
     assertThat(lagWithDelays(0, 200)).as("the lag under jitter").isLessThan(LAG_MILLIS);
   }
 
   @Test
-  @KnownBug("the lag at the healthy twin")
   void aTwinOnAThinLineHoldsNoLaneAtTheOther() {
     play(40, 8_000);
     Deployment normal = deploy("normal", MISSING, Priority.NORMAL, closed + 1);
@@ -50,13 +50,22 @@ class UnevenLinesTest {
   }
 
   @Test
-  @KnownBug("the lag beside a background report")
   void theValuesThatADepotDisclosesForABackgroundReportHoldNoHigherLane() {
     Deployment normal = deploy("normal", MISSING, Priority.NORMAL, 0);
     var _ = fleet.world.network().addLine(ScriptedFleet.site("d001")::contains, LineFleet.THIN);
     play(15, 3_000);
     assertThat(lagOf(normal)).isLessThan(LAG_MILLIS);
     var _ = deploy("report", Reviser.hits("delivered"), Priority.BACKGROUND, closed + 1);
+    var asked = new TreeMap<String, Long>();
+    fleet
+        .world
+        .network()
+        .tap(
+            sent -> {
+              if (sent.topic() == Topic.DISCLOSURE) {
+                asked.merge(sent.to(), (long) sent.body().length, Long::sum);
+              }
+            });
     long worst = 0;
     for (int second = 0; second < 20; second++) {
       play(1, 3_000);
@@ -64,6 +73,8 @@ class UnevenLinesTest {
     }
 
     assertThat(worst).as("the lag beside a background report").isLessThan(LAG_MILLIS);
+    assertThat(asked.get("d001-a")).as("requests on the thin line").isLessThan(50_000);
+    assertThat(asked.get("d000-a")).isGreaterThan(1_000_000);
   }
 
   private long lagWithDelays(long leastMillis, long mostMillis) {

@@ -13,6 +13,7 @@ import dev.tallymark.seal.Invariant;
  * @param restingWindowBytes what may be on its way before the line's rate is known
  * @param criticalBytes how far the critical lane may go beyond the window
  * @param silenceMillis a node whose receipt is this late is sent no more, and holds up no other
+ * @param shareMillis how often one piece of those that have long waited leaves out of turn
  * @param timingMillis how often the round trip of the empty line is measured
  * @param replyMillis the longest that a tally node waits for a reply before it asks again
  * @param greetingMillis the longest time between two messages of a flow, even on a full line
@@ -28,6 +29,7 @@ public record LineLimits(
     long restingWindowBytes,
     long criticalBytes,
     long silenceMillis,
+    long shareMillis,
     long timingMillis,
     long replyMillis,
     long greetingMillis,
@@ -36,7 +38,8 @@ public record LineLimits(
     long leaseMillis) {
   public static final LineLimits USUAL =
       new LineLimits(
-          50, 32, 1_200, 2_500, 4_000, 16 << 10, 300, 10_000, 3_000, 2_000, 3_000, 5_000, 10_000);
+          50, 32, 1_200, 2_500, 4_000, 16 << 10, 300, 500, 10_000, 3_000, 2_000, 3_000, 5_000,
+          10_000);
 
   public LineLimits {
     Invariant.check(2L * pieceBytes <= leastWindowBytes, "one piece follows another at once");
@@ -45,6 +48,8 @@ public record LineLimits(
         leastWindowBytes <= restingWindowBytes
             && restingWindowBytes / thinBytesAMilli < silenceMillis,
         "a first burst on a thin line is no silence");
+    Invariant.check(
+        10 * pieceBytes / thinBytesAMilli < shareMillis, "shares take under a tenth of a line");
     Invariant.check(2 * queueMillis < silenceMillis, "a full line is no silence");
     Invariant.check(
         greetingMillis + (restingWindowBytes + criticalBytes) / thinBytesAMilli < flowSilenceMillis,

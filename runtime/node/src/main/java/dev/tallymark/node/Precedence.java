@@ -4,7 +4,7 @@ package dev.tallymark.node;
 public enum Precedence {
   /** Its rows and seals, and the values that its answers disclose. */
   CRITICAL("the critical lane"),
-  REPLIES("disclosures and lookups"),
+  REPLIES("lookups and the values that they show"),
   /** After an outage, the critical lane catches up by a backfill. */
   CRITICAL_BACKFILL("the critical lane's backfills"),
   /** Those for a shard's other twins. One twin is enough for an answer. */

@@ -86,6 +86,11 @@ final class DepotRing {
     return best.isEmpty() ? others.stream().limit(DEPOTS_ASKED).toList() : best;
   }
 
+  /** Whether these, which it has chosen, are all of one site. */
+  boolean shareALine(List<String> nodes) {
+    return nodes.stream().map(depots::get).distinct().count() <= 1;
+  }
+
   /** Those members of the nearest site that can be asked. */
   private List<String> nearPair(List<String> usual, Set<String> avoided, long patienceMillis) {
     Stream<String> nearer =

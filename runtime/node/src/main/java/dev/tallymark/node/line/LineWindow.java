@@ -4,9 +4,9 @@ import dev.tallymark.node.LineLimits;
 import java.util.Arrays;
 
 /**
- * How many bytes a site may have on their way: what the line carries in a round trip, and a short
- * queue. It doubles in each round trip until they grow longer. From then on it shrinks or grows by
- * as much as they are too long or too short.
+ * How many bytes may be on their way, over a site's line or to one node: what that carries in a
+ * round trip, and a short queue. It doubles in each round trip until they grow longer. From then on
+ * it shrinks or grows by as much as they are too long or too short.
  */
 final class LineWindow {
   /** A queue stands only if so many receipts in a row show it. Anything shorter is jitter. */
@@ -41,34 +41,44 @@ final class LineWindow {
     return bytes;
   }
 
-  /** What passed for a queue was the line's own length, so the window may double again. */
+  /** What passed for its queue was something else, so the window may double again. */
   void forgetQueue() {
     fullUntil = Long.MIN_VALUE;
     Arrays.fill(queues, 0);
+  }
+
+  void shrinkTo(long mostBytes) {
+    bytes = Math.max(Math.min(bytes, mostBytes), limits.leastWindowBytes());
   }
 
   boolean isLeast() {
     return bytes == limits.leastWindowBytes();
   }
 
+  boolean isFull(long now) {
+    return now < fullUntil;
+  }
+
   /**
-   * @param othersMillis the shortest queue that another node's receipt has shown meanwhile. All
-   *     share the line, so a longer one here is that of a slow node
+   * @param aheadBytes how much of this window was in use when the mark was sent
+   * @param queueMillis the part of the sample's queue that this window answers for
    */
-  void receipted(Path.Sample sample, long othersMillis, long now) {
-    queues[samples++ % SAMPLES] = sample.queueMillis();
+  void receipted(Path.Sample sample, long aheadBytes, long queueMillis, long now) {
+    queues[samples++ % SAMPLES] = queueMillis;
     samples %= SAMPLES;
-    long standing = Math.min(othersMillis, Arrays.stream(queues).min().orElseThrow());
-    long target = Math.max(limits.queueMillis(), sample.baseMillis() / 4);
-    boolean wasUsed = 2 * sample.aheadBytes() >= bytes;
-    keptUntil = wasUsed ? now + KEPT_MILLIS + sample.baseMillis() : keptUntil;
+    long standing = Arrays.stream(queues).min().orElseThrow();
+    long target =
+        Math.max(
+            limits.queueMillis(), Math.max(sample.usualMillis() / 4, sample.jitterMillis() / 2));
+    boolean wasUsed = 2 * aheadBytes >= bytes;
+    keptUntil = wasUsed ? now + KEPT_MILLIS + sample.usualMillis() : keptUntil;
     if (standing > target) {
       fullUntil = now + FULL_MILLIS;
-      bytes -= sample.bytes() * (standing - target) / (standing + sample.baseMillis());
+      bytes -= sample.bytes() * (standing - target) / (standing + sample.usualMillis());
       bytes = Math.max(bytes, limits.leastWindowBytes());
-    } else if (wasUsed && sample.queueMillis() < target) {
-      long gain = sample.bytes() * (target - sample.queueMillis()) / (target + sample.baseMillis());
-      bytes += now < fullUntil ? gain / 2 : sample.bytes();
+    } else if (wasUsed && queueMillis < target) {
+      long gain = sample.bytes() * (target - queueMillis) / (target + sample.usualMillis());
+      bytes += isFull(now) ? gain / 2 : sample.bytes();
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.tallymark.node.line;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.FullLine;
 import dev.tallymark.node.Host;
@@ -11,19 +9,23 @@ import dev.tallymark.node.Precedence;
 import dev.tallymark.node.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The scheduler of a site's line. What has been handed to a socket can be neither passed nor taken
- * back, so it hands over only a {@link LineWindow} of bytes, and the rest waits here in the order
- * of {@link Precedence}. Long messages leave in pieces, and short ones for one node in a bundle.
- * Marks follow the bytes, and their receipts from each node's {@link LineEnd} make room.
+ * back, so it hands over only as much as the {@link Windows} allow, and the rest waits here in the
+ * order of {@link Precedence}. Long messages leave in pieces, and short ones for one node in a
+ * bundle. Marks follow the bytes, and their receipts from each node's {@link LineEnd} make room.
  *
  * <p>It only delays and drops, as any network may. The lanes' threads share it under its lock, so
  * that a message for which there is room leaves on its sender's thread.
@@ -32,44 +34,49 @@ public final class Uplink implements Line {
   /** What a message takes on the line beside its body. */
   private static final int FRAME_BYTES = 32;
 
-  /** A window is cut into so many pieces, each with a mark. */
-  private static final int PIECES_A_WINDOW = 12;
-
   private static final long LOOK_MILLIS = 25;
 
   /** The critical lane waits for the line to be timed only if holding the others was not enough. */
   private static final long CRITICAL_TIMING_MILLIS = 3_000;
 
+  /** All that one level sends to one node. */
+  private record Claim(Precedence precedence, Windows.Node node) {}
+
+  private enum Outcome {
+    SENT,
+    NODE_IS_FULL,
+    LINE_IS_FULL
+  }
+
   private final Host host;
   private final LineLimits limits;
-  private final LineWindow window;
+  private final Windows windows;
   private final LineMeter meter;
-  private final long firstSerial;
-  private final Map<String, Path> paths = new LinkedHashMap<>();
 
   /** The channels that have something to send, the one whose turn it is first. */
   private final Map<Precedence, LinkedHashSet<Queued>> turns = new EnumMap<>(Precedence.class);
 
+  /** Since when each has waited and sent nothing, the one that has waited longest first. */
+  private final Map<Claim, Long> starved = new LinkedHashMap<>();
+
   private long lastName;
-  private boolean isBlocked;
   private boolean isGathering;
-  private long drainingSince = Long.MAX_VALUE;
+  private long shareDue;
   private long lookDue = Long.MAX_VALUE;
 
   public Uplink(Host host, LineLimits limits) {
     this.host = host;
     this.limits = limits;
-    window = new LineWindow(limits, now());
+    lastName = host.random().nextInt(Integer.MAX_VALUE);
+    windows = new Windows(limits, lastName, now());
     meter = new LineMeter(now());
-    firstSerial = host.random().nextInt(Integer.MAX_VALUE);
-    lastName = firstSerial;
+    shareDue = now();
     host.network().listen(Topic.LINE, this::receive);
   }
 
   @Override
   public synchronized Channel channel(String to, Topic topic, Precedence precedence) {
-    Path path = paths.computeIfAbsent(to, _ -> new Path(limits, firstSerial, now()));
-    return new Queued(to, topic, precedence, path);
+    return new Queued(topic, new Claim(precedence, windows.of(to, now())));
   }
 
   @Override
@@ -88,60 +95,100 @@ public final class Uplink implements Line {
   }
 
   private synchronized void receive(String from, byte[] body) {
-    if (LineMessage.decode(body) instanceof LineMessage.Receipt(long serial)
-        && paths.get(from) instanceof Path path) {
-      long now = now();
-      long base = path.knownBaseMillis();
-      path.receipt(serial, now)
-          .filter(sample -> sample.bytes() > 0)
-          .ifPresent(sample -> window.receipted(sample, othersMillis(path, sample), now));
-      if (path.knownBaseMillis() > base + limits.queueMillis()) {
-        window.forgetQueue();
-      }
-      // Even the least window has a queue, or else the line is longer. An empty line will tell.
-      if (window.isLeast() && path.needsTiming(now)) {
-        drainingSince = Math.min(drainingSince, now);
-      }
+    if (LineMessage.decode(body) instanceof LineMessage.Receipt(long serial)) {
+      windows.receipt(from, serial, now());
       sendWhatFits();
     }
   }
 
-  private long othersMillis(Path own, Path.Sample sample) {
-    return paths.values().stream()
-        .filter(path -> !path.equals(own))
-        .mapToLong(path -> path.queueMillisSince(sample.sentAt()))
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
   private void sendWhatFits() {
     long now = now();
-    List<Precedence> blocked = new ArrayList<>(0);
-    for (Map.Entry<Precedence, LinkedHashSet<Queued>> level : turns.entrySet()) {
-      while (nextOf(level.getValue(), now) instanceof Queued channel) {
-        if (!blocked.isEmpty() || !channel.sendSome(now)) {
-          blocked.add(level.getKey());
-          break;
-        }
-        markIfFilling(now);
+    boolean awaitsLateReceipts = false;
+    for (Windows.Node node : windows.nodes()) {
+      awaitsLateReceipts |= node.path.repeatLost(now);
+    }
+    sendShare(now);
+    Set<Claim> waiting = sendInOrder(now);
+    starved.keySet().retainAll(waiting);
+    List<Precedence> heldBack = new ArrayList<>(0);
+    for (Claim claim : waiting) {
+      starved.putIfAbsent(claim, now);
+      if (!claim.node.isSlow(now) && !heldBack.contains(claim.precedence)) {
+        heldBack.add(claim.precedence);
       }
     }
-    meter.note(blocked, now);
-    isBlocked = !blocked.isEmpty();
+    meter.note(heldBack, now);
     markIfFilling(now);
-    if (isBlocked) {
+    if (!starved.isEmpty() || awaitsLateReceipts) {
       lookWithin(LOOK_MILLIS, now);
     } else if (now + limits.silenceMillis() < lookDue
-        && paths.values().stream().anyMatch(path -> isWanted(path, now))) {
+        && windows.nodes().stream().anyMatch(node -> isWanted(node, now))) {
       lookWithin(limits.silenceMillis(), now);
     }
   }
 
-  private boolean isWanted(Path path, long now) {
-    return path.isAwaited(now)
-        || (path.isSilent(now)
+  /** Returns those that are left waiting. */
+  private Set<Claim> sendInOrder(long now) {
+    var full = new HashSet<Windows.Node>();
+    var waiting = new LinkedHashSet<Claim>();
+    for (LinkedHashSet<Queued> level : turns.values()) {
+      while (nextOf(level, one -> !waiting.contains(one.claim), now) instanceof Queued channel) {
+        Windows.Node node = channel.claim.node;
+        Outcome outcome = full.contains(node) ? Outcome.NODE_IS_FULL : channel.sendSome(false, now);
+        if (outcome == Outcome.SENT) {
+          markIfFilling(now);
+          continue;
+        }
+        waiting.add(channel.claim);
+        for (Windows.Node other : windows.nodes()) {
+          if (outcome == Outcome.LINE_IS_FULL
+              ? node.sharesQueueWith(other, now)
+              : node.equals(other)) {
+            full.add(other);
+          }
+        }
+      }
+    }
+    return waiting;
+  }
+
+  /**
+   * Now and then one piece goes out of turn, and beyond the windows if no room comes. So no lane
+   * stands still, and a node that is sent nothing can show that the queue is not on the site's
+   * line.
+   */
+  private void sendShare(long now) {
+    if (now < shareDue || starved.isEmpty()) {
+      return;
+    }
+    long patience = limits.shareMillis() / 2;
+    starved.entrySet().stream()
+        .filter(each -> now - each.getValue() >= patience)
+        .filter(each -> !each.getKey().node.isDraining(0, now))
+        .min(Comparator.comparing(each -> each.getKey().node.path.awaitsReceipt()))
+        .ifPresent(
+            longest -> {
+              Claim claim = longest.getKey();
+              boolean isOverdue =
+                  now - Math.max(shareDue, longest.getValue() + patience) >= patience;
+              if (nextOf(levelOf(claim), one -> one.claim.equals(claim), now) instanceof Queued next
+                  && next.sendSome(isOverdue, now) == Outcome.SENT) {
+                shareDue = now + limits.shareMillis();
+                markIfUnmarked(claim.node, 1, now);
+              }
+            });
+  }
+
+  private LinkedHashSet<Queued> levelOf(Claim claim) {
+    return turns.computeIfAbsent(claim.precedence, _ -> new LinkedHashSet<>());
+  }
+
+  private boolean isWanted(Windows.Node node, long now) {
+    return node.path.isAwaited(now)
+        || (node.path.isSilent(now)
             && turns.values().stream()
                 .flatMap(Collection::stream)
-                .anyMatch(one -> one.path.equals(path)));
+                .anyMatch(one -> one.claim.node.equals(node)));
   }
 
   private void lookWithin(long millis, long now) {
@@ -152,13 +199,13 @@ public final class Uplink implements Line {
     }
   }
 
-  private @Nullable Queued nextOf(Collection<Queued> channels, long now) {
+  private @Nullable Queued nextOf(Collection<Queued> channels, Predicate<Queued> which, long now) {
     for (var each = channels.iterator(); each.hasNext(); ) {
       Queued channel = each.next();
       channel.queue.dropRepliesDueBefore(now);
       if (channel.queue.isEmpty()) {
         each.remove();
-      } else if (!channel.path.isSilent(now)) {
+      } else if (!channel.path.isSilent(now) && which.test(channel)) {
         return channel;
       }
     }
@@ -167,19 +214,17 @@ public final class Uplink implements Line {
 
   /** Marks are spread among the bytes, so that room comes back as steadily as the line sends. */
   private void markIfFilling(long now) {
-    long ahead = bytesOnLine(now);
-    long room = window.bytes(now);
-    // What stays unmarked to all nodes together is less than two pieces.
-    long worthAMark = Math.min(pieceBytes(now), 2 * pieceBytes(now) / Math.max(1, paths.size()));
-
-    for (Map.Entry<String, Path> each : paths.entrySet()) {
-      Path path = each.getValue();
-
-      if ((isBlocked || 2 * ahead >= room)
-          && path.unmarked(now) >= worthAMark
-          && !path.isSilent(now)) {
-        sendMark(each.getKey(), path.mark(ahead, now, () -> {}), Optional.empty());
+    boolean isFilling = !starved.isEmpty() || windows.isHalfFull(now);
+    for (Windows.Node node : windows.nodes()) {
+      if (isFilling || node.isHalfFull(now) || node.isWitness(now)) {
+        markIfUnmarked(node, node.bytesWorthAMark(now), now);
       }
+    }
+  }
+
+  private void markIfUnmarked(Windows.Node node, long leastBytes, long now) {
+    if (node.path.unmarked(now) >= leastBytes && !node.path.isSilent(now)) {
+      sendMark(node, node.path.mark(windows.bytesOnLine(now), now, null), Optional.empty());
     }
   }
 
@@ -190,40 +235,42 @@ public final class Uplink implements Line {
     }
     lookDue = Long.MAX_VALUE;
     long now = now();
-    paths.forEach(
-        (node, path) -> {
-          if (isWanted(path, now)) {
-            path.askAgain(now).ifPresent(serial -> sendMark(node, serial, Optional.empty()));
-          }
-        });
+    for (Windows.Node node : windows.nodes()) {
+      if (isWanted(node, now)) {
+        node.path.askAgain(now).ifPresent(serial -> sendMark(node, serial, Optional.empty()));
+      }
+    }
     sendWhatFits();
   }
 
-  private long pieceBytes(long now) {
-    return Math.max(limits.pieceBytes(), window.bytes(now) / PIECES_A_WINDOW);
-  }
-
-  private void timeEmptyLine(long now) {
-    boolean wasDrained = drainingSince != Long.MAX_VALUE;
-    drainingSince = Long.MAX_VALUE;
-    paths.forEach(
-        (node, path) -> {
-          if (path.beginsTiming(now, wasDrained)) {
-            sendMark(node, path.mark(0, now, () -> {}), Optional.empty());
-          }
-        });
-  }
-
-  private void sendMark(String to, long serial, Optional<LineMessage.Piece> piece) {
-    host.network().send(to, Topic.LINE, new LineMessage.Mark(serial, piece).encode());
-  }
-
-  private long bytesOnLine(long now) {
-    long bytes = 0;
-    for (Path path : paths.values()) {
-      bytes += path.bytesOnLine(now);
+  /** One node gets a train, and last, or on a thin line the marks would time each other. */
+  private void timeEmptyWay(Windows.Node first, long now) {
+    boolean wasDrained = first.endDraining(now);
+    Windows.Node inDoubt = null;
+    for (Windows.Node node : windows.nodes()) {
+      if (!first.sharesQueueWith(node, now)) {
+        continue;
+      }
+      if (inDoubt == null && wasDrained && node.path.needsTiming(now)) {
+        inDoubt = node;
+      } else if (node.beginsTiming(wasDrained, now)) {
+        sendTrain(node, 1, now);
+      }
     }
-    return bytes;
+    if (inDoubt != null && inDoubt.beginsTiming(true, now)) {
+      sendTrain(inDoubt, RoundTrips.MARKS_A_TRAIN, now);
+    }
+  }
+
+  private void sendTrain(Windows.Node node, int marks, long now) {
+    long serial = node.path.beginTrain(marks, now);
+    for (int i = 0; i < marks; i++) {
+      sendMark(node, serial + i, Optional.empty());
+    }
+  }
+
+  private void sendMark(Windows.Node to, long serial, Optional<LineMessage.Piece> piece) {
+    host.network().send(to.name, Topic.LINE, new LineMessage.Mark(serial, piece).encode());
   }
 
   private long now() {
@@ -233,18 +280,18 @@ public final class Uplink implements Line {
   private final class Queued implements Channel {
     final String to;
     final Topic topic;
-    final Precedence precedence;
+    final Claim claim;
     final Path path;
     final ChannelQueue queue;
 
     /** Where its last message ends among the bytes of its path. */
     long sentThrough;
 
-    Queued(String to, Topic topic, Precedence precedence, Path path) {
-      this.to = to;
+    Queued(Topic topic, Claim claim) {
+      to = claim.node.name;
       this.topic = topic;
-      this.precedence = precedence;
-      this.path = path;
+      this.claim = claim;
+      path = claim.node.path;
       queue = new ChannelQueue(topic);
     }
 
@@ -307,39 +354,40 @@ public final class Uplink implements Line {
     }
 
     private void awaitTurn() {
-      turns.computeIfAbsent(precedence, _ -> new LinkedHashSet<>()).add(this);
+      levelOf(claim).add(this);
     }
 
-    /** Sends the next message or a piece of it. False if there is no room. */
-    boolean sendSome(long now) {
-      long ahead = bytesOnLine(now);
-      boolean isCritical = precedence == Precedence.CRITICAL;
-      long allowed = window.bytes(now) + (isCritical ? limits.criticalBytes() : 0);
-      long room = allowed - ahead - FRAME_BYTES;
+    /** Sends the next message or a piece of it, if there is room. */
+    Outcome sendSome(boolean ignoresWindows, long now) {
+      Windows.Node node = claim.node;
+      boolean isCritical = claim.precedence == Precedence.CRITICAL;
+      long beyond = (isCritical ? limits.criticalBytes() : 0) - FRAME_BYTES;
+      long piece = node.pieceBytes(now);
+      long lineRoom = node.lineRoom(now) + beyond;
+      long room = ignoresWindows ? piece : Math.min(lineRoom, node.ownRoom(now) + beyond);
       int rest = queue.nextBytes();
-      long piece = pieceBytes(now);
       int bytes = rest <= Math.min(room, 2 * piece) ? rest : (int) Math.min(rest, piece);
-      boolean isEmpty =
-          ahead == 0 && paths.values().stream().allMatch(one -> one.isSurelyOffLine(now));
-      boolean drains = !isEmpty && now - (isCritical ? CRITICAL_TIMING_MILLIS : 0) >= drainingSince;
-      if (bytes > room || drains) {
-        return false;
-      }
-      if (isEmpty) {
-        timeEmptyLine(now);
+      boolean isEmpty = node.hasEmptyWay(now);
+      if (!isEmpty && node.isDraining(isCritical ? CRITICAL_TIMING_MILLIS : 0, now)) {
+        return Outcome.LINE_IS_FULL;
+      } else if (bytes > room) {
+        return bytes > lineRoom ? Outcome.LINE_IS_FULL : Outcome.NODE_IS_FULL;
+      } else if (isEmpty) {
+        timeEmptyWay(node, now);
       }
       if (bytes == rest && queue.isBetweenMessages()) {
         sendWhole(Math.min(room, 2 * piece), now);
       } else {
         LineMessage.Piece part = queue.takePiece(bytes, ++lastName);
         count(part.bytes().length, now);
-        long serial = path.mark(bytesOnLine(now), now, queue.ifLost(part, this::awaitTurn));
-        sendMark(to, serial, Optional.of(part));
+        Runnable ifLost = queue.ifLost(part, this::awaitTurn);
+        sendMark(node, path.mark(windows.bytesOnLine(now), now, ifLost), Optional.of(part));
       }
       if (queue.isBetweenMessages()) {
-        turns.computeIfAbsent(precedence, _ -> new LinkedHashSet<>()).addLast(this);
+        levelOf(claim).addLast(this);
       }
-      return true;
+      starved.remove(claim);
+      return Outcome.SENT;
     }
 
     /** Short messages of its level for the same node go with it, up to so many bytes in all. */
@@ -349,7 +397,7 @@ public final class Uplink implements Line {
       var senders = new ArrayList<Queued>();
       long left = mostBytes - bodies.getFirst().length;
       if (bodies.getFirst().length <= limits.pieceBytes()) {
-        for (Queued other : requireNonNull(turns.get(precedence))) {
+        for (Queued other : levelOf(claim)) {
           other.queue.dropRepliesDueBefore(now);
           while (other.path.equals(path)
               && other.topic == topic

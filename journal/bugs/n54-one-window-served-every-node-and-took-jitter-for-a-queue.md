@@ -1,0 +1,37 @@
+# N54: one window served every tally node, and took jitter for a queue
+
+**Found by** an independent, model-written test of a site and its line, on real processes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Under delays of 0 to 200 ms, the normal lane of a hub moved by 1 s in 60 | The line's base was its quickest round trip, so all others seemed to have met a queue, and the window stayed at 2.5 kB. Each piece that was overtaken was sent again | `RoundTrips` keeps the jitter beside the base. A piece is lost only once it has been overtaken for longer |
+| A twin behind 1 Mbit/s held the healthy twin's backfill and normal lane for 80 s | Its bytes filled the one window, and the healthy node was sent nothing that could show whose queue it was | `Windows` gives each node its own. A node that meets a queue while another meets none leaves the line's window. Up to twice a second a piece goes out of turn, and a node that gets only seals is asked for a receipt |
+| A background report delayed the normal lane by 30 s, and the critical one by 17, through a small depot on 256 kbit/s | Its values ranked above both. And each request went to two depots, so it filled the thin one's way down, where the receipts waited behind it | A twin's values rank as its lane does. While a twin asks for much, `BulkDiscloser` names the one depot that gets it |
+
+**Tests.** The three tests of `UnevenLinesTest` were marked as known bugs, and now allow a lag of 3 s where they allowed 10. `UplinkTest` has jitter of four kinds, a slow node, the share, and random changes of two lines. Each rule has a mutant. That of a dead node needed a stricter test, since the shares now free a thin line by themselves.
+`UplinkTest.whatIsOutOfDateWhileItWaitsNeverLeaves` counted on a reply getting no share at all. It now puts a long message before that reply, and demands the same of it.
+
+| on real processes, where calm is 2 s | as it was found | after, in one run |
+| --- | --- | --- |
+| the normal lane's lag after 60 s of those delays, at 5,560 scans a second | over 55 s, at 1,100 | 2.0 s |
+| a critical backfill is live at the healthy twin, beside a slow first twin | 80 s | 5 s |
+| the healthy twin's normal lane, beside a slow second twin | over 54 s behind | 1.9 s |
+| beside the background report | 28 and 30 s behind | 2.1 s |
+| while that report backfills 500,000 scans | the critical lane 17 s, in an earlier form of the script | critical 3.2 s, normal 4.7 s |
+
+## What failed on the way
+All of this was in the simulator.
+
+| try | result | cause |
+| --- | --- | --- |
+| Take any node's quick receipt as proof that another is slow | A critical message took 901 ms on a thin line, for 200 | The first timing of that node had itself waited in the queue. Only a node that was timed on an empty line can tell |
+| Let a slow node keep its window, beside the line's | An alert waited 639 ms, for 450 | On a thin line the verdict is sometimes wrong, and the two windows then added up. It now takes its bytes out of the line's |
+| Time the jitter with 8 marks at every node | Estimates were often too low, and on a thin line the marks timed each other | One node gets 24, and what they could cause themselves does not count |
+| A share beyond the windows, always | 204 ms for 200 | It now waits 250 ms for room first |
+| End all draining when a node is found slow | A node whose verdict changed at each receipt was never timed | The line and a slow node now drain apart |
+
+## Cost, and what is left
+- The shares take up to 7.5% of a line of 256 kbit/s from the higher lanes, and add a piece to its queue.
+- While a twin asks for much, a stall of its one depot costs it 250 ms or more, which the second used to hide. An office is not affected. A twin's first long request takes one more round trip.
+- Jitter whose messages overtake each other, as the fault proxy's do, is known within 5 s in all of 120 seeds. Jitter that keeps the order, as TCP does, looks just like a queue until the line has been drained and timed. At 2 MB/s, a lane was still behind after 45 s in 1 or 2 of 100 seeds.
+  Each estimate is only the slowest of 24 marks. Asking whether the delay falls when the window does would need no draining, and was not tried.

@@ -1,0 +1,215 @@
+package dev.tallymark.node.line;
+
+import dev.tallymark.node.LineLimits;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * How much more a site may send to each node. All nodes share the line's window, and each has its
+ * own within that. A queue that all of them meet is the line's, and the rest is the node's own.
+ *
+ * <p>A node is <i>slow</i> while it meets a queue and another meets none. Its bytes wait somewhere
+ * else than on the site's line, so they take no room there, and only its own window holds it.
+ */
+final class Windows {
+  final class Node {
+    final String name;
+    final Path path;
+    private final LineWindow own;
+    private long slowUntil = Long.MIN_VALUE;
+
+    // How many receipts in a row have shown a queue, and when the first one's mark left.
+    private long queuedSamples;
+    private long queuedSince;
+
+    /** Else its usual round trip may include a queue. */
+    private boolean isTimedOnEmptyLine;
+
+    /** As the line's, while it is slow. */
+    private long ownDrainingSince = Long.MAX_VALUE;
+
+    private Node(String name, long now) {
+      this.name = name;
+      path = new Path(limits, firstSerial, now);
+      own = new LineWindow(limits, now);
+    }
+
+    boolean isSlow(long now) {
+      return now < slowUntil;
+    }
+
+    long ownRoom(long now) {
+      return own.bytes(now) - path.bytesOnLine(now);
+    }
+
+    long lineRoom(long now) {
+      return isSlow(now) ? Long.MAX_VALUE / 2 : line.bytes(now) - bytesOnLine(now);
+    }
+
+    long pieceBytes(long now) {
+      long window = isSlow(now) ? own.bytes(now) : Math.min(own.bytes(now), line.bytes(now));
+      return Math.max(limits.pieceBytes(), window / PIECES_A_WINDOW);
+    }
+
+    /** What stays unmarked to all nodes together is less than two pieces. */
+    long bytesWorthAMark(long now) {
+      if (isWitness(now)) {
+        return 1;
+      }
+      long share = 2 * Math.max(limits.pieceBytes(), line.bytes(now) / PIECES_A_WINDOW);
+      return Math.min(pieceBytes(now), share / nodes.size());
+    }
+
+    boolean isHalfFull(long now) {
+      return 2 * path.bytesOnLine(now) >= own.bytes(now);
+    }
+
+    /** Whether its next receipt is needed to tell whose queue it is. */
+    boolean isWitness(long now) {
+      return (now < anySlowUntil || line.isFull(now))
+          && !isSlow(now)
+          && !path.awaitsReceipt()
+          && path.queueMillisSince(Long.MIN_VALUE, now - WITNESS_MILLIS) == Long.MAX_VALUE;
+    }
+
+    boolean isDraining(long forMillis, long now) {
+      return now - forMillis >= (isSlow(now) ? ownDrainingSince : drainingSince);
+    }
+
+    /** Its way is empty. Returns whether it was emptied to be timed. */
+    boolean endDraining(long now) {
+      boolean wasDrained = isDraining(0, now);
+      ownDrainingSince = Long.MAX_VALUE;
+      drainingSince = isSlow(now) ? drainingSince : Long.MAX_VALUE;
+      return wasDrained;
+    }
+
+    boolean beginsTiming(boolean wasDrained, long now) {
+      if (path.awaitsReceipt() || !path.trips.beginsTiming(now, wasDrained)) {
+        return false;
+      }
+      isTimedOnEmptyLine =
+          !isSlow(now) || nodes.values().stream().allMatch(one -> one.path.isSurelyOffLine(now));
+      return true;
+    }
+
+    /** Whether nothing that could delay a message to this node is on its way. */
+    boolean hasEmptyWay(long now) {
+      for (Node other : nodes.values()) {
+        if (sharesQueueWith(other, now) && !other.path.isSurelyOffLine(now)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    boolean sharesQueueWith(Node other, long now) {
+      return equals(other) || !(isSlow(now) || other.isSlow(now));
+    }
+  }
+
+  /** A window is cut into so many pieces, each with a mark. */
+  private static final int PIECES_A_WINDOW = 12;
+
+  /** A node must have met a queue so often in a row, to be found slow. */
+  private static final int SLOW_SAMPLES = 4;
+
+  /** While a queue stands, even a node that gets only seals is asked for a receipt this often. */
+  private static final long WITNESS_MILLIS = 500;
+
+  private final LineLimits limits;
+  private final long firstSerial;
+  private final LineWindow line;
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private long anySlowUntil = Long.MIN_VALUE;
+
+  /** Since when the line has been wanted empty, to be timed. */
+  private long drainingSince = Long.MAX_VALUE;
+
+  Windows(LineLimits limits, long firstSerial, long now) {
+    this.limits = limits;
+    this.firstSerial = firstSerial;
+    line = new LineWindow(limits, now);
+  }
+
+  Node of(String name, long now) {
+    return nodes.computeIfAbsent(name, _ -> new Node(name, now));
+  }
+
+  Collection<Node> nodes() {
+    return nodes.values();
+  }
+
+  long bytesOnLine(long now) {
+    long bytes = 0;
+    for (Node node : nodes.values()) {
+      bytes += node.isSlow(now) ? 0 : node.path.bytesOnLine(now);
+    }
+    return bytes;
+  }
+
+  boolean isHalfFull(long now) {
+    return 2 * bytesOnLine(now) >= line.bytes(now);
+  }
+
+  void receipt(String from, long serial, long now) {
+    if (!(nodes.get(from) instanceof Node node)) {
+      return;
+    }
+    long usual = node.path.trips.usualMillis();
+    node.path.receipt(serial, now).ifPresent(sample -> adapt(node, sample, now));
+    if (node.path.trips.usualMillis() > usual + limits.queueMillis()) {
+      line.forgetQueue();
+      node.own.forgetQueue();
+    }
+    // Even the least window has a queue, or else the way is longer. An empty one will tell.
+    LineWindow tightest = node.isSlow(now) ? node.own : line;
+    RoundTrips trips = node.path.trips;
+    boolean isInDoubt = tightest.isLeast() || (tightest.isFull(now) && trips.isJitterInDoubt(now));
+    if ((isInDoubt && node.path.needsTiming(now)) || (line.isFull(now) && !trips.wasEverTimed())) {
+      if (node.isSlow(now)) {
+        node.ownDrainingSince = Math.min(node.ownDrainingSince, now);
+      } else {
+        drainingSince = Math.min(drainingSince, now);
+      }
+    }
+  }
+
+  private void adapt(Node node, Path.Sample sample, long now) {
+    long queue = sample.queueMillis();
+    node.queuedSince = node.queuedSamples == 0 ? sample.sentAt() : node.queuedSince;
+    node.queuedSamples = 5 * queue > 4 * limits.queueMillis() ? node.queuedSamples + 1 : 0;
+    long meanwhile = leastQueueBeside(node, node.queuedSince, sample.sentAt(), now);
+    long lately = leastQueueBeside(node, Long.MIN_VALUE, now - 3 * WITNESS_MILLIS, now);
+    if (node.queuedSamples >= SLOW_SAMPLES && meanwhile < limits.queueMillis() / 4) {
+      if (!node.isSlow(now)) {
+        // It takes its part of the line's window with it, so a mistake adds to no queue.
+        node.own.shrinkTo(sample.ahead().onPath());
+        line.shrinkTo(line.bytes(now) - sample.ahead().onPath());
+        line.forgetQueue();
+        drainingSince = Long.MAX_VALUE;
+      }
+      anySlowUntil = node.slowUntil = now + limits.timingMillis();
+    } else if (lately != Long.MAX_VALUE && lately > Math.max(limits.queueMillis() / 2, queue / 3)) {
+      node.slowUntil = Long.MIN_VALUE;
+    }
+    long shared = Math.min(queue, leastQueueBeside(node, Long.MIN_VALUE, sample.sentAt(), now));
+    node.own.receipted(
+        sample, sample.ahead().onPath(), node.isSlow(now) ? queue : queue - shared, now);
+    if (!node.isSlow(now)) {
+      line.receipted(sample, sample.ahead().onLine(), shared, now);
+    }
+  }
+
+  /** That other nodes' receipts have shown since then. Each that can tell has met the line's. */
+  private long leastQueueBeside(Node node, long sentAfter, long cameAfter, long now) {
+    long least = Long.MAX_VALUE;
+    for (Node other : nodes.values()) {
+      if (!other.equals(node) && other.isTimedOnEmptyLine && !other.isSlow(now)) {
+        least = Math.min(least, other.path.queueMillisSince(sentAfter, cameAfter));
+      }
+    }
+    return least;
+  }
+}
