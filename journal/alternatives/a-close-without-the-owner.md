@@ -48,3 +48,25 @@ The figures are p99 waits in ms, of 20,000 closes with one seed.
 - **In the second and fourth the bound halves the p99, and a design that keeps the grace gains a quarter to a third.** None comes near 100 ms. When a machine with 33 members stalls, nearly always one of those sites has a slow third machine, and any close without the stalled one needs its sync.
 - **The bound refuses punctual scans.** One that lies in a stalled owner's socket is closed over at once. Today it has 130 ms of patience and the grace.
 - **The product's share** is the 171 ms on perfect hosts, and that a slow machine doubles the cost of a stall.
+
+## Spin: the spare may grant the pair, at the price of a promise
+With three machines, the spare can choose between two members that give each other up. [The model](the-spare-grants-the-pair.pml) has two facts, one close, and a spare that restarts twice, with its disk or without.
+
+```sh
+spin -DARBITER -a journal/alternatives/the-spare-grants-the-pair.pml && gcc -O2 -DSAFETY -o pan pan.c && ./pan
+```
+
+| switches | what Spin finds |
+| --- | --- |
+| `TODAY NEVER_STUCK` | No error, in 10,329 states |
+| none | **The spare forgets its grant.** One member closes with it, the spare comes back empty, and the other member goes on with it from another log |
+| `ARBITER` | No error, in 25,698 states, or 28,038 if the new pair takes facts before the catalog knows. Only a process that both members have named may grant, and neither goes on with another |
+| `ARBITER NEVER_STUCK` | **A site stops that goes on today.** The spare restarts, and one member is lost before the two have named the new process |
+
+The last is no flaw of the rule. To the survivor, "my partner died as the spare restarted" looks just like "they closed without me, and then my partner died and the spare lost that". Today the catalog tells the two apart, since nothing happens before it knows.
+So a power cut of two machines, of which one stays dead, would stop the site for an operator. The twins could be asked in the catalog's place, but a dead twin may be the only one that saw the close.
+
+## The decision
+It stays out. It would weaken "a spare takes its place", for a quarter to a third of the p99 on hosts where the target is missed either way. The model leaves out restarts of members, several epochs and the ledger, which could only add rules.
+
+**What would reach 100 ms** is hosts that stall less than once in ten hours each, and no slow machine left in any site. On the hosts of those runs, it would take a fourth machine at each site, so that two quick ones are always left, and quieter hosts at the centre. That is reasoned, and was not modelled.
