@@ -25,6 +25,18 @@ class MemoryPoolTest {
   }
 
   @Test
+  void aLargeProgramMayReadAheadByItsShareOfTheMemoryThatIsLeft() {
+    var roomy = new MemoryPool(Quotas.DEFAULT, 16L << 30);
+    RunawayGuard large = honest(roomy, 1_000);
+    RunawayGuard small = honest(roomy, 1);
+    assertThat(large.readAheadBytes()).isBetween(1_000 * MIB, roomy.freeBytes() / 4);
+    assertThat(small.readAheadBytes()).isEqualTo(32 * MIB);
+
+    var _ = honest(roomy, 7_700);
+    assertThat(large.readAheadBytes()).isEqualTo(32 * MIB);
+  }
+
+  @Test
   void theLargestIsStoppedWhenAllTogetherAreTooLarge() {
     RunawayGuard large = honest(50);
     RunawayGuard small = honest(30);

@@ -133,6 +133,7 @@ final class Evaluations {
   private final Runnable again;
   private PerProgram<StageCuts> inputs = new PerProgram<>(StageCuts.NONE);
   private Present present = Present.of(List.of());
+  private long closedAt = Long.MIN_VALUE;
   private long urgentSince = Long.MIN_VALUE;
   private long urgentUntil = Long.MIN_VALUE;
   private boolean hasUrgentCut;
@@ -309,7 +310,7 @@ final class Evaluations {
   /**
    * Whether the last depot has just closed. Live answers then take several messages, each of which
    * waits for the end of a turn, so backfills take short ones. Closes that keep coming do not
-   * prolong that.
+   * prolong that, and nor do later stages that pass it on late, or a busy twin would always hurry.
    */
   boolean arePassingOnAClose() {
     return clock.steadyMillis() < urgentSince + URGENT_MILLIS;
@@ -336,8 +337,11 @@ final class Evaluations {
     Present before = present;
     present = Present.of(newer.values());
     long now = clock.steadyMillis();
+    if (present.hasNewCloseSince(before)) {
+      urgentSince = now < closedAt + URGENT_MILLIS ? urgentSince : now;
+      closedAt = now;
+    }
     if (!present.equals(before)) {
-      urgentSince = now < urgentUntil ? urgentSince : now;
       urgentUntil = now + URGENT_MILLIS;
     }
     hasUrgentCut |= now < urgentUntil;

@@ -32,6 +32,12 @@ record Present(List<LongList> byStage) {
     return new Present(byStage);
   }
 
+  /** Whether the depots have moved it, and not only some shard's later stages. */
+  boolean hasNewCloseSince(Present before) {
+    return !byStage.isEmpty()
+        && (before.byStage.isEmpty() || !byStage.getFirst().equals(before.byStage.getFirst()));
+  }
+
   /** Whether a program that has finished those cuts has history to work through. */
   boolean isFarAheadOf(StageCuts finished) {
     for (int stage = 1; stage <= byStage.size() && finished.at(stage) instanceof Cut cut; stage++) {

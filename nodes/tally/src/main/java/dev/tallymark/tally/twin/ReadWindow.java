@@ -88,9 +88,11 @@ final class ReadWindow {
 
   /**
    * Takes the close at which the hindmost stage lags, and says whether that is worth waiting for.
+   *
+   * @param isAtWork whether that stage is working towards a later one, and so waits for no shard
    */
-  boolean isWorthWaitingFor(long lag, long nowMillis) {
-    if (lag != lastLag) {
+  boolean isWorthWaitingFor(long lag, boolean isAtWork, long nowMillis) {
+    if (lag != lastLag || isAtWork) {
       lastLag = lag;
       lagMovedAt = nowMillis;
     }

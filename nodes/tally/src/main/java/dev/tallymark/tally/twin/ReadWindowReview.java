@@ -77,9 +77,17 @@ final class ReadWindowReview {
             ? known
             : waitsOf(evaluation, last, given, waitsForAll);
     newWaits.put(evaluation, waits);
-    return evaluation.readWindow().isWorthWaitingFor(waits.lag, clock.steadyMillis())
+    return evaluation
+            .readWindow()
+            .isWorthWaitingFor(waits.lag, isAtWork(evaluation), clock.steadyMillis())
         ? Math.min(waits.lag, waits.awaited)
         : waits.awaited;
+  }
+
+  private boolean isAtWork(Evaluation one) {
+    return !one.isAtRest()
+        && one.gauge().read(evaluations.finished(one.id()))
+            < one.gauge().read(evaluations.inputOf(one.id()));
   }
 
   private Waits waitsOf(

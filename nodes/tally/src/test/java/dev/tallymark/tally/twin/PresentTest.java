@@ -31,6 +31,21 @@ class PresentTest {
     assertThat(Present.of(List.of(closed(NOW + 1, NOW + 1)))).isNotEqualTo(present);
   }
 
+  @Test
+  void aLaterStageThatPassesACloseOnMakesNoNewClose() {
+    Present before = staged(NOW, NOW - 1_000);
+
+    assertThat(staged(NOW, NOW).hasNewCloseSince(before)).isFalse();
+    assertThat(staged(NOW + 1_000, NOW - 1_000).hasNewCloseSince(before)).isTrue();
+  }
+
+  private static Present staged(long... closes) {
+    return Present.of(
+        List.of(
+            StageCuts.of(
+                closes.length, stage -> closed(closes[stage - 1], closes[stage - 1]).at(1))));
+  }
+
   private static StageCuts closed(long hub, long other) {
     var roster = new Roster(List.of("d000", "d001"));
     return StageCuts.of(1, _ -> new Cut(roster, Math.max(hub, other), new long[][] {{hub, other}}));
