@@ -48,6 +48,7 @@ public final class FakeFiles {
   private long capacity = Long.MAX_VALUE;
   private long bytes;
   private boolean deniesRoom;
+  private boolean stallsSyncs;
   private long minMillis = 1;
   private long maxMillis = 3;
 
@@ -93,6 +94,11 @@ public final class FakeFiles {
   public void setMillis(long min, long max) {
     minMillis = min;
     maxMillis = max;
+  }
+
+  /** From now on no sync ends. */
+  public void stallSyncs() {
+    stallsSyncs = true;
   }
 
   /** Changes one byte, also under the eyes of a node that has mapped the file. */
@@ -223,6 +229,9 @@ public final class FakeFiles {
     @Override
     public void sync(Collection<StoredFile> files, Consumer<List<StoredFile>> done) {
       var wanted = List.copyOf(files);
+      if (stallsSyncs) {
+        return;
+      }
       later(
           () -> {
             wanted.forEach(file -> unsynced.remove(nameOf(file)));

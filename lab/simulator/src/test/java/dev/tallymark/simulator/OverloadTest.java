@@ -71,9 +71,9 @@ class OverloadTest {
     edits.add(
         new Edit(
             "engine/run/StageEngine",
-            "inboxBytes += tuple.values().length;",
+            "inbox.add(addressed(relation, tuple));",
             """
-            inboxBytes += tuple.values().length;
+            inbox.add(addressed(relation, tuple));
             if (inbox.size() > 3_000) throw new AssertionError("tuples pile up");
             """));
     assertThat(new MutatedSystem(edits, List.of(scene)).test(scene)).isEmpty();

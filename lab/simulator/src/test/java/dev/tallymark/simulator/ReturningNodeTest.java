@@ -36,7 +36,6 @@ class ReturningNodeTest {
 
   /** No heap runs out here. The queue shows in that the program is stopped for its memory. */
   @Test
-  @KnownBug("the twins that have stopped")
   void theRowsThatItMissedComeNoFasterThanItsMemoryAllows() {
     var fleet = new ScriptedFleet(1, 2, 2, Quotas.DEFAULT, _ -> 4 * MIB);
     Deployment program = fleet.deploy("two", TWO_STAGES);

@@ -38,7 +38,7 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
-import dev.tallymark.tally.exchange.Trail;
+import dev.tallymark.tally.exchange.Receipt;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.ReplaceOutcome;
@@ -445,7 +445,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public boolean isReplayable() {
-    return catalog.current().isReplayable() && sites.allServe() && isWhole();
+    return catalog.current().isReplayable() && sites.allServe() && hasAllItsCopies();
   }
 
   @Override
@@ -460,6 +460,25 @@ public final class TallyNode implements Tally {
 
   @Override
   public boolean isWhole() {
+    return hasAllItsCopies() && lags().isEmpty();
+  }
+
+  private List<String> lags() {
+    var lags = new ArrayList<String>();
+    for (PlacedShard shard : catalog.current().everyShard()) {
+      for (Lane lane : shard.generation().lanes()) {
+        if (shard.twins().contains(host.name())) {
+          answers
+              .find(lane)
+              .flatMap(found -> found.lagBehindOtherTwins(shard.number()))
+              .ifPresent(lag -> lags.add(new LaneShard(lane, shard.number()) + ": " + lag));
+        }
+      }
+    }
+    return lags;
+  }
+
+  private boolean hasAllItsCopies() {
     return answers.areWhole()
         && hosted.copiers().stream().allMatch(copier -> copier.goals().areAllHere())
         && catalog.current().everyShard().stream()
@@ -482,7 +501,7 @@ public final class TallyNode implements Tally {
       }
     }
     hosted.copiers().forEach(copier -> copier.awaited().ifPresent(steps::add));
-    return steps;
+    return steps.isEmpty() ? lags() : steps;
   }
 
   private boolean isGood(Generation generation, int shard) {
@@ -789,7 +808,7 @@ public final class TallyNode implements Tally {
   private void receiveSaved(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    hand(route.sender(), twin -> twin.saved(route.to(), from, Trail.read(in)));
+    hand(route.sender(), twin -> twin.saved(route.to(), from, Receipt.read(in)));
   }
 
   private void receiveNote(String from, byte[] body) {

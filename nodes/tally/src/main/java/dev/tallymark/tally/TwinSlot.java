@@ -130,7 +130,7 @@ final class TwinSlot {
     return state instanceof Running running ? Optional.of(running.twin) : Optional.empty();
   }
 
-  /** As of a second ago at most. Any thread may ask. */
+  /** See {@link Twin#couldServeAlone}. As of a second ago at most. Any thread may ask. */
   boolean wasGood() {
     return wasGood;
   }
@@ -261,7 +261,7 @@ final class TwinSlot {
     if (state instanceof Running running) {
       mend(running);
     }
-    wasGood = isGood();
+    wasGood = twin().filter(Twin::couldServeAlone).isPresent();
     if (wasGood || !isPlaced()) {
       awaited.end();
     } else {

@@ -97,7 +97,10 @@ public final class PooledWorkers implements Workers {
 
   private final class Phase {
     private final int tasks;
-    private final Task task;
+
+    /** Dropped at the end: recruits may wait behind a long merge, and must not keep its data. */
+    private Task task;
+
     private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger ended = new AtomicInteger();
     private final Semaphore allEnded = new Semaphore(0);
@@ -111,6 +114,7 @@ public final class PooledWorkers implements Workers {
     void complete() {
       work(0);
       allEnded.acquireUninterruptibly();
+      task = (_, _) -> {};
       if (failure.get() instanceof Runnable rethrow) {
         rethrow.run();
       }

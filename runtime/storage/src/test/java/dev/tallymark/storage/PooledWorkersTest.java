@@ -3,6 +3,7 @@ package dev.tallymark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,6 +54,23 @@ class PooledWorkersTest {
     for (int phase = 0; phase < 200; phase++) {
       allWorkersRunAtOnce();
     }
+  }
+
+  @Test
+  void recruitsThatWaitInABusyPoolKeepNothingOfTheirPhase() {
+    var queued = new ArrayList<Runnable>();
+    WeakReference<int[]> batch = runPhase(new PooledWorkers(queued::add, COUNT));
+    for (int tries = 0; tries < 100 && !batch.refersTo(null); tries++) {
+      System.gc();
+    }
+    assertThat(batch.refersTo(null)).isTrue();
+    assertThat(queued).isNotEmpty();
+  }
+
+  private static WeakReference<int[]> runPhase(Workers busy) {
+    int[] batch = new int[COUNT];
+    busy.run(COUNT, (task, _) -> batch[task]++);
+    return new WeakReference<>(batch);
   }
 
   @Test

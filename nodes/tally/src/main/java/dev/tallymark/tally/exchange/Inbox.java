@@ -15,10 +15,12 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -47,6 +49,7 @@ public final class Inbox {
   private final Map<TwinName, Floor> refusals = new LinkedHashMap<>();
 
   private final BitSet heard = new BitSet();
+  private final Set<TwinName> heardTwins = new HashSet<>();
   private long refusalsHeard;
   private OptionalLong round = OptionalLong.of(0);
 
@@ -100,6 +103,23 @@ public final class Inbox {
     return links.keySet().stream().allMatch(twin -> heard.get(twin.shard()));
   }
 
+  public boolean hasHeardEveryTwin() {
+    return heardTwins.containsAll(links.keySet());
+  }
+
+  public boolean isReadingWhatItMissed() {
+    return links.keySet().stream().anyMatch(this::isReadingWhatItMissedOf);
+  }
+
+  /** A twin's first seal comes after all that its outbox had when it was asked. */
+  public boolean isReadingWhatItMissedOf(TwinName twin) {
+    return !heardTwins.contains(twin)
+        && !refusals.containsKey(twin)
+        && links.get(twin) instanceof Inlink link
+        && link.isOpen()
+        && link.silentMillis() < TIMES.silentMillis();
+  }
+
   /** The places, to be saved together with the state that they describe, or after it (I4). */
   public void write(Out out) {
     trails.write(out);
@@ -112,10 +132,12 @@ public final class Inbox {
 
   /** Tells the senders what is safe on this node's disk, so that they can trim their outboxes. */
   public void confirm(Trails saved) {
-    for (TwinName twin : links.keySet()) {
-      Out route = target.from(twin.shard()).start();
-      host.network().send(twin.node(), Topic.SAVED, saved.of(twin.shard()).write(route).toBytes());
-    }
+    links.forEach(
+        (twin, link) -> {
+          var receipt = new Receipt(link.opening(), saved.of(twin.shard()));
+          Out route = target.from(twin.shard()).start();
+          host.network().send(twin.node(), Topic.SAVED, receipt.write(route).toBytes());
+        });
   }
 
   public boolean isRefused() {
@@ -236,6 +258,7 @@ public final class Inbox {
       }
       refusals.remove(twin);
       heard.set(twin.shard());
+      heardTwins.add(twin);
       if (trails.of(twin.shard()).add(Place.read(in))) {
         receiver.moved();
       }

@@ -11,11 +11,11 @@ final class Receipts {
   /** A node that is silent for longer copies the answers from a peer when it returns. */
   private static final long GIVE_UP_MILLIS = 900_000;
 
-  private record Receipt(long position, long at) {}
+  private record Word(long position, long at) {}
 
   private final Host host;
   private final boolean mayGiveUp;
-  private final Map<String, Receipt> byNode = new TreeMap<>();
+  private final Map<String, Word> byNode = new TreeMap<>();
 
   /** A twin is never given up here: the catalog replaces it. */
   Receipts(Host host, boolean mayGiveUp) {
@@ -25,12 +25,19 @@ final class Receipts {
 
   void expect(List<String> receivers) {
     byNode.keySet().retainAll(receivers);
-    receivers.forEach(node -> byNode.putIfAbsent(node, new Receipt(0, now())));
+    receivers.forEach(node -> byNode.putIfAbsent(node, new Word(0, now())));
   }
 
   /** The last word counts, not the greatest: the node may have lost its disk since. */
   void heard(String node, long position) {
-    byNode.replace(node, new Receipt(position, now()));
+    byNode.replace(node, new Word(position, now()));
+  }
+
+  /** It shows that the node lives, and can only lower what it has said. */
+  void hasAtMost(String node, long position) {
+    if (byNode.get(node) instanceof Word last) {
+      heard(node, Math.min(last.position, position));
+    }
   }
 
   /** What all have saved that are not given up. Those are two at least, if there are two (I8). */
@@ -45,7 +52,7 @@ final class Receipts {
         : Collections.min(positions);
   }
 
-  private boolean isGivenUp(String node, Receipt last) {
+  private boolean isGivenUp(String node, Word last) {
     return mayGiveUp && !node.equals(host.name()) && now() - last.at > GIVE_UP_MILLIS;
   }
 

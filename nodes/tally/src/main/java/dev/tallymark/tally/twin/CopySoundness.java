@@ -124,7 +124,25 @@ final class CopySoundness {
 
   /** Whether it counts as one of its shard's two copies. */
   boolean isGood() {
-    return twin.savings.isGood() && !twin.store.files().isChecking() && isBeyondDoubt();
+    return twin.savings.isGood() && isSound();
+  }
+
+  private boolean isSound() {
+    return isBeyondDoubt() && !twin.store.files().isChecking();
+  }
+
+  /**
+   * Whether the other twin may be stopped. A twin that has restarted need not save again for that,
+   * if every sender still had all that follows its checkpoint: none drops any of it from then on,
+   * whatever a newer disk of this node may have said (I4).
+   */
+  boolean couldServeAlone() {
+    return isGood()
+        || (twin.savings.hasGoneOnFromCheckpoint()
+            && twin.lacks.news() == 0
+            && twin.inbox.hasHeardEveryTwin()
+            && twin.savings.durablyFenced().round() == twin.fence.state().round()
+            && isSound());
   }
 
   /**

@@ -629,6 +629,15 @@ final class Evaluation implements InputOwner {
     savedBytes = saved.stream().mapToLong(StageLayers::bytes).sum();
   }
 
+  /** What waits in its engines, but for those that may need further tuples to work through it. */
+  long inboxBytes() {
+    long queued = 0;
+    for (TallyStage stage : stages.values()) {
+      queued += stage.engine().hasPostponed() ? 0 : stage.engine().queuedBytes();
+    }
+    return queued;
+  }
+
   private long queuedBytes() {
     long queued = 0;
     for (TallyStage stage : stages.values()) {

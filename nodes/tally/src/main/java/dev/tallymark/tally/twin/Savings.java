@@ -27,6 +27,7 @@ final class Savings {
   private Set<Long> programs = Set.of();
   private boolean good;
   private boolean hasBeenWhole;
+  private boolean isRestoredDurably;
 
   /** Counts the calls of {@link #startOver}, so that a sync from before one counts for nothing. */
   private long starts;
@@ -74,6 +75,17 @@ final class Savings {
               durablyFenced = durable.fenced();
               good |= whole && start == starts;
             });
+  }
+
+  /** The twin has started from a checkpoint, which may not be durable yet. */
+  void restored(List<Long> leftOut) {
+    committed(leftOut);
+    host.disk().sync(() -> isRestoredDurably = leftOut.isEmpty());
+  }
+
+  /** Whether it started from a checkpoint that is durable, and has caught up from there. */
+  boolean hasGoneOnFromCheckpoint() {
+    return isRestoredDurably && hasBeenWhole && !hasStartedOver();
   }
 
   /** The twin had no programs, so that it caught up then says nothing of those that it has now. */

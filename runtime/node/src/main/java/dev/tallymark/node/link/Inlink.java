@@ -139,6 +139,11 @@ public final class Inlink implements Link {
     }
   }
 
+  /** Its half of the name of the flow that it has, or asks for. */
+  public long opening() {
+    return opening.receiverHalf();
+  }
+
   /** Whether a sender has accepted the opening. */
   public boolean isOpen() {
     return flow != null;

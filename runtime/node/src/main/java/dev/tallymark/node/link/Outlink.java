@@ -181,6 +181,11 @@ public final class Outlink implements Link {
     }
   }
 
+  /** Whether it serves the flow that the receiver has asked for with this half of a name. */
+  public boolean serves(long opening) {
+    return serving != null && serving.flow.name().receiverHalf() == opening;
+  }
+
   /** Whether the receiver seems to be down, paused or out of reach. */
   public boolean isUnheard() {
     return serving == null || serving.flow.isIgnored();
@@ -194,7 +199,7 @@ public final class Outlink implements Link {
   }
 
   private void open(Reply.Open open) {
-    if (serving != null && serving.flow.name().receiverHalf() == open.receiverHalf()) {
+    if (serves(open.receiverHalf())) {
       return;
     }
     List<Long> expired = sender.expired(open.have());
@@ -211,6 +216,9 @@ public final class Outlink implements Link {
               serving = new Serving(new Outflow(name, this::queue), cursor);
               isAnswered = false;
               amendments = 0;
+              // The receiver may have come back with an older disk (I4).
+              saved = new byte[0];
+              askedAt.clear();
             });
   }
 
