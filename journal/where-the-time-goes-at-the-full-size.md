@@ -169,6 +169,30 @@ It had `--programs missing,alert --analysts 200`, and ran once, for 190 core-hou
 A twin now logs which brake holds each program that is behind. One machine has never shown the complete alert's stalls on idle cores, and has no room for 270 million rows at each of four twins behind lines of 40 ms.
 **Which brake holds the alert at that size, and does the benchmark's check of it end?** A quarter of the fleet should say: 150 depots and two shards, on 127 cores. It also rehearses the commands of the next run at the full size.
 
+## The rehearsal, at e9066fe24
+
+It had 577 million facts and 762 programs, ran once, and took 35 core-hours. The hosts were quiet: they took 1 to 7% from the tally nodes.
+**All 18,556 sampled answers were right, and 226 of them were the complete alert's.** The check took 162 s.
+
+| s after the first deploy | what happened | the tally nodes: computing, in the kernel, stolen, on disk, idle, % | what held the alert |
+| --- | --- | --- | --- |
+| 0 to 57 | The depots take the programs and begin their passes. Their machines are full, and few rows leave | one node: 20, 8, 0, 0, 71 | the depots |
+| 57 to 155 | The rows come, and all but the alert become live | 50, 17, 4, 4, 25 | the twin's thread, which appended rows for two thirds of the time. The alert gained 12 of its 50 hours |
+| 155 to 309 | The alert alone | three nodes: 16, 5, 4, 1, 75 | it worked for 55% of the time, on the twin's own thread. The read window took 25% |
+
+- **The alert is one core's work, done late.** It needed 80 s of a core at each twin, nearly all for the last 24 hours, when its candidates fall due. It never stood still for over 20 s, so the stalls of the fourth run are still not explained.
+- **The window followed the faster twin of each shard.** When the alert was live, the slower twins' first stages were 15 and 18 hours behind, with 1.5 million tuples waiting and twice the state. They needed 65 and 170 s more.
+  One of the faster twins was killed meanwhile, and the alert stood still for 32 s, although the other's health said `whole`. Both are mended.
+- **One node stopped itself for 20 s, because a sync had not returned for 10 s.** Its disk took 93 MB/s and was 92% busy, while the backfill wrote more into the page cache. It began again from its last checkpoint. We first took it for a slower machine.
+  Nothing bounds the bytes that a backfill has written and not synced. That is open.
+- The killed node was whole 29 s after its start, and the emptied one after 76 s, with 10 GB.
+- **The depots' first minute is left as it is.** With 3,012 programs an owner of 5.9 million facts took 39 CPU-s: 14 for three passes over its log, 7 for its feed, and 3 for the index of symbols, which its replica builds too. No part stands out, and it counts only because 49 nodes share a machine.
+
+## The fifth question for more machines
+
+Since then a twin saves without a pause and by a budget of time, its programs work beside a backfill's appends, a program's stages run at once, shards get credit by bytes, and a node that returns copies only what it lacks. Each was measured on at most a seventh of one node's rows.
+**Is the complete alert live within 300 s beside 3,011 programs, are its answers right over two billion facts, and when are a killed and an emptied node whole at the peak?** The fleet and its layout are those of the second and third runs.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
