@@ -125,7 +125,7 @@ paths:
         - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, `before`, of which it must have none, and `reached`, which it stores with the facts. An undated line of a reference may then have `_written`, its record''s timestamp in milliseconds.', schema: {enum: [true]}}
       requestBody:
         required: true
-        content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
+        content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line. A fact may have `_salvaged_from`, the depot in whose backup it was. If that is written off, the fact is late, and counts through no lateness.'}}}
       responses:
         '200':
           description: 'They are durable on both members.'

@@ -41,7 +41,7 @@ Hashes alone cannot tell `gold, basic, gold` in three parts from a repeat of the
 
 We first meant to give each record a receipt. But receipts expire, oldest first. A source that went back past them would apply an old row, and then skip its tombstone as a repeat. An operator's reset would do the same.
 So the source finds the first new record itself: the end of the leader epoch of the latest record whose checksum still matches. Its trail now also has the first record of each of the last four epochs, so an epoch that a restored Kafka gives out again does not mislead it.
-If a partition is rewritten within one epoch, nothing tells the records apart, and it reads some twice, as before.
+If a partition is rewritten within one epoch, nothing tells the records apart, and [the source stops](bugs/a-references-source-read-changes-twice.md).
 
 ## Wrong guesses
 

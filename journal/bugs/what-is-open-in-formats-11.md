@@ -17,7 +17,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
 | N64 | `apply` gives up while an edit is planned | none. It depends on the machine's speed |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
-| M24 | An append that was stored gets 412 after a failover | the depot's `SourceAcrossFailoverTest` |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
 | M24 | `versions` names the wrong table | none |
 | M25 | A sum beside a second stream, and a word that lacks its quotes twice, get no warning | `LikelySlipsTest` |

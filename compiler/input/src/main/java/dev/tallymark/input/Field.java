@@ -14,6 +14,9 @@ public record Field(String name, Type type, boolean hasDefault, boolean isClock)
     TIME
   }
 
+  /** No column, but what {@code salvage} adds to a fact: the depot that had it. */
+  public static final Field SALVAGED_FROM = new Field("_salvaged_from", Type.SYMBOL, true);
+
   public Field(String name, Type type, boolean hasDefault) {
     this(name, type, hasDefault, false);
   }

@@ -34,6 +34,7 @@ public final class Fields {
   private final List<Field> fields = new ArrayList<>();
   private final Map<String, Integer> positions = new HashMap<>();
   private final Set<String> ignored = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, Field> onlyIfNamed = new HashMap<>();
   private final Newest newest;
   private final String adviceOnUnknown;
 
@@ -52,6 +53,12 @@ public final class Fields {
     this.newest = newest;
     adviceOnUnknown = advice;
     learn(known);
+  }
+
+  /** Also takes a field that is no column, once a row names it. */
+  public Fields alsoTaking(Field field) {
+    onlyIfNamed.put(field.name(), field);
+    return this;
   }
 
   /** The row as one line for {@code POST /v1/facts}. */
@@ -105,7 +112,7 @@ public final class Fields {
     int position = find(name);
     if (position == UNKNOWN) {
       TextInput.requireUnicode(name, line);
-      learn(newest.get());
+      learn(onlyIfNamed.get(name) instanceof Field extra ? List.of(extra) : newest.get());
       position = find(name);
     }
     if (position == UNKNOWN) {

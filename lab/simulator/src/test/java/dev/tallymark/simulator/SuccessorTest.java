@@ -29,6 +29,8 @@ class SuccessorTest {
       last(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
       """;
 
+  private static final Depot.Origin SALVAGED = Depot.Origin.TRUSTED.withSalvaged(List.of(0));
+
   private final ScriptedFleet fleet = new ScriptedFleet(1, 3, 1);
   private final Deployment program = fleet.deploy("last", LAST);
 
@@ -55,26 +57,29 @@ class SuccessorTest {
   void aSalvagedFactIsKeptButDoesNotCountAgainThroughALateness() {
     Deployment seen = loseASiteWithAScanAt(HOUR);
 
-    sendAsLate("salvaged", HOUR);
+    sendAsLate(SALVAGED, "salvaged", HOUR);
+    sendAsLate(Depot.Origin.TRUSTED, "of a handheld", HOUR);
     fleet.close(4 * HOUR, "d001");
-    sendAsLate("the successor's own", 3 * HOUR);
+    sendAsLate(Depot.Origin.TRUSTED, "the successor's own", 3 * HOUR);
     fleet.close(30 * HOUR, "d001");
 
     assertThat(fleet.answers("t0", seen))
         .containsExactlyInAnyOrder(
-            List.of("salvaged", "d000"), List.of("the successor's own", "d001"));
+            List.of("salvaged", "d000"),
+            List.of("of a handheld", "d001"),
+            List.of("the successor's own", "d001"));
     CommittedLog log = fleet.member("d001-a").node().log();
     assertThat(Mark.of(log.prefix(log.length()).marks(), Streams.companionOf(0)).count())
         .as("late facts")
-        .isEqualTo(2);
+        .isEqualTo(3);
   }
 
   @Test
-  @KnownBug("some elements were not expected")
   void norDoesOneThatTheLostSiteHadNotClosed() {
     Deployment seen = loseASiteWithAScanAt(3 * HOUR);
 
-    sendAsLate("salvaged", 3 * HOUR);
+    sendAsLate(SALVAGED, "salvaged", 3 * HOUR);
+    sendAsLate(SALVAGED, "salvaged", 3 * HOUR);
     fleet.close(30 * HOUR, "d001");
 
     assertThat(fleet.answers("t0", seen)).containsExactly(List.of("salvaged", "d000"));
@@ -93,10 +98,10 @@ class SuccessorTest {
     return seen;
   }
 
-  private void sendAsLate(String parcel, long time) {
+  private void sendAsLate(Depot.Origin origin, String parcel, long time) {
     var rows = List.of(Values.encode(List.of(parcel, "d001", time, "r", "arrive", 0L, "s")));
     var replies = new ArrayList<Depot.Reply>();
-    fleet.member("d001-a").call(node -> node.append(0, rows, true, replies::add));
+    fleet.member("d001-a").call(node -> node.append(origin, 0, rows, true, replies::add));
     fleet.settle();
     assertThat(replies).singleElement().isInstanceOf(Depot.Acked.class);
   }

@@ -37,7 +37,7 @@ final class Calls {
   private static final long WEIGHT_PER_MILLI = 4000;
 
   private static final class Call {
-    final Request request;
+    Request request;
     final Consumer<Response> done;
     final long weight;
     final long submittedAt;
@@ -186,6 +186,7 @@ final class Calls {
           route.attempt(id, call.request)
               ? Long.MAX_VALUE
               : clock.steadyMillis() + SWEEP_MILLIS + weight / WEIGHT_PER_MILLI;
+      call.request = call.request.repeated();
     }
   }
 

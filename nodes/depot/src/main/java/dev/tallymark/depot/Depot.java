@@ -106,11 +106,24 @@ public interface Depot {
    * @param key what the caller sends with each try of these rows, or of some of them
    * @param firstLine how many lines went under that key before these, if the caller says so
    */
-  record Origin(Optional<String> scanner, Optional<String> key, OptionalLong firstLine) {
+  record Origin(
+      Optional<String> scanner,
+      Optional<String> key,
+      OptionalLong firstLine,
+      List<Integer> salvaged) {
     public static final Origin TRUSTED = new Origin(Optional.empty(), Optional.empty());
 
     public Origin(Optional<String> scanner, Optional<String> key) {
       this(scanner, key, OptionalLong.empty());
+    }
+
+    public Origin(Optional<String> scanner, Optional<String> key, OptionalLong firstLine) {
+      this(scanner, key, firstLine, List.of());
+    }
+
+    /** The rows at these positions are those of a site that is written off. */
+    public Origin withSalvaged(List<Integer> rows) {
+      return new Origin(scanner, key, firstLine, rows);
     }
 
     public void write(Out out) {
@@ -118,6 +131,10 @@ public interface Depot {
           .putIfPresent(1, scanner, (name, o) -> o.text(name))
           .putIfPresent(2, key, (text, o) -> o.text(text))
           .putIfPresent(3, firstLine.stream().boxed().findAny(), (line, o) -> o.natural(line))
+          .putIfPresent(
+              4,
+              Optional.of(salvaged).filter(rows -> !rows.isEmpty()),
+              (rows, o) -> o.list(rows, (row, each) -> each.natural(row)))
           .write(out);
     }
 
@@ -126,7 +143,8 @@ public interface Depot {
       return new Origin(
           fields.get(1, In::text),
           fields.get(2, In::text),
-          fields.get(3, In::natural).map(OptionalLong::of).orElseGet(OptionalLong::empty));
+          fields.get(3, In::natural).map(OptionalLong::of).orElseGet(OptionalLong::empty),
+          fields.get(4, rows -> rows.list(In::index)).orElse(List.of()));
     }
   }
 

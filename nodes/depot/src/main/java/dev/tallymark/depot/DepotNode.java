@@ -233,14 +233,15 @@ public final class DepotNode implements Depot {
       boolean keepLate,
       Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
-    var call = new Request.FromSource(step, appendOf(origin, stream, batch, keepLate));
+    var call = new Request.FromSource(step, appendOf(origin, stream, batch, keepLate), false);
     submitAppend(call, stream, batch, done);
   }
 
   @Override
   public void closeFromSource(
       SourceStep step, long through, List<Integer> closing, Consumer<Reply> done) {
-    submitClose(new Request.FromSource(step, new Request.Close(through, closing)), closing, done);
+    submitClose(
+        new Request.FromSource(step, new Request.Close(through, closing), false), closing, done);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.tallymark.depot.log.FactKeys;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Receipts;
 import dev.tallymark.depot.log.Streams;
-import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.time.Duration;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,7 +26,7 @@ import java.util.random.RandomGenerator;
 final class Intake {
   record Decision(List<Entry> entries, Depot.Reply reply) {}
 
-  /** Says how early a late fact with this clock may be recorded. */
+  /** Says how early a salvaged fact with this clock may be recorded. */
   interface LateStamps {
     long earliest(int stream, long clock);
   }
@@ -124,7 +122,10 @@ final class Intake {
     if (!farAhead.isEmpty()) {
       return new Decision(List.of(), new Depot.FarAhead(numbers(farAhead), latest));
     }
+    var salvaged = new BitSet();
+    call.origin().salvaged().stream().filter(line -> line < rows.size()).forEach(salvaged::set);
     BitSet late = keys.through(closed);
+    late.or(salvaged);
     late.andNot(admitted);
     var fresh = new BitSet();
     fresh.set(0, rows.size());
@@ -132,12 +133,12 @@ final class Intake {
     fresh.andNot(late);
     fresh.andNot(keys.repeats());
     List<Integer> lateLines = numbers(late);
-    var freshLate = new ArrayList<byte[]>();
+    var freshLate = new ArrayList<Integer>();
     for (int line : call.keepLate() ? lateLines : List.<Integer>of()) {
       if (!held.get(line)
           && !keys.repeats().get(line)
           && !log.index().keptLate(stream, rows.get(line))) {
-        freshLate.add(rows.get(line));
+        freshLate.add(line);
       }
     }
 
@@ -154,19 +155,30 @@ final class Intake {
       add(stream, rows.select(fresh), entries);
     }
     long recorded = floor == Time.FOR_EVER ? floor : Math.max(now, floor + 1);
-    ToLongFunction<byte[]> stamp =
-        row -> Math.max(recorded, lateStamps.earliest(stream, streams.clock(stream, row)));
-    long lastStamp = freshLate.stream().mapToLong(stamp).max().orElse(recorded);
-    if (lastStamp > Saturating.add(recorded, LONGEST_DELAY_MILLIS)) {
-      return new Decision(
-          List.of(),
-          new Depot.Refused(
-              "these may be facts of a site that is written off, which a program with a long lateness would count twice. Give it a shorter one, or send them after "
-                  + Instant.ofEpochMilli(lastStamp - LONGEST_DELAY_MILLIS)));
+    IntToLongFunction clock = line -> streams.clock(stream, rows.get(line));
+    IntToLongFunction stamp =
+        line ->
+            salvaged.get(line)
+                ? Math.max(recorded, lateStamps.earliest(stream, clock.applyAsLong(line)))
+                : recorded;
+    for (int line : freshLate) {
+      long from = stamp.applyAsLong(line) - LONGEST_DELAY_MILLIS;
+      if (salvaged.get(line) && from > Math.max(recorded, clock.applyAsLong(line))) {
+        return new Decision(
+            List.of(),
+            new Depot.Refused(
+                "these are facts of a site that is written off, which a program with a long lateness would count twice. Give it a shorter one, or send them after "
+                    + Instant.ofEpochMilli(from)));
+      }
     }
     if (!freshLate.isEmpty()) {
-      freshLate.replaceAll(row -> streams.stamped(companion, row, stamp.applyAsLong(row)));
-      add(companion, FactBatch.of(freshLate), entries);
+      add(
+          companion,
+          FactBatch.of(
+              freshLate.stream()
+                  .map(line -> streams.stamped(companion, rows.get(line), stamp.applyAsLong(line)))
+                  .toList()),
+          entries);
     }
     List<Integer> tooLate =
         lateLines.stream()
@@ -175,10 +187,7 @@ final class Intake {
                     told.isPresent() && unanswered.get(line)
                         ? told.get().tooLate().get(line)
                         : isTooLate(
-                            stream,
-                            rows.get(line),
-                            stamp.applyAsLong(rows.get(line)),
-                            unanswered.get(line)))
+                            stream, rows.get(line), stamp.applyAsLong(line), unanswered.get(line)))
             .toList();
     var reply = new Depot.Acked(call.rows().size(), lateLines, tooLate);
     // A hidden line gets one even if it was held, or else a retry would show that it was.
@@ -242,6 +251,21 @@ final class Intake {
     var entries = new ArrayList<>(decision.entries());
     entries.addAll(offsets.get());
     return new Decision(entries, decision.reply());
+  }
+
+  /** The same, where the offsets in the log may be those that this very call has stored. */
+  Decision againFromSource(SourceStep step, Supplier<Decision> call) {
+    if (sources.allows(step)
+        || !sources.allows(new SourceStep(step.after(), step.reached()))
+        || !sources.advancesOf(step).offsets().isEmpty()) {
+      return fromSource(step, call);
+    }
+    Decision decision = call.get();
+    return decision.entries().isEmpty() && decision.reply() instanceof Depot.Acked
+        ? decision
+        : new Decision(
+            List.of(),
+            new Depot.Unavailable("it has these offsets, from this call or from another"));
   }
 
   /** Each stream is closed only as far as all that feed it have asked for. */

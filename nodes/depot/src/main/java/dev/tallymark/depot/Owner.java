@@ -98,7 +98,7 @@ final class Owner {
             log,
             host.random(),
             Optional.of(references).filter(_ -> isOffice),
-            new SalvagedFacts(site.depot(), genesis, catalog));
+            new SalvagedFacts(genesis, catalog));
     releases = new ReferenceReleases(log, lead, host.random());
     snapshots = new ReferenceSnapshots(host, log, lead, references, this::record);
     lateness = new LatenessMeter(host, streams);
@@ -319,7 +319,7 @@ final class Owner {
       }
       case Request.Append append -> replyWhenCommitted(take(append, false), done);
       case Request.Close(long through, _) when inTheFuture(through) -> refuseFuture(through, done);
-      case Request.FromSource(_, Request.Close(long through, _)) when inTheFuture(through) ->
+      case Request.FromSource(_, Request.Close(long through, _), _) when inTheFuture(through) ->
           refuseFuture(through, done);
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(plain(intake.close(through, closing)), done);
@@ -451,9 +451,10 @@ final class Owner {
               call.step(), () -> plain(intake.closeFromSource(call.step(), through, closing)));
       case Request.Append append -> {
         boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
-        yield intake.fromSource(
-            needless ? new SourceStep(call.step().after(), Map.of()) : call.step(),
-            () -> take(append, true));
+        SourceStep step = needless ? new SourceStep(call.step().after(), Map.of()) : call.step();
+        yield call.isRepeat()
+            ? intake.againFromSource(step, () -> take(append, true))
+            : intake.fromSource(step, () -> take(append, true));
       }
     };
   }

@@ -26,7 +26,8 @@ sealed interface Request {
 
   record Close(long through, List<Integer> streams) implements AppendOrClose {}
 
-  record FromSource(SourceStep step, AppendOrClose request) implements Request {}
+  /** {@code isRepeat} says that the site may have carried this very call out already. */
+  record FromSource(SourceStep step, AppendOrClose request, boolean isRepeat) implements Request {}
 
   record CloseAhead(long through, List<Integer> streams) implements Request {}
 
@@ -54,16 +55,22 @@ sealed interface Request {
   default Optional<Depot.Origin> sender() {
     return switch (this) {
       case Append append -> Optional.of(append.origin());
-      case FromSource(_, AppendOrClose request) -> request.sender();
+      case FromSource(_, AppendOrClose request, _) -> request.sender();
       case UnderSchema(_, Request request) -> request.sender();
       default -> Optional.empty();
     };
   }
 
+  /** What a node sends when an earlier try has had no answer. */
+  default Request repeated() {
+    return this instanceof FromSource call ? new FromSource(call.step, call.request, true) : this;
+  }
+
   default long weight() {
     return switch (this) {
       case Append append -> Entries.weight(append.rows());
-      case FromSource(SourceStep step, AppendOrClose request) -> step.weight() + request.weight();
+      case FromSource(SourceStep step, AppendOrClose request, _) ->
+          step.weight() + request.weight();
       case ChangeSources(SourceState change) -> change.weight();
       case Snapshot(_, _, SnapshotStep.Part part) -> Entries.weight(part.rows());
       default -> 0;
@@ -89,9 +96,9 @@ sealed interface Request {
         changes.write(out.octet(9));
         out.raw(request.encode());
       }
-      case FromSource(SourceStep step, AppendOrClose request) -> {
+      case FromSource(SourceStep step, AppendOrClose request, boolean isRepeat) -> {
         step.write(out.octet(42));
-        out.raw(request.encode());
+        out.raw(request.encode()).flag(isRepeat);
       }
       case ChangeSources(SourceState change) -> change.write(out.octet(41));
       case ReadClock() -> out.octet(4);
@@ -130,7 +137,7 @@ sealed interface Request {
               in.signed(),
               in.flag() ? Optional.of(Recount.read(in)) : Optional.empty());
       case 41 -> new ChangeSources(SourceState.read(in));
-      case 42 -> new FromSource(SourceStep.read(in), appendOrClose(in.octet(), in));
+      case 42 -> new FromSource(SourceStep.read(in), appendOrClose(in.octet(), in), in.flag());
       case 4 -> new ReadClock();
       case 5 -> new SetClock(Entry.ClockSetting.read(in));
       default -> appendOrClose(kind, in);

@@ -3,9 +3,9 @@ package dev.tallymark.connect;
 import dev.tallymark.client.SourceClient.Offset;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -55,17 +55,20 @@ final class ConsumerGroup {
     return resets;
   }
 
-  /** The topics of which some depot has acknowledged records to this group. */
-  Set<String> topicsRead() throws InterruptedException {
-    var topics = new TreeSet<String>();
+  /** The partitions of which some depot has acknowledged records to this group. */
+  Set<TopicPartition> partitionsRead(String topic) throws InterruptedException {
+    var read = new HashSet<TopicPartition>();
     Partitions.await(admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata())
         .forEach(
             (partition, commit) -> {
-              if (commit != null && commit.metadata().equals(OWN_COMMIT) && commit.offset() > 0) {
-                topics.add(partition.topic());
+              if (partition.topic().equals(topic)
+                  && commit != null
+                  && commit.metadata().equals(OWN_COMMIT)
+                  && commit.offset() > 0) {
+                read.add(partition);
               }
             });
-    return topics;
+    return read;
   }
 
   /** Returns once Kafka has them, so that no later start takes the same resets again. */

@@ -217,8 +217,8 @@ final class Partitions {
     Map<TopicPartition, Long> resets = isStart ? group.resets(all) : Map.of();
     for (String topic : streams.keySet()) {
       boolean isReset = resets.keySet().stream().anyMatch(it -> it.topic().equals(topic));
-      if (feeds.has(topic) && !isReset) {
-        requireNoReplayOverSnapshot(topic);
+      if (feeds.has(topic)) {
+        requireNoReplayOverSnapshot(topic, resets.keySet());
       }
       feeds.begin(topic, isReset, Instant.now());
     }
@@ -230,13 +230,19 @@ final class Partitions {
   }
 
   /** An office that has begun anew has a snapshot that is newer than the topic's first records. */
-  private void requireNoReplayOverSnapshot(String topic) throws InterruptedException {
-    if (progress.heldByDepot().keySet().stream().noneMatch(it -> it.topic().equals(topic))
-        && progress.restsOnSnapshot(requireNonNull(streams.get(topic)))
-        && group.topicsRead().contains(topic)) {
+  private void requireNoReplayOverSnapshot(String topic, Set<TopicPartition> reset)
+      throws InterruptedException {
+    if (!progress.restsOnSnapshot(requireNonNull(streams.get(topic)))) {
+      return;
+    }
+    // Kafka first, since a standby commits there only what the office has.
+    Set<TopicPartition> lost = group.partitionsRead(topic);
+    lost.removeAll(progress.heldByDepot().keySet());
+    lost.removeAll(reset);
+    if (!lost.isEmpty()) {
       throw new Stop(
-          "The office has lost this group's offsets of %s, and to read it from the start would undo the reference's snapshot. Reset the group's offsets to where that snapshot was taken."
-              .formatted(topic));
+          "The office has lost this group's offsets of %s, and to read from the start would undo the reference's snapshot. Reset those offsets to where that snapshot was taken."
+              .formatted(lost.stream().map(TopicPartition::toString).sorted().toList()));
     }
   }
 

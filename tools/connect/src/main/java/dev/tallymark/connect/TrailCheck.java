@@ -161,15 +161,10 @@ final class TrailCheck {
     long firstLost = Long.MAX_VALUE;
     for (Print print : Trail.parse(place.trail()).withReigns()) {
       Found found = logs.at(partition, print.offset());
-      if (feedsAReference.test(partition.topic())) {
-        // A change that is read twice would undo those that followed it, and that Kafka has lost.
-        long sameReign =
-            found instanceof Present record && is(print, found)
-                ? logs.endOfEpoch(partition, record.epoch())
-                : byEpoch;
-        if ((found instanceof Deleted || is(print, found)) && sameReign <= firstLost) {
-          return sameReign;
-        }
+      if (feedsAReference.test(partition.topic())
+          && (found instanceof Deleted || is(print, found))) {
+        int epoch = found instanceof Present record ? record.epoch() : place.epoch();
+        return firstNewChange(partition, print, epoch, firstLost);
       }
       if (found instanceof Deleted(long next) && byEpoch <= firstLost) {
         return Math.min(byEpoch, next);
@@ -185,6 +180,26 @@ final class TrailCheck {
               .formatted(partition, firstLost));
     }
     return byEpoch;
+  }
+
+  /**
+   * Between the last record that is still there and the first that is not. A change that is read
+   * twice would undo those that followed it, and that Kafka has lost. So only the end of a reign
+   * can say where. If the reign goes on, the log was rewritten within it.
+   */
+  private long firstNewChange(TopicPartition partition, Print kept, int epoch, long firstLost) {
+    long next = kept.offset() + 1;
+    long end = logs.endOfEpoch(partition, epoch);
+    if (end <= firstLost) {
+      return end;
+    }
+    long doubtfulUntil = Math.min(firstLost, logs.endOf(partition).written());
+    if (doubtfulUntil == next) {
+      return next;
+    }
+    throw new Stop(
+        "%s was rewritten from somewhere between the offsets %d and %d, as after a rollback, so changes would be lost or undone. Reset the group's offsets to the latest. Then give the reference a snapshot of the whole table."
+            .formatted(partition, next, doubtfulUntil));
   }
 
   /**

@@ -53,11 +53,29 @@ class UncleanElectionTest {
   }
 
   @Test
-  void itSkipsNoNewRecordWhereNoEpochTellsThemApart() {
-    assertThat(offsetToReadFrom(_ -> 0, 200, 0)).isLessThanOrEqualTo(200);
+  void whereNoEpochTellsThemApartItNeitherSkipsNorRepeatsAChange() {
+    for (long length : List.of(210L, 399L, READ, 500L)) {
+      for (long kept = 1; kept < 210; kept++) {
+        try {
+          assertThat(offsetToReadFrom(_ -> 0, kept, 0, length)).isEqualTo(kept);
+        } catch (Stop stop) {
+          assertThat(stop).hasMessageContaining("snapshot");
+        }
+      }
+    }
+  }
+
+  @Test
+  void andGoesOnIfNoRecordFollowsOneThatItKnows() {
+    assertThat(offsetToReadFrom(_ -> 0, 1, 0, 1)).isEqualTo(1);
   }
 
   private static long offsetToReadFrom(LongToIntFunction epochs, long kept, int newEpoch) {
+    return offsetToReadFrom(epochs, kept, newEpoch, READ);
+  }
+
+  private static long offsetToReadFrom(
+      LongToIntFunction epochs, long kept, int newEpoch, long length) {
     List<ConsumerRecord<byte[], byte[]>> read =
         LongStream.range(0, READ)
             .mapToObj(
@@ -78,19 +96,21 @@ class UncleanElectionTest {
     Trail trail = new Trail(List.of()).then(read, 0).notingReigns(-1, read);
     LongToIntFunction now = at -> at < kept ? epochs.applyAsInt(at) : newEpoch;
     var check =
-        new TrailCheck((_, request) -> reply(request, now, kept), () -> 1, _ -> {}, _ -> true);
-    var end = new LeaderLogs.End(new Node(0, "localhost", 1), Optional.of(newEpoch), 0, READ, READ);
+        new TrailCheck(
+            (_, request) -> reply(request, now, kept, length), () -> 1, _ -> {}, _ -> true);
+    var end =
+        new LeaderLogs.End(new Node(0, "localhost", 1), Optional.of(newEpoch), 0, length, length);
     check.surveyed(Map.of(PARTITION, end));
     var place = new Offset("id", epochs.applyAsInt(READ - 1), READ, Long.MIN_VALUE, trail.text());
     return check.setBacks(Map.of(PARTITION, place)).getOrDefault(PARTITION, place).offset();
   }
 
   private static AbstractResponse reply(
-      AbstractRequest.Builder<?> builder, LongToIntFunction epochs, long kept) {
+      AbstractRequest.Builder<?> builder, LongToIntFunction epochs, long kept, long length) {
     AbstractRequest request = builder.build();
     if (request instanceof OffsetsForLeaderEpochRequest asked) {
       int epoch = asked.data().topics().iterator().next().partitions().getFirst().leaderEpoch();
-      long end = LongStream.range(0, READ).filter(at -> epochs.applyAsInt(at) <= epoch).count();
+      long end = LongStream.range(0, length).filter(at -> epochs.applyAsInt(at) <= epoch).count();
       var data = new OffsetForLeaderEpochResponseData();
       data.topics()
           .add(
@@ -106,6 +126,9 @@ class UncleanElectionTest {
         new FetchResponseData.PartitionData()
             .setRecords(
                 MemoryRecords.withRecords(at, Compression.NONE, epochs.applyAsInt(at), record));
+    if (at >= length) {
+      found.setRecords(MemoryRecords.EMPTY);
+    }
     var topic =
         new FetchResponseData.FetchableTopicResponse().setTopic("t").setPartitions(List.of(found));
     return FetchResponse.of(new FetchResponseData().setResponses(List.of(topic)));

@@ -228,7 +228,8 @@ final class DepotCalls {
       List<byte[]> rows,
       Optional<Boolean> asksToKeepLate,
       Optional<SourceStep> step) {
-    Depot.Origin origin = originOf(exchange, rows.size());
+    Depot.Origin origin =
+        originOf(exchange, rows.size()).withSalvaged(facts.salvagedFrom(this::isWrittenOff));
     boolean keepLate = asksToKeepLate.orElse(isDeclaredLate(stream));
     long start = System.nanoTime();
     new Session<>(exchange, supervisor)
@@ -303,6 +304,15 @@ final class DepotCalls {
         Optional.of(caller.name()).filter(_ -> isScanner),
         keys.stream().findFirst(),
         ReferenceCalls.firstLine(exchange));
+  }
+
+  private boolean isWrittenOff(String site) {
+    return supervisor
+        .catalog()
+        .fleet()
+        .map(fleet -> fleet.sites().get(site))
+        .flatMap(listed -> listed.status().writeOff())
+        .isPresent();
   }
 
   private boolean isDeclaredLate(int stream) {

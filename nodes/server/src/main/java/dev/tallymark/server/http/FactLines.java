@@ -13,7 +13,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,10 @@ final class FactLines {
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private FactBatch.Builder rows = new FactBatch.Builder();
   private final IntArrayList lines = new IntArrayList();
+
+  /** The positions of the facts that name a depot from which they were salvaged, by that name. */
+  private final Map<String, IntArrayList> salvaged = new HashMap<>();
+
   private final BodyPieces partial = new BodyPieces();
   private CharBuffer kept = CharBuffer.allocate(0);
   private @Nullable FactParser parser;
@@ -189,6 +196,15 @@ final class FactLines {
     return positions.stream().map(lines::getInt).toList();
   }
 
+  /** The positions of the facts that were salvaged from such a depot. */
+  List<Integer> salvagedFrom(Predicate<String> depots) {
+    return salvaged.entrySet().stream()
+        .filter(from -> depots.test(from.getKey()))
+        .flatMap(from -> from.getValue().stream())
+        .sorted()
+        .toList();
+  }
+
   private static int endOfLine(byte[] piece, int start) {
     int end = start;
     while (end < piece.length && piece[end] != '\n') {
@@ -225,6 +241,9 @@ final class FactLines {
           plain.addTo(rows, bytes.array());
         } else {
           rows.add(parser().parse(decode(bytes), line));
+          if (parser().salvagedFrom() instanceof String site) {
+            salvaged.computeIfAbsent(site, _ -> new IntArrayList()).add(lines.size());
+          }
         }
         lines.add(line);
       }
@@ -242,6 +261,7 @@ final class FactLines {
     if (!bad.isEmpty() && rows.size() > 0) {
       rows = new FactBatch.Builder();
       lines.clear();
+      salvaged.clear();
     }
     // It keeps copies of the line's values.
     parser = length > MAX_KEPT_CHARS ? null : parser;

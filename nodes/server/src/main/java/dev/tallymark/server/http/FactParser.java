@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.Field;
 import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
@@ -43,6 +44,9 @@ final class FactParser {
   /** In a source's line for a reference: when its record was written, in milliseconds. */
   private static final String WRITTEN = "_written";
 
+  private static final String MARK = Field.SALVAGED_FROM.name();
+  private static final int MAX_NAME_CHARS = 64;
+
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern NAME = Pattern.compile("\\w{1,64}");
 
@@ -58,6 +62,7 @@ final class FactParser {
   private final String[] symbols;
   private final Out row = new Out();
   private int lineWithUnknownColumn = -1;
+  private @Nullable String salvagedFrom;
 
   /** For a stream with no defaults, under a manual clock. */
   FactParser(Relation stream, String depot) {
@@ -88,13 +93,18 @@ final class FactParser {
   /** The fact in the form of {@link Values}. {@code line} is only for the {@link Problem}. */
   byte[] parse(CharBuffer text, int line) {
     Arrays.fill(seen, false);
+    salvagedFrom = null;
     try (JsonParser json =
         JSON.createParser(ObjectReadContext.empty(), text.array(), 0, text.limit())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw malformed(line, "is not a JSON object");
       }
       for (String name = json.nextName(); name != null; name = json.nextName()) {
-        read(json, position(name, line), line);
+        if (reference == null && name.equals(MARK) && !positions.containsKey(MARK)) {
+          salvagedFrom = depotName(json, line);
+        } else {
+          read(json, position(name, line), line);
+        }
       }
       if (json.nextToken() != null) {
         throw malformed(line, "has more than one JSON value");
@@ -103,6 +113,19 @@ final class FactParser {
       throw malformed(line, "is not valid JSON");
     }
     return encode(line);
+  }
+
+  /** The depot in whose backup the last fact was found, if its line says so. */
+  @Nullable String salvagedFrom() {
+    return salvagedFrom;
+  }
+
+  private static String depotName(JsonParser json, int line) {
+    if (json.nextToken() != JsonToken.VALUE_STRING || json.getStringLength() > MAX_NAME_CHARS) {
+      throw malformed(
+          line, "has the wrong kind of value for `" + MARK + "`, which takes a depot's name");
+    }
+    return json.getString();
   }
 
   /** Whether it has just refused this line, which a later revision of the schema might allow. */

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.Field;
 import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Reference;
@@ -70,10 +71,25 @@ final class JsonText {
     return row(relation, values, isShown, true).raw("\n");
   }
 
+  /** The same, for a fact that another depot had. */
+  JsonText salvagedLine(Relation relation, byte[] values, String from) {
+    json.writeStartObject();
+    columns(relation, values, _ -> true, true);
+    json.writeStringProperty(Field.SALVAGED_FROM.name(), from).writeEndObject();
+    return raw("\n");
+  }
+
   private JsonText row(
       Relation relation, byte[] values, Predicate<Column> isShown, boolean namesUnits) {
-    List<Object> decoded = Values.decode(values);
     json.writeStartObject();
+    columns(relation, values, isShown, namesUnits);
+    json.writeEndObject();
+    return this;
+  }
+
+  private void columns(
+      Relation relation, byte[] values, Predicate<Column> isShown, boolean namesUnits) {
+    List<Object> decoded = Values.decode(values);
     for (int i = 0; i < decoded.size(); i++) {
       Column column = relation.columns().get(i);
       if (!isShown.test(column)
@@ -94,8 +110,6 @@ final class JsonText {
     if (relation.isReference() && isDeletion(Reference.of(relation), decoded)) {
       json.writeBooleanProperty(Reference.DELETED, true);
     }
-    json.writeEndObject();
-    return this;
   }
 
   /** A reference's row is shown as the line that would store it. */

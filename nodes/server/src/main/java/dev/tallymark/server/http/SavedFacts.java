@@ -163,16 +163,16 @@ public record SavedFacts(Store store, Schema schema) {
     for (byte[] row : held.rows()) {
       // A fact that was kept as late loses the time at which it was recorded.
       byte[] fact = of == stream ? row : streams.unstamped(of, row);
-      text.line(relation, ownedBy(successor, relation, fact), _ -> true);
+      var values = new ArrayList<>(Values.decode(fact));
+      var owner = (String) values.set(relation.indexOf(Column.Role.OWNER), successor);
+      if (owner.equals(successor)) {
+        text.line(relation, fact, _ -> true);
+      } else {
+        text.salvagedLine(relation, Values.encode(values), owner);
+      }
     }
     out.write(text.finish());
     return held.rows().size();
-  }
-
-  private static byte[] ownedBy(String depot, Relation relation, byte[] row) {
-    var values = new ArrayList<>(Values.decode(row));
-    values.set(relation.indexOf(Column.Role.OWNER), depot);
-    return Values.encode(values);
   }
 
   private record ReadOnlyDisk(Store store) implements Disk {

@@ -66,7 +66,7 @@ final class StreamFiles {
                 .formatted(field.name(), stream));
       }
     }
-    fields = new Fields(known, ignored, newest);
+    fields = new Fields(known, ignored, newest).alsoTaking(Field.SALVAGED_FROM);
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");

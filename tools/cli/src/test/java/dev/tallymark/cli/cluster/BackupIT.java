@@ -55,7 +55,10 @@ class BackupIT {
       assertThat(
               tallymark("salvage", "--dir", cluster.dir(), "scan", "--from", backup, "--as", "d002")
                   .output())
-          .contains(scan("Kept", "d002", 1).replace("\"at\":1,", "\"at\":\"1ms\","));
+          .contains(
+              scan("Kept", "d002", 1)
+                  .replace("\"at\":1,", "\"at\":\"1ms\",")
+                  .replace("}", ",\"_salvaged_from\":\"d001\"}"));
       Shell.Outcome onAFullDisk =
           Shell.run(
               "sh",

@@ -164,9 +164,16 @@ class WriteOffIT {
             .filter(line -> line.startsWith("{"))
             .collect(Collectors.joining("\n"));
     Node successor = new Cluster(cluster.dir()).node("d003-a");
+    String ahead = scan("Unclosed", "d003", System.currentTimeMillis() + 600_000);
+    Path file =
+        Files.writeString(
+            temp.resolve("ahead.jsonl"), ahead.replace("}", ",\"_salvaged_from\":\"d002\"}"));
     assertThat(
             successor.insist("POST", "/v1/facts/scan?late=keep", saved).is(200).json().get("late"))
         .isNotEmpty();
+    succeed(tallymark("ingest", "scan", file, "--keep-late", "--cluster", cluster.dir()));
+    assertThat(successor.insist("GET", "/v1/facts/scan_late", "").is(200).text())
+        .contains("Unclosed");
   }
 
   /** Each parcel is scanned at every depot, and then never again. */

@@ -8,7 +8,11 @@ import dev.tallymark.cli.cluster.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +74,11 @@ class KafkaReferenceIT {
                     .exits(0))
             .contains("c=ann  k=basic", "c=bob  k=gold", "2 answers");
       }
+      site.broker
+          .admin
+          .createPartitions(Map.of("accounts", NewPartitions.increaseTo(2)))
+          .all()
+          .get();
       aSourceWhoseOffsetsAreGoneDoesNotUndoASnapshot(site, temp);
     }
   }
@@ -80,10 +89,14 @@ class KafkaReferenceIT {
     InProcess.run("reference", "account", file, "--cluster", site.cluster.dir()).exits(0);
     Node office = site.cluster.node("office-a").as(site.cluster.adminToken());
     office.insist("PUT", "/v1/sources", "{\"offsets\": {\"g/accounts/0\": null}}").is(200);
-    try (Connector source =
-        site.start(
-            "kafka-source --depot office --topic accounts=account --closes none --group g")) {
+    String command = "kafka-source --depot office --topic accounts=account --closes none --group g";
+    try (Connector source = site.start(command)) {
       assertThat(source.lastWords()).contains("would undo the reference");
+    }
+    var another = Map.of(new TopicPartition("accounts", 1), new OffsetAndMetadata(0));
+    site.broker.admin.alterConsumerGroupOffsets("g", another).all().get();
+    try (Connector source = site.start(command)) {
+      assertThat(source.lastWords()).contains("[accounts-0]", "would undo the reference");
     }
     assertThat(office.insist("GET", "/v1/facts/account?current=true", "").text())
         .contains("silver");
